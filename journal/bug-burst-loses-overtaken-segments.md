@@ -7,5 +7,5 @@
 - **Result.** In two later runs side by side, 6 of 108 channels lacked segments, against 32 without this fix and 12 before the other fixes.
 - **Cost.** One more sync of a directory for each waiting segment.
 - **Failed attempts.** The waits alone left 25 of 108. Waiting after every start of the publisher let the audio of a backup go on air.
-- **Remaining.** An upload that is overtaken by more than 250 ms at the start of a burst is still lost.
-- **Test.** `TestOvertakenUploadOfABurstIsCarried`, `TestUploadBeginsWhileItsChannelIsLocked`, and `TestKnownIssues/overtaken-first-segment` for what remains.
+- **Remaining.** An upload that is overtaken by more than 250 ms at the start of a burst needed [another fix](bug-overtaken-first-segment.md).
+- **Test.** `TestOvertakenUploadOfABurstIsCarried`, `TestUploadBeginsWhileItsChannelIsLocked`.

@@ -1,8 +1,8 @@
-# An overtaken first segment was dropped silently
+# An overtaken first segment was lost
 
-- **Found by** a model that tested the write path independently.
-- **Symptom.** It was neither in the replay nor named.
-- **Cause.** The held segment's own run counted as a standby encoder.
-- **Fix.** A standby needs two segments. The file is named and counts as an error. It is not saved, because no entry can precede the first.
-- **Cost.** None.
-- **Test.** `TestFirstSegmentThatIsOvertakenIsNamed`.
+- **Found by** a model that tested ingest independently.
+- **Symptom.** A stream's first file arrived over 250 ms after its second, and was discarded. In a burst, any file that 32 later ones had passed had no slot left.
+- **Cause.** No entry can precede the first, and the aligner keeps 32 slots.
+- **Fix.** In those two cases the later files wait up to 5 s for the listed one, or until half of the catalog's limits is used.
+- **Cost.** A stream whose first upload is lost in all renditions begins up to 5 s later.
+- **Test.** `TestOvertakenSegmentOfALongBurstIsSaved`, `TestFirstSegmentThatIsOvertakenIsSavedOrNamed`.

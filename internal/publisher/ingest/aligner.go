@@ -44,6 +44,8 @@ type trackPart struct {
 	skipped []trackPart
 	// hasSkippedTimes means that they are all that is missing before it.
 	hasSkippedTimes bool
+	// isPostponed means that a slot has left the part to the next one.
+	isPostponed bool
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -52,6 +54,8 @@ type trackPart struct {
 func (p trackPart) hasVideo() bool { return p.clip != nil && p.clip.HasVideo() }
 
 func (p trackPart) getEnd() time.Duration { return p.start + p.duration }
+
+func (p trackPart) followsMissingFile() bool { return len(p.skipped) > 0 }
 
 // splitParts cuts clear media that is too long for partDuration. The first part has the playlist's tags.
 func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
@@ -63,7 +67,7 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 		next.start += p.start - p.clip.GetStart()
 		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan
 		if index > 0 {
-			next.source = nil
+			next.source, next.skipped = nil, nil
 			next.tags, next.isDiscontinuity, next.isSplice, next.programTime = nil, false, false, advanceTime(p.programTime, next.start-p.start)
 		}
 		parts = append(parts, next)
@@ -93,13 +97,17 @@ type slot struct {
 	// dueTime is creationTime without the delay of a stalled upload.
 	dueTime time.Time
 	// parts has the last of the files of a separate audio track.
-	parts        map[string]trackPart
-	files        map[string][]trackPart
+	parts map[string]trackPart
+	files map[string][]trackPart
+	// holeEnds has the start of the first file that postponeOvertakers has removed from a track.
+	holeEnds     map[string]time.Duration
 	hasVideoTime bool
 	// isOpaque means that its times are those of a playlistClock. isShort means that the encoder has cut it early, as before a splice.
 	isOpaque, isShort bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
+	// isRemainder marks a result of newRemainder, which is not among the aligner's slots.
+	isRemainder bool
 	// isMarked means that a marked discontinuity precedes it.
 	isMarked   bool
 	lastSplice splice

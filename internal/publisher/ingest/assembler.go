@@ -17,12 +17,15 @@ const lostAudioOmission = "separate audio that has no video, or has arrived too 
 type assembler struct {
 	channel           string
 	renditionDeadline time.Duration
+	catalog           *catalog
 	aligner           *aligner
 	target            targetEstimator
 	textQueues        map[string]*textQueue
 	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
 	arrivalTime, burstTime time.Time
-	hasEncryptedMedia      bool
+	// audioTime is when it last sent separate audio.
+	audioTime         time.Time
+	hasEncryptedMedia bool
 	// embedsAudio is that of the channel.
 	embedsAudio bool
 	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
@@ -32,6 +35,7 @@ type assembler struct {
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
 	lastEpoch                    int
+	lastSlot                     *slot
 	lastHeader                   *publisher.Submission
 	lastUnusedTracks             map[string]bool
 	nextProgramTime              time.Time
@@ -49,9 +53,9 @@ type assembler struct {
 	omissions []string
 }
 
-func newAssembler(channel string, minTargetDuration, renditionDeadline time.Duration) *assembler {
+func newAssembler(channel string, catalog *catalog, minTargetDuration, renditionDeadline time.Duration) *assembler {
 	return &assembler{
-		channel: channel, renditionDeadline: renditionDeadline, aligner: newAligner(minTargetDuration),
+		channel: channel, catalog: catalog, renditionDeadline: renditionDeadline, aligner: newAligner(minTargetDuration),
 		target:     targetEstimator{minimum: minTargetDuration, current: minTargetDuration},
 		textQueues: make(map[string]*textQueue), lastUnusedTracks: make(map[string]bool),
 		encodings: make(map[string]encoding), fileCursors: make(map[string]fileCursor),
@@ -60,7 +64,7 @@ func newAssembler(channel string, minTargetDuration, renditionDeadline time.Dura
 
 // beginEncoder forgets what is known of the previous encoder.
 func (a *assembler) beginEncoder() {
-	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount = nil, false, 0
+	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount, a.lastSlot = nil, false, 0, nil
 	a.target.reset()
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 }
@@ -75,6 +79,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 	a.arrivalTime, a.hasEncryptedMedia = now, a.hasEncryptedMedia || whole.isEncrypted()
 	a.aligner.discardAudioAfterOutage(now)
 	if a.isSeparateAudio(now, whole) {
+		a.audioTime = now
 		for _, part := range a.fillAudioGaps(now, whole) {
 			a.aligner.queueAudio(now, part)
 		}
@@ -237,6 +242,10 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 		return a.lastHeader == nil && pending.parts[track].clip == nil || pending.isLast && !a.hasAudio(pending, track)
 	}
 	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) {
+		// Audio that trails the video by several segments is still arriving.
+		if pending.isLast && a.aligner.findNextSlot(pending) == nil {
+			startTime = startTime.Add(min(max(0, a.audioTime.Sub(startTime)), maxLateness))
+		}
 		return startTime.Add(a.renditionDeadline + a.target.minimum)
 	}
 	if isCertain && a.isComplete(pending, tracks) {
@@ -262,7 +271,12 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		if !isCertain && isComplete {
 			holdDuration = max(0, now.Sub(a.arrivalTime))
 		}
+		a.submitRemainders(now, pending)
 		a.submitSlot(pending, tracks, max(holdDuration, pending.measureRestoredAge(now)))
+		if a.lastSlot = pending; pending.isLast && a.aligner.findNextSlot(pending) == nil {
+			a.submitRemainders(now, nil)
+		}
+		a.aligner.distributeAudio(now, a.getPartDuration())
 	}
 	a.submitLateAudio(now)
 	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {

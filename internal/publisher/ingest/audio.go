@@ -93,9 +93,18 @@ func (a *aligner) distributeAudio(now time.Time, partDuration time.Duration) {
 			a.audioQueue = slices.DeleteFunc(a.audioQueue, target.takeFile)
 		}
 	}
-	a.discardAudio(func(queued queuedAudio) bool {
-		return queued.period < a.period || a.lastSplice.isAfterFile(queued.trackPart)
-	})
+	// A remainder can precede any pending slot.
+	if a.findPendingSlot() == nil {
+		a.discardAudio(func(queued queuedAudio) bool {
+			return queued.period < a.period || a.lastSplice.isAfterFile(queued.trackPart)
+		})
+	}
+}
+
+// canCarry reports whether file has the timestamps of the slot, and is not too old for it.
+func (s *slot) canCarry(file trackPart) bool {
+	isStale := !file.isOpaque && !file.isPostponed && file.getEnd() <= s.start-max(maxAudioDelaySegments*s.targetDuration, file.uploadInterval)
+	return file.period == s.period && !s.lastSplice.isAfterFile(file) && !isStale
 }
 
 // takeFile reports whether the slot carries a file. It takes those that lie mostly before its end, which includes
@@ -104,8 +113,7 @@ func (s *slot) takeFile(file queuedAudio) bool {
 	files := s.files[file.track]
 	// The playlist's durations, which alone time an opaque file, are rounded, so the time that it has waited counts too.
 	isDue := s.isLast || file.start+min(file.duration, s.duration)/2 <= s.getEnd() || file.isOpaque && s.dueTime.Sub(file.arrivalTime) > s.duration
-	isStale := !file.isOpaque && file.getEnd() <= s.start-max(maxAudioDelaySegments*s.targetDuration, file.uploadInterval)
-	if file.period != s.period || s.lastSplice.isAfterFile(file.trackPart) || !isDue || isStale || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
+	if !s.canCarry(file.trackPart) || !isDue || len(files) == media.MaxFileCount || len(files) == 0 && len(s.parts) >= maxTrackCount {
 		return false
 	}
 	// The files of one entry share an initialization section.
@@ -116,29 +124,6 @@ func (s *slot) takeFile(file queuedAudio) bool {
 	slices.SortStableFunc(files, func(a, b trackPart) int { return cmp.Compare(a.start, b.start) })
 	s.files[file.track], s.parts[file.track] = files, files[len(files)-1]
 	return true
-}
-
-// fileCursor is how far the submitted files of a track reach.
-type fileCursor struct {
-	epoch int
-	// uploadDuration is that of the last file, or 0 after a gap.
-	end, uploadDuration time.Duration
-	initSection         []byte
-	initKeys            string
-	// uploadInterval is that of the last file, which can be one part of its upload, or 0 after a gap.
-	uploadInterval time.Duration
-	// gapDuration is that of the encoder's files, so that each late one finds a gap of its own.
-	gapDuration time.Duration
-	// hasLateFile means that the track has not paused since the last slot, but is behind.
-	hasLateFile bool
-}
-
-// getFileCursor returns the cursor of track before target.
-func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
-	if cursor, ok := a.fileCursors[track]; ok && cursor.epoch == target.epoch {
-		return cursor
-	}
-	return fileCursor{epoch: target.epoch, end: target.start}
 }
 
 // measureMissingAudio returns how much of pending the files of track leave uncovered, and the duration of its last upload.
@@ -177,44 +162,6 @@ func (a *assembler) hasAudioRemainder(pending *slot, tracks ladder) bool {
 		missing, _, _ := a.measureMissingAudio(pending, track)
 		return missing >= audioEndTolerance && !pending.parts[track].isLast
 	})
-}
-
-// encodeFiles describes the slot's files of the track at path in track, and returns their segment.
-func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (segment []byte) {
-	cursor, files := a.getFileCursor(source, path), source.files[path]
-	appendGaps := func(end time.Duration, freeCount int) {
-		for ; freeCount > 0 && end-cursor.end > minAudioSpan; freeCount-- {
-			usual := cmp.Or(cursor.gapDuration, source.targetDuration)
-			gapCount := min(max(1, int((end-cursor.end).Round(usual)/usual)), freeCount)
-			gap := media.File{StartOffset: cursor.end - source.start, Duration: min((end-cursor.end)/time.Duration(gapCount), getMaxDuration(source.targetDuration))}
-			track.Files, cursor.end, cursor.uploadDuration, cursor.uploadInterval = append(track.Files, gap), cursor.end+gap.Duration, 0, 0
-		}
-	}
-	for index, file := range files {
-		data, initLength, err := a.encodeClip(path, file.clip)
-		if a.recordError(path, err); err != nil {
-			continue
-		}
-		if segment == nil {
-			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
-		}
-		appendGaps(file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
-		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
-		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
-		if cursor.uploadInterval = file.uploadInterval; file.usualDuration > minAudioSpan && file.usualDuration <= getMaxDuration(source.targetDuration) {
-			cursor.gapDuration = file.usualDuration
-		}
-	}
-	// A file that is less than one entry overdue is expected in the next.
-	if segment == nil && !cursor.hasLateFile && source.start-cursor.end >= max(cursor.uploadDuration, cursor.uploadInterval)-minAudioSpan {
-		appendGaps(source.getEnd(), media.MaxFileCount)
-		cursor.end = max(cursor.end, source.getEnd())
-	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
-		segment, track.IsDeferred = cursor.initSection, true
-	}
-	cursor.hasLateFile = false
-	a.fileCursors[path] = cursor
-	return segment
 }
 
 // getAudioExpiry returns when discardExpiredAudio must be called to name queued audio that no slot has taken.

@@ -77,6 +77,8 @@ type catalog struct {
 	// uploadingPaths holds the paths of the uploads in progress. It alone is used without the channel's mutex.
 	uploadingPaths sync.Map
 	pending        []upload
+	// isNearlyFull means that pending has reached half of one of its limits.
+	isNearlyFull bool
 	// restoredTimes holds the first arrival of those pending files that the previous process has left.
 	restoredTimes map[string]time.Time
 	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
@@ -146,6 +148,7 @@ func (c *catalog) addSegment(file upload) {
 func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
 	c.sortPending()
+	c.isNearlyFull = len(c.pending) > maxPendingCount/2 || c.measurePending() > maxLength/2
 	for _, file := range c.pending {
 		if c.isRetryAfterEnd(file) {
 			if now.Before(c.getReadyTime(file)) {
@@ -219,6 +222,8 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 	case c.isRetryAfterEnd(file):
 		// The playlist of a restarted encoder can still list it.
 		return file.arrivalTime.Add(reorderWindow)
+	case c.needsPredecessor(listed) && c.getLadderTime(listed).Before(cmp.Or(clock.useTime, clock.beginTime).Add(predecessorTimeout)):
+		return cmp.Or(clock.useTime, clock.beginTime).Add(predecessorTimeout)
 	case clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence:
 		return file.arrivalTime.Add(maxUploadSkew)
 	case listed.beginsPlaylist && listed.sequence < clock.expectedSequence && file.arrivalTime.After(listed.updateTime):

@@ -21,6 +21,8 @@ type playlistClock struct {
 	isExact bool
 	// beginsStream means that the sum counts from the encoder's first segment. hasTimestamps means that the offset is from clear media.
 	beginsStream, hasTimestamps bool
+	// hasFirstVersion means that this process has received the version that lists only the first segment.
+	hasFirstVersion bool
 	// isOpaque is that of the last segment.
 	isOpaque bool
 	// isEnded means that the newest version had EXT-X-ENDLIST.

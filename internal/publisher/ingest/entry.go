@@ -80,6 +80,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	if tracks.isEmpty() {
 		return
 	}
+	withheldTracks := a.postponeOvertakers(pending)
 	submission := &publisher.Submission{
 		Channel: a.channel, Duration: pending.duration, TargetDuration: max(a.aligner.targetDuration, pending.targetDuration), Discontinuity: isNewLadder,
 		Renditions: make([]media.Rendition, len(tracks.Variants)), Segments: make([][]byte, len(tracks.Variants)), HoldDuration: holdDuration,
@@ -111,7 +112,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	a.lastHeader = newGapSubmission(submission)
 	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
-	a.recordFileGaps(pending, tracks, submission)
+	a.recordFileGaps(pending, tracks, submission, withheldTracks)
 	a.reportTrackTags(pending, submission.Tags)
 	a.reportUnusedTracks(pending)
 	releaseClips(pending)
@@ -220,7 +221,7 @@ func (a *assembler) submitLate(target *slot) {
 
 // submitEnd ends the stream after the last Submission.
 func (a *assembler) submitEnd(now time.Time) {
-	if a.lastHeader != nil {
+	if a.submitRemainders(now, nil); a.lastHeader != nil {
 		end := a.lastHeader
 		end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, a.nextProgramTime, "", true
 		a.outputs, a.lastHeader = append(a.outputs, output{end, &submittedSlot{}, false}), nil

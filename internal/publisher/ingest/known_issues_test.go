@@ -15,16 +15,6 @@ var knownIssues = map[string]struct {
 	track, expected string
 	schedule        func(t *testing.T) []timedUpload
 }{
-	"overtaken-audio-file": {"a", "|p0 p1 p2 p3 p4", func(t *testing.T) []timedUpload {
-		return delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "v"}, testTrack{name: "a"}), "a/2.seg", 3500*time.Millisecond)
-	}},
-	"overtaken-first-segment": {"v", "|p0 p1 p2", func(t *testing.T) []timedUpload {
-		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"})
-		for index := range uploads {
-			uploads[index].offset = 0
-		}
-		return delayUpload(uploads, "v/0.seg", 2*maxUploadSkew)
-	}},
 	"indistinguishable-encoders": {"v", "|p0 p1 p2 p3", func(t *testing.T) []timedUpload {
 		return append(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", width: 160}), "v/2.seg", time.Second),
 			testTrack{name: "v", width: 160, delay: 4 * tick}.scheduleUploads(t, cutPeriod("q", 0, 48))...)

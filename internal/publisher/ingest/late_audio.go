@@ -11,27 +11,74 @@ import (
 // fileGaps is a track that a slot was submitted with gaps in. Later entries number their files after
 // those gaps, so a late file can only take the place of one, and only if the track has no other file there.
 type fileGaps struct {
-	slot       *slot
-	path       string
-	trackIndex int
-	track      media.Track
+	// owner is slot, or the newest slot at the time of a remainder. The gaps expire with it.
+	slot, owner *slot
+	path        string
+	trackIndex  int
+	track       media.Track
 	// lateFiles is parallel to the track's Files. It is nil if they cannot be filled.
 	lateFiles []trackPart
 	// deadline is when they are submitted, or zero before the first has arrived.
 	deadline time.Time
 }
 
-func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publisher.Submission) {
+// postponeOvertakers keeps the gap of a listed, missing file fillable. The files after it move to the
+// next slot. If that probably has other timestamps, all files are withheld and follow as late ones instead.
+func (a *assembler) postponeOvertakers(source *slot) (withheldTracks []string) {
+	source.holeEnds = make(map[string]time.Duration)
+	for track, files := range source.files {
+		end := a.getFileCursor(source, track).end
+		index := slices.IndexFunc(files, func(file trackPart) bool {
+			followsHole := file.followsMissingFile() && file.start-end > minAudioSpan
+			end = max(end, file.getEnd())
+			return followsHole
+		})
+		switch {
+		case index < 0 || a.embedsAudio:
+		case source.isShort || source.isLast:
+			withheldTracks = append(withheldTracks, track)
+		default:
+			for _, file := range files[index:] {
+				file.isPostponed = true
+				a.aligner.queueAudio(a.arrivalTime, file)
+			}
+			source.files[track], source.holeEnds[track] = files[:index], files[index].start
+		}
+	}
+	return withheldTracks
+}
+
+// withholdFiles turns the track's files in submission into gaps, and keeps them as late files.
+func (g *fileGaps) withholdFiles(submission *publisher.Submission) {
+	files, track := g.slot.files[g.path], &submission.Tracks[g.trackIndex]
+	track.Files, g.lateFiles = slices.Clone(track.Files), make([]trackPart, len(track.Files))
+	for index := range track.Files {
+		if file := &track.Files[index]; file.Length > 0 {
+			g.lateFiles[index], files, file.Length, file.Keys = files[0], files[1:], 0, ""
+		}
+	}
+	track.InitLength, track.InitKeys, submission.Segments[len(submission.Renditions)+g.trackIndex] = 0, "", nil
+	g.track = *track
+}
+
+func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publisher.Submission, withheldTracks []string) {
 	a.fileGaps = slices.DeleteFunc(a.fileGaps, func(gaps *fileGaps) bool {
-		return gaps.deadline.IsZero() && !slices.Contains(a.aligner.slots, gaps.slot)
+		return gaps.deadline.IsZero() && !slices.Contains(a.aligner.slots, gaps.owner)
 	})
+	owner := source
+	if source.isRemainder {
+		owner = a.aligner.slots[len(a.aligner.slots)-1]
+	}
 	for index, track := range submission.Tracks {
 		if !slices.ContainsFunc(track.Files, func(file media.File) bool { return file.Length == 0 }) {
 			continue
 		}
-		added := &fileGaps{slot: source, path: tracks.Alternates[index].Path, trackIndex: index, track: track}
+		added := &fileGaps{slot: source, owner: owner, path: tracks.Alternates[index].Path, trackIndex: index, track: track}
 		if submission.Segments[len(submission.Renditions)+index] == nil {
 			added.lateFiles = make([]trackPart, len(track.Files))
+		} else if slices.Contains(withheldTracks, added.path) {
+			added.withholdFiles(submission)
+			added.deadline = source.creationTime.Add(maxLateness)
 		}
 		a.fileGaps = append(a.fileGaps, added)
 	}
@@ -47,15 +94,16 @@ func (a *assembler) fillAudioGaps(now time.Time, whole trackPart) []trackPart {
 }
 
 // takeLateAudio reports whether viewers have been given a gap for the time of file, which no later entry may then list again.
-func (a *assembler) takeLateAudio(now time.Time, file trackPart) bool {
+func (a *assembler) takeLateAudio(now time.Time, file trackPart) (hasGap bool) {
 	// Multiplexed audio has no playlist, and a fragment of a few frames is within the tolerance of one.
 	if a.embedsAudio || file.duration <= minAudioSpan {
 		return false
 	}
-	// An encrypted file cannot be split, so it fits no gap if the track's files outlast an entry.
-	if file.isEncrypted() && file.uploadInterval > getMaxDuration(a.aligner.targetDuration) {
+	// An encrypted file cannot be split, so one that outlasts the gaps follows them.
+	if file.isEncrypted() && file.uploadInterval > getMaxDuration(a.aligner.targetDuration) && file.period == a.aligner.period && file.getEnd() > a.fileCursors[file.track].end+minAudioSpan {
 		return false
 	}
+	// Several groups can name the file's playlist.
 	for _, gaps := range a.fileGaps {
 		offset := file.start + file.duration/2 - gaps.slot.start
 		index := slices.IndexFunc(gaps.track.Files, func(gap media.File) bool {
@@ -64,20 +112,20 @@ func (a *assembler) takeLateAudio(now time.Time, file trackPart) bool {
 		if gaps.path != file.track || gaps.slot.period != file.period || index < 0 {
 			continue
 		}
+		hasGap = true
 		cursor := a.fileCursors[file.track]
 		cursor.hasLateFile, cursor.uploadInterval = true, file.uploadInterval
 		a.fileCursors[file.track] = cursor
 		if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
 			a.aligner.hasLostAudio = true
-			return true
+			continue
 		}
 		gaps.lateFiles[index], gaps.deadline = file, now
 		if slices.ContainsFunc(gaps.lateFiles, func(late trackPart) bool { return late.clip == nil }) {
-			gaps.deadline = now.Add(file.duration * 3 / 2)
+			gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
 		}
-		return true
 	}
-	return false
+	return hasGap
 }
 
 // submitLateAudio submits the late files that are due at now.

@@ -98,10 +98,28 @@ func TestLateSegmentOfAnyDurationFindsItsGap(t *testing.T) {
 	}
 }
 
-func TestFirstSegmentThatIsOvertakenIsNamed(t *testing.T) {
+func TestOvertakenSegmentOfALongBurstIsSaved(t *testing.T) {
+	for name, testCase := range map[string]struct{ segmentCount, delayedIndex int }{"first of 3": {3, 0}, "first of 60": {60, 0}, "fifth of 60": {60, 4}} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			segments := cutPeriod("p", 0, testCase.segmentCount*segmentTicks)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "v"})
+			for index := range uploads {
+				uploads[index].offset = 0
+			}
+			source.pushUploads(delayUpload(uploads, fmt.Sprintf("v/%d.seg", testCase.delayedIndex), 2*maxUploadSkew))
+			source.checkLabels(joinNames(segments), "v")
+		})
+	}
+}
+
+func TestFirstSegmentThatIsOvertakenIsSavedOrNamed(t *testing.T) {
 	runScheduled(t, "3 s", func(t *testing.T, source *encoder) {
-		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v"}), "v/0.seg", 3*time.Second))
-		if source.checkLabels("|p1 p2 p3 p4 p5", "v"); len(source.getStatus().Omissions) != 1 {
+		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v"}, testTrack{name: "a"}), "v/0.seg", 3*time.Second))
+		source.checkLabels("|p0 p1 p2 p3 p4 p5", "v", "a")
+	})
+	runScheduled(t, "after the timeout", func(t *testing.T, source *encoder) {
+		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 112), testTrack{name: "v"}), "v/0.seg", predecessorTimeout+time.Millisecond))
+		if source.checkLabels("|p1 p2 p3 p4 p5 p6", "v"); len(source.getStatus().Omissions) != 1 {
 			t.Errorf("the status names %q, expected the segment", source.getStatus().Omissions)
 		}
 	})
@@ -194,4 +212,77 @@ func TestUploadBeginsWhileItsChannelIsLocked(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("beginUpload waits for the channel's mutex")
 	}
+}
+
+// checkAudioFiles requires each of segments once and in order, in a playlist of their total duration without gaps.
+func (e *encoder) checkAudioFiles(segments []testSegment) {
+	e.t.Helper()
+	var expected []string
+	var missing time.Duration
+	for _, segment := range segments {
+		expected, missing = append(expected, segment.name), missing+time.Duration(segment.tickCount)*tick
+	}
+	gapCount := 0
+	for _, entry := range e.sink.listSubmissions() {
+		gapCount += entry.Tracks[0].CountFiles()
+		for _, file := range entry.Tracks[0].Files {
+			missing, gapCount = missing-file.Duration, gapCount-min(1, file.Length)
+		}
+	}
+	names := strings.FieldsFunc(e.formatLabels("a"), func(character rune) bool { return strings.ContainsRune(" |+-", character) })
+	if !slices.Equal(names, expected) || missing.Abs() > audioEndTolerance || gapCount > 0 {
+		e.t.Errorf("the audio is %q with %d gaps and lacks %v, expected %q", e.formatLabels("a"), gapCount, missing, expected)
+	}
+}
+
+func TestLateAudioFileIsSavedAtAnyPosition(t *testing.T) {
+	segments := splicePeriods(cutPeriod("p", 8000, 70), cutPeriod("x", 0, 48), cutPeriod("q", 8400, 70))
+	for index := range segments {
+		for _, delay := range []time.Duration{time.Second, 3500 * time.Millisecond, 7 * time.Second} {
+			for _, isEncrypted := range []bool{false, true} {
+				runScheduled(t, fmt.Sprint(segments[index].name, " by ", delay, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+					uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", isEncrypted: isEncrypted, isEnded: true})
+					source.pushUploads(delayUpload(uploads, fmt.Sprintf("a/%d.seg", index), delay))
+					source.checkAudioFiles(segments)
+				})
+			}
+		}
+	}
+}
+
+func TestAudioThatTrailsTheVideoIsSavedThroughSplicesAndTheEnd(t *testing.T) {
+	for name, segments := range map[string][]testSegment{
+		"plain": cutPeriod("p", 0, 128), "spliced": splicePeriods(cutPeriod("p", 8000, 70), cutPeriod("x", 0, 48), cutPeriod("q", 8400, 70)),
+	} {
+		for _, delay := range []time.Duration{time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second} {
+			for _, isEncrypted := range []bool{false, true} {
+				runScheduled(t, fmt.Sprint(name, " by ", delay, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+					source.pushUploads(scheduleBroadcast(t, segments,
+						testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", delay: delay, isEncrypted: isEncrypted, isEnded: true}))
+					if source.checkAudioFiles(segments); name == "plain" {
+						source.checkLabels(joinNames(segments), "v")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestLongEncryptedAudioFilesKeepTheVideosDuration(t *testing.T) {
+	files := []testSegment{{"p0", 0, 48, ""}, {"p1", 48, 48, ""}, {"x0", 96, 48, discontinuityTag}, {"x1", 144, 48, ""}}
+	for _, delay := range []time.Duration{0, time.Second, 3 * time.Second} {
+		runScheduled(t, delay, func(t *testing.T, source *encoder) {
+			video, audio := testTrack{name: "v", isEncrypted: true, isEnded: true}, testTrack{name: "a", delay: delay, isEncrypted: true, isEnded: true}
+			source.pushUploads([]timedUpload{{0, "master.m3u8", formatMultivariant(video, audio)}},
+				video.scheduleUploads(t, splicePeriods(cutPeriod("p", 0, 96), cutPeriod("x", 0, 96))), audio.scheduleUploads(t, files))
+			source.checkAudioFiles(files)
+		})
+	}
+}
+
+func TestLateCueBeforeASpliceIsSaved(t *testing.T) {
+	runScheduled(t, "1 s", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 48), cutPeriod("x", 0, 48)), testTrack{name: "v"}, testTrack{name: "s", delay: time.Second})[:23])
+		source.checkLabels("|- p0 p1 p2 |- x0 x1", "s")
+	})
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// maxRetryDelay is how long after the last segment of a stream a repeated file counts as a retry.
-const maxRetryDelay = 2 * time.Minute
+const (
+	// maxRetryDelay is how long after the last segment of a stream a repeated file counts as a retry.
+	maxRetryDelay = 2 * time.Minute
+	// predecessorTimeout bounds the wait for which needsPredecessor asks.
+	predecessorTimeout = 5 * time.Second
+)
 
 // listing is what the last playlist that had a segment's path said about it.
 type listing struct {
@@ -55,10 +59,39 @@ func (l *listing) mayOvertakeFirstFile(arrivalTime time.Time) bool {
 	return isBurst && clock.beginsStream && clock.expectedSequence == 0 && !l.beginsPlaylist
 }
 
+// needsPredecessor reports whether a missing earlier file would find no entry once listed has passed it: no entry can
+// precede a stream's first, and a long burst outruns the aligner's slots. The wait ends before pending is full.
+func (c *catalog) needsPredecessor(listed listing) bool {
+	clock, tracks := listed.clock, c.findLadder(listed.track)
+	if c.isNearlyFull {
+		return false
+	} else if clock.expectedSequence > 0 {
+		return listed.sequence > clock.expectedSequence && clock.nextSequence > clock.expectedSequence+maxSlotCount/2 &&
+			clock.updateTime.Sub(clock.useTime) < predecessorTimeout
+	}
+	for track, other := range c.clocks {
+		if (tracks.isEmpty() || tracks.hasVariant(track)) && other.useTime.After(clock.beginTime.Add(-listed.duration/2)) {
+			return false
+		}
+	}
+	return clock.hasFirstVersion && !listed.beginsPlaylist && (tracks.isEmpty() || tracks.hasVariant(listed.track))
+}
+
+// findNextListing returns the listed duration of the file that track has yet to send, or 0. isEnded means that none will follow.
+func (c *catalog) findNextListing(track string) (duration time.Duration, isEnded bool) {
+	clock := c.clocks[track]
+	for _, listed := range c.listings {
+		if listed.clock == clock && listed.sequence == clock.expectedSequence {
+			return listed.duration, false
+		}
+	}
+	return 0, clock != nil && clock.isEnded
+}
+
 // listSkipped returns the consecutive listings before listed that follow the last file of its playlist.
 func (c *catalog) listSkipped(listed listing) (skipped []listedSegment) {
 	expected := listed.clock.expectedSequence
-	if expected == 0 || listed.sequence <= expected {
+	if expected == 0 && !listed.clock.hasFirstVersion || listed.sequence <= expected {
 		return nil
 	}
 	earlier := make(map[uint64]listedSegment)
@@ -81,6 +114,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 	}
 	clock, startOffset, wasOpaque := c.findClock(updateTime, track, segments)
 	last := segments[len(segments)-1]
+	clock.hasFirstVersion = clock.hasFirstVersion || len(segments) == 1
 	isOutdated = c.listings[last.path].clock == clock && c.listings[last.path].sequence == last.sequence && last.sequence < clock.nextSequence
 	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
 	var dateRanges []string

@@ -66,11 +66,14 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 		last.period = s.period - 1
 	}
 	part.period, part.spliceCount = last.period, last.spliceCount
-	if isKnown {
+	switch {
+	case isKnown:
 		s.continueTrack(segment, last)
-	} else if part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() && !s.hasForwardSplice() {
+	case part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() && !s.hasForwardSplice():
 		// The publisher has started at a splice, which other tracks may not have reached.
 		part.period = 1
+	case len(segment.skipped) > 0 && segment.skipped[0].beginsPlaylist && !s.isLead(segment):
+		placeSkipped(part, segment.skipped, 0, part.period)
 	}
 }
 

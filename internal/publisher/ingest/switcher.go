@@ -500,7 +500,7 @@ func (s *switcher) takeOver(now time.Time) {
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0
-		s.discardQueuedMedia(isBackup)
+		s.discardQueuedMedia(now, isBackup)
 		s.markCommonOutage(now, first.parsedSegment)
 	}
 	for _, runs := range s.runs {
@@ -536,9 +536,10 @@ func (s *switcher) markCommonOutage(now time.Time, first *parsedSegment) {
 }
 
 // discardQueuedMedia drops the audio and cues for which the previous encoder has sent no video. A backup has the same content.
-func (s *switcher) discardQueuedMedia(isBackup bool) {
+func (s *switcher) discardQueuedMedia(now time.Time, isBackup bool) {
 	omissions := s.assembler.omissions
 	if s.assembler.aligner.findPendingSlot() == nil {
+		s.assembler.submitRemainders(now, nil)
 		s.assembler.discardCues(s.leadTime.Add(maxUploadSkew))
 	}
 	if isBackup {

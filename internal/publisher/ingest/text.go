@@ -124,7 +124,9 @@ func (q *textQueue) recordSlot(target *slot) {
 
 // takeSegment returns the cues that begin before the end of target and have not been sent or last into it.
 func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
-	q.recordSlot(target)
+	if !target.isRemainder {
+		q.recordSlot(target)
+	}
 	end := target.start + target.duration
 	if q.format.Container == media.ContainerFMP4 {
 		// A fragment belongs to the slot that it mostly overlaps.
@@ -174,10 +176,12 @@ func (q *textQueue) removeSentCues() {
 // a cue from before that splice has arrived too late, and would be shown over other video.
 func (q *textQueue) removeEarlierPeriod(first *slot) bool {
 	count := len(q.cues)
-	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool {
-		return first.isMarked && cue.spliceCount <= q.videoSpliceCount && cue.spliceCount < q.spliceCount && cue.End > first.start
-	})
+	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return q.isFromEarlierPeriod(cue, first) })
 	return len(q.cues) < count
+}
+
+func (q *textQueue) isFromEarlierPeriod(cue queuedCue, first *slot) bool {
+	return first.isMarked && cue.spliceCount <= q.videoSpliceCount && cue.spliceCount < q.spliceCount && cue.End > first.start
 }
 
 // discardCues removes the cues of every track that have arrived until lastTime, because their encoder's video has ended.

@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// fileCursor is how far the submitted files of a track reach.
+type fileCursor struct {
+	epoch int
+	// uploadDuration is that of the last file, or 0 after a gap.
+	end, uploadDuration time.Duration
+	initSection         []byte
+	initKeys            string
+	// uploadInterval is that of the last file, which can be one part of its upload, or 0 after a gap.
+	uploadInterval time.Duration
+	// gapDuration is that of the encoder's files, so that each late one finds a gap of its own.
+	gapDuration time.Duration
+	// hasLateFile means that the track has not paused since the last slot, but is behind.
+	hasLateFile bool
+	// hasGap means that a gap has followed the last file.
+	hasGap bool
+	// fileInterval is the last uploadInterval of any epoch, or 0 before the track's first file.
+	fileInterval time.Duration
+}
+
+// getFileCursor returns the cursor of track before target.
+func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
+	if cursor, ok := a.fileCursors[track]; ok && cursor.epoch == target.epoch {
+		return cursor
+	}
+	return fileCursor{epoch: target.epoch, end: target.start, fileInterval: a.fileCursors[track].fileInterval}
+}
+
+func (a *assembler) hasLongEncryptedFiles(source *slot, cursor fileCursor) bool {
+	return a.hasEncryptedMedia && cursor.fileInterval > getMaxDuration(source.targetDuration)
+}
+
+// getOverdueEnd returns the time up to which a track without a file in source gets gaps, if any.
+func (a *assembler) getOverdueEnd(source *slot, track string, cursor fileCursor) (end time.Duration, isOverdue bool) {
+	listedDuration, isEnded := a.catalog.findNextListing(track)
+	switch missing := source.getEnd() - cursor.end; {
+	case source.isLast && !isEnded, source.isShort && listedDuration > 0 && (missing-listedDuration).Abs() < audioEndTolerance:
+		// The next entry, if any, probably has other timestamps.
+		return source.getEnd(), missing > minAudioSpan
+	case a.hasEncryptedMedia && cursor.fileInterval == 0:
+		// An encrypted file cannot be split, so it fits no gaps if it outlasts an entry.
+		return source.getEnd(), source.start-cursor.end > videoTimeout
+	case a.hasLongEncryptedFiles(source, cursor):
+		return cursor.end + cursor.fileInterval, source.start-cursor.end >= cursor.fileInterval+source.targetDuration
+	default:
+		// A file that is less than one entry overdue is expected in the next.
+		return source.getEnd(), !cursor.hasLateFile && source.start-cursor.end >= max(cursor.uploadDuration, cursor.uploadInterval)-minAudioSpan
+	}
+}
+
+// encodeFiles describes the slot's files of the track at path in track, and returns their segment.
+func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (segment []byte) {
+	cursor, files := a.getFileCursor(source, path), source.files[path]
+	for index, file := range files {
+		data, initLength, err := a.encodeClip(path, file.clip)
+		if a.recordError(path, err); err != nil {
+			continue
+		}
+		if segment == nil {
+			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
+		}
+		a.appendFileGaps(source, &cursor, track, file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
+		// Gaps already list the beginning of a late file that cannot be split.
+		if overlap := cursor.end - file.start; file.isEncrypted() && cursor.hasGap && overlap > minAudioSpan && overlap < file.duration {
+			file.start, file.duration = cursor.end, file.duration-overlap
+		}
+		cursor.hasGap, cursor.fileInterval = false, min(cmp.Or(file.usualDuration, file.uploadInterval), maxTargetDuration)
+		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
+		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
+		if cursor.uploadInterval = file.uploadInterval; file.usualDuration > minAudioSpan && file.usualDuration <= getMaxDuration(source.targetDuration) {
+			cursor.gapDuration = file.usualDuration
+		}
+	}
+	gapEnd, isOverdue := a.getOverdueEnd(source, path, cursor)
+	if holeEnd, hasHole := source.holeEnds[path]; hasHole {
+		gapEnd, isOverdue = holeEnd, true
+	}
+	if segment == nil && isOverdue {
+		a.appendFileGaps(source, &cursor, track, gapEnd, media.MaxFileCount)
+		cursor.end = max(cursor.end, gapEnd)
+	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
+		segment, track.IsDeferred = cursor.initSection, true
+	}
+	cursor.hasLateFile = false
+	a.fileCursors[path] = cursor
+	return segment
+}
+
+// appendFileGaps covers the time from cursor to end with at most freeCount gaps.
+func (a *assembler) appendFileGaps(source *slot, cursor *fileCursor, track *media.Track, end time.Duration, freeCount int) {
+	for ; freeCount > 0 && end-cursor.end > minAudioSpan; freeCount-- {
+		usual := cmp.Or(cursor.gapDuration, source.targetDuration)
+		maxDuration := getMaxDuration(source.targetDuration)
+		if a.hasLongEncryptedFiles(source, *cursor) {
+			usual, maxDuration = cursor.fileInterval, getMaxDuration(cursor.fileInterval)
+		}
+		gapCount := min(max(1, int((end-cursor.end).Round(usual)/usual)), freeCount)
+		gap := media.File{StartOffset: cursor.end - source.start, Duration: min((end-cursor.end)/time.Duration(gapCount), maxDuration)}
+		// The last file before a splice or the end is short, and needs a gap of its own.
+		if (source.isShort || source.isLast) && freeCount > 1 && end-cursor.end > usual+minAudioSpan {
+			gap.Duration = usual
+		}
+		cursor.hasGap, cursor.fileInterval = true, cmp.Or(cursor.fileInterval, usual)
+		track.Files, cursor.end, cursor.uploadDuration, cursor.uploadInterval = append(track.Files, gap), cursor.end+gap.Duration, 0, 0
+	}
+}
