@@ -43,6 +43,7 @@ var (
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
 	playerDirectory   = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
+	isMachineIdle     = flag.Bool("idle-machine", false, "no other test runs beside the short form, so a saturated machine excuses nothing")
 	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
 	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )
@@ -137,13 +138,15 @@ func rerunInNamespaces(t *testing.T) {
 	requireSuccess(t, child.Wait())
 }
 
-// checkRecord fails on every violation. Only the short form, which shares its cores with other tests,
-// passes a missed time bound, and only if the machine was measured to be saturated or to stall for long enough.
+// checkRecord fails on every violation. The short form shares its cores with other tests, so it is skipped if it missed only
+// time bounds, and the machine was measured to be saturated or to stall for long enough.
 func checkRecord(t *testing.T, run *record.Record) {
 	result := check.CheckRecord(run)
+	var inconclusiveCount int
 	for _, violation := range result.Violations {
-		isInconclusive := violation.IsExplainedByScheduling() || violation.IsTimeBound() && result.DelayedShare >= saturatedShare
+		isInconclusive := violation.IsExplainedByScheduling() || violation.IsTimeBound() && result.DelayedShare >= saturatedShare && !*isMachineIdle
 		if isInconclusive && !isLongForm() {
+			inconclusiveCount++
 			t.Logf("inconclusive: %s", violation)
 		} else {
 			t.Error(violation)
@@ -159,6 +162,9 @@ func checkRecord(t *testing.T, run *record.Record) {
 		for _, name := range result.ListMissingHostCases(*playerDirectory != "") {
 			t.Errorf("check %s had no case to evaluate", name)
 		}
+	}
+	if inconclusiveCount > 0 {
+		t.Skipf("the machine was too busy to judge %d missed time bounds", inconclusiveCount)
 	}
 }
 

@@ -76,9 +76,11 @@ func (c *checker) checkTracks(session *record.Session) {
 	}
 }
 
-// checkBrowserPeriod evaluates failover on the segments that reach the page, and silence and lag on its picture.
+// checkBrowserPeriod evaluates moves and skips on the segments that reach the page, and silence and lag on its picture.
 func (c *checker) checkBrowserPeriod(session *record.Session) {
 	c.checkFailover(session)
+	c.checkBystander(session)
+	c.checkContinuity(session)
 	c.checkLiveLag(session)
 	c.checkPicture(session)
 

@@ -134,10 +134,12 @@ func addEgress(run *record.Record, utilization float64) {
 	}
 }
 
-// resumeWithOldSegment freezes the viewer from 11 s to 15 s, and then plays sequence number 5 until a jump at jumpTime.
+// resumeWithOldSegment freezes the viewer of a lossy edge from 11 s to 15 s, and then plays sequence number 5 until a jump at jumpTime.
 // No acknowledgement follows within 1 s.
 func resumeWithOldSegment(run *record.Record, jumpTime time.Duration) {
 	addFault(run, record.RolePublisher, "publisher-1")
+	addFault(run, record.RoleEdge, "edge-1")
+	run.Faults[1].Kind = record.FaultPacketLoss
 	for index := range run.Uploads[8:] {
 		run.Uploads[8+index].Time = max(14*time.Second, getSavedTime(uint64(7+index)))
 	}

@@ -9,8 +9,6 @@ import (
 const (
 	// egressWindow is one segment of the campaign. The requests that an edge sends to other nodes are under 1% of it.
 	egressWindow = 2 * time.Second
-	// maxEgressBurst is the sending time that an idle edge may have saved up.
-	maxEgressBurst = 50 * time.Millisecond
 	// busyUtilization is the share of the capacity from which a window counts as a case.
 	busyUtilization = 0.7
 )
@@ -41,8 +39,8 @@ func (c *checker) checkEgress() {
 			if window.utilization >= busyUtilization {
 				c.CaseCounts[Egress]++
 			}
-			if window.utilization > 1+float64(maxEgressBurst)/float64(window.End-window.Start) {
-				c.addViolation(Egress, window.End, "%s sent %.2f times its capacity since %.2fs", edge, window.utilization, window.Start.Seconds())
+			if window.utilization > 1 {
+				c.addViolation(Egress, window.End, "%s sent %.3f times its capacity since %.2fs", edge, window.utilization, window.Start.Seconds())
 			}
 		}
 	}

@@ -55,6 +55,7 @@ func TestRebalancingNeedsAReasonAndHasNoCost(t *testing.T) {
 	violation := []string{check.Rebalancing}
 	runRecordCases(t, []recordCase{
 		{"source is idle", moveWithinRegion, violation},
+		{"source is at 81%", applyAll(moveWithinRegion, func(run *record.Record) { addEgress(run, 0.81) }), violation},
 		{"source is full", applyAll(moveWithinRegion, func(run *record.Record) { addEgress(run, 0.9) }), nil},
 		{"another edge has just died", applyAll(moveWithinRegion, func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3") }), violation},
 		{"stall", applyAll(stall, move), violation},
@@ -120,4 +121,32 @@ func TestSlowReaderKeepsItsOrder(t *testing.T) {
 		{"pause", readSlowly, nil},
 		{"unmarked skip", applyAll(readSlowly, deleteSegment), []string{check.Order}},
 	})
+}
+
+func TestFaultOfAnotherEdgeExcusesNoViewer(t *testing.T) {
+	killOtherEdge := func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3") }
+	freezeViewer := func(run *record.Record) {
+		addFault(run, record.RolePublisher, "publisher-1")
+		session := run.Sessions[0]
+		session.Events, session.End = session.Events[:5], 20*time.Second
+		for now := 11 * time.Second; now < session.End; now += 4 * time.Second {
+			session.Events = append(session.Events, record.Event{Time: now, Type: record.EventLate, Edge: "edge-1"})
+		}
+	}
+	useHLS := editSession(func(session *record.Session) {
+		session.Host, session.Transport = record.HostSteeredHLS, record.TransportHLS
+	})
+	runRecordCases(t, []recordCase{
+		{"frozen viewer", applyAll(killOtherEdge, freezeViewer), []string{check.LiveLag}},
+		{"lossy viewer", applyAll(killOtherEdge, moveViewer, editSession(func(session *record.Session) { session.IsLossy = true })), []string{check.Bystander}},
+		{"page", applyAll(showPicture(func(time.Duration) time.Duration { return time.Second }), killOtherEdge, moveViewer), []string{check.Bystander}},
+		{"HLS player", applyAll(useHLS, killOtherEdge, moveViewer), []string{check.Bystander}},
+	})
+}
+
+func TestEgressHasNoAllowance(t *testing.T) {
+	runRecordCases(t, []recordCase{{"1% in one window", func(run *record.Record) {
+		addEgress(run, 1.01)
+		run.EgressSamples["edge-1"] = run.EgressSamples["edge-1"][:3]
+	}, []string{check.Egress}}})
 }

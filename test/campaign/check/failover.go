@@ -95,18 +95,17 @@ func isSingleShieldStop(faults []record.Fault) bool {
 	return len(faults) == 1 && faults[0].Role == record.RoleShield && (faults[0].Kind.EndsProcess() || faults[0].Kind == record.FaultPause)
 }
 
-// checkBystander requires that a playing viewer on a clean link stays on its edge, unless that
+// checkBystander requires that a playing viewer stays on its edge, unless that
 // edge is faulty or a fault of a shield or replica may have delayed it. checkRebalancing evaluates the other moves.
 func (c *checker) checkBystander(session *record.Session) {
-	if session.IsLossy {
-		return
-	}
 	segments := listEvents(session, record.EventSegment)
 	for index := 1; index < len(segments); index++ {
 		previous, next := segments[index-1], segments[index]
 		period := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: next.Time}
 		faults, edge := c.listFaults(period), followRebalancing(session, previous.Edge, period)
-		if index == 1 && previous.Edge == record.SourceSteering {
+		isHLS := cmp.Or(next.Transport, session.Transport) == record.TransportHLS
+		// A page that changes its transport joins anew.
+		if previous.Edge == record.SourceSteering || previous.Transport != next.Transport {
 			continue
 		}
 		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
@@ -115,7 +114,8 @@ func (c *checker) checkBystander(session *record.Session) {
 			continue
 		}
 		c.CaseCounts[Bystander]++
-		if next.Edge != edge && next.Edge != previous.Edge {
+		// An HLS player is not told the reason for its move.
+		if next.Edge != edge && next.Edge != previous.Edge && (!isHLS || !c.hasRebalancingReason(session, edge, next)) {
 			c.addTimeViolation(Bystander, period, failureDetectionTime,
 				"%s moved from %s to %s under faults %v", describeSession(session), edge, next.Edge, faults)
 		}

@@ -128,6 +128,7 @@ func (c *checker) checkPlayback(session *record.Session) {
 	if session.Transport != record.TransportHLS || session.Host == record.HostSteeredHLS {
 		c.checkFailover(session)
 		c.checkContinuity(session)
+		c.checkBystander(session)
 	}
 	// An unmodified HLS player has its own playhead and notices.
 	if session.Transport != record.TransportHLS {
@@ -136,7 +137,6 @@ func (c *checker) checkPlayback(session *record.Session) {
 		c.checkSpeed(session)
 		c.checkTokens(session)
 		c.checkSeeks(session)
-		c.checkBystander(session)
 		c.checkRebalancing(session)
 	}
 }

@@ -55,8 +55,8 @@ func listPlayedMedia(session *record.Session) []record.Event {
 	return listEvents(session, record.EventSegment)
 }
 
-// checkLiveLag requires that, maxNoticeTime after each acknowledgement and each delivered segment, a playing live viewer is at most
-// maxLagSegments behind the live point of that earlier instant. A frozen viewer is evaluated by checkSilence, and again when it resumes.
+// checkLiveLag requires that, maxNoticeTime after each acknowledgement and each delivered segment, a live viewer is at most
+// maxLagSegments behind the live point of that earlier instant.
 func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return
@@ -74,7 +74,7 @@ func (c *checker) checkLiveLag(session *record.Session) {
 		for ; len(events) > 0 && events[0].Time <= now; events = events[1:] {
 			head.applyEvent(events[0])
 		}
-		if head.advanceTo(now); !head.hasStarted || head.isFrozen || now > session.End {
+		if head.advanceTo(now); !head.hasStarted || head.isFrozen && c.lacksSupply(session, now) || now > session.End {
 			continue
 		}
 		c.CaseCounts[LiveLag]++
@@ -89,6 +89,24 @@ func (c *checker) checkLiveLag(session *record.Session) {
 				"%s played %v behind the end of segment %d", describeSession(session), lag.Round(time.Millisecond), newestSequence)
 		}
 	}
+}
+
+// lacksSupply reports whether, in the last maxRecoveryTime, the viewer may have had no working edge to learn the live point from.
+// checkFailover and checkProgress bound that wait, and checkLiveLag applies again when the viewer resumes.
+func (c *checker) lacksSupply(session *record.Session, now time.Duration) bool {
+	period := record.Interval{Start: now - maxRecoveryTime, End: now}
+	faults := c.listFaults(period)
+	var edges []string
+	for _, event := range listEvents(session, record.EventSegment, record.EventEdge) {
+		if event.Type == record.EventSegment && event.Time < period.Start {
+			edges = edges[:0]
+		}
+		if event.Time <= now {
+			edges = append(edges, event.Edge)
+		}
+	}
+	return c.isOverloaded(period) || hasRepeatedRole(faults) || exceedsHostLimits(session, faults) ||
+		slices.ContainsFunc(faults, func(fault record.Fault) bool { return slices.Contains(edges, fault.Node) })
 }
 
 // listLagInstants returns, in order, the times at which the live point moved or the viewer may have resumed.

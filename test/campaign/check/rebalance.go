@@ -19,7 +19,7 @@ const (
 	// minStallTime exceeds the rounding of the play times that a host reports.
 	minStallTime = 10 * time.Millisecond
 	// fullUtilization is what an edge sends at a demand of 95% of its capacity, if its segments are 15% below their nominal size.
-	fullUtilization = 0.8
+	fullUtilization = 0.9
 )
 
 // deaths lists the faults after which neither steering nor viewers hear from an edge.
