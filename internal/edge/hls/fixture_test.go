@@ -194,9 +194,9 @@ func (e *testEdge) sendRequest(ticket, target string, fields ...string) *httptes
 	return recorder
 }
 
-func (e *testEdge) expectStatus(ticket, target string, expected int) *httptest.ResponseRecorder {
+func (e *testEdge) expectStatus(ticket, target string, expected int, fields ...string) *httptest.ResponseRecorder {
 	e.t.Helper()
-	response := e.sendRequest(ticket, target)
+	response := e.sendRequest(ticket, target, fields...)
 	if response.Code != expected {
 		e.t.Errorf("GET %s: status %d, expected %d; body %.80q", target, response.Code, expected, response.Body)
 	}
@@ -206,9 +206,9 @@ func (e *testEdge) expectStatus(ticket, target string, expected int) *httptest.R
 	return response
 }
 
-func (e *testEdge) getText(ticket, target string) string {
+func (e *testEdge) getText(ticket, target string, fields ...string) string {
 	e.t.Helper()
-	response := e.expectStatus(ticket, target, http.StatusOK)
+	response := e.expectStatus(ticket, target, http.StatusOK, fields...)
 	if response.Header().Get("Content-Encoding") != "gzip" {
 		return response.Body.String()
 	}

@@ -77,7 +77,10 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 		slot := entry.Sequence % feed.WindowLength
 		if entry.Sequence > l.newestSequence {
 			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
-			if s.canSubstitute {
+			if s.canSubstitute && player.CanChangeInit && player.CanFailOver {
+				// hls.js takes a gap for an error of its variant, and never returns to that.
+				l.substitutes[slot] = uint8(hlsformat.ChooseGapSubstitute(window[:index+1], variantIndex, maxIndex))
+			} else if s.canSubstitute {
 				l.substitutes[slot] = uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex))
 			}
 		}

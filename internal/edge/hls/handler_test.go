@@ -51,8 +51,8 @@ func TestPlaylistsAgreeAcrossEdgesAndRenditions(t *testing.T) {
 			{"0/live.m3u8", 75, 0}, {"1/live.m3u8", 75, 2}, {"2/live.m3u8", 75, 2},
 			{"0/replay.m3u8", 20, 0}, {"1/replay.m3u8", 20, 2}, {"2/replay.m3u8", 20, 0},
 		} {
-			text := oldEdge.getText(oldEdge.issueTicket(), test.target)
-			if other := newEdge.getText(newEdge.issueTicket(), test.target); other != text {
+			text := oldEdge.getText(oldEdge.issueTicket(), test.target, "Origin", "")
+			if other := newEdge.getText(newEdge.issueTicket(), test.target, "Origin", ""); other != text {
 				t.Errorf("%s differs between edges:\n%s\n%s", test.target, text, other)
 			}
 			_, afterDiscontinuity, _ := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -79,7 +80,14 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 			return viewerhttp.Text{}, errNotFound
 		}
 		playlist.SetReplayEntries(history, startIndex)
+		playhead := time.Since(time.Unix(r.file.Epoch, 0))
+		if r.file.Epoch != 0 {
+			playlist.Entries = playlist.Entries[max(0, hlsformat.FindPosition(playlist.Entries, playhead)-media.MaxLiveLagSegments):]
+		}
 		playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
+		if r.file.Epoch != 0 {
+			playlist.ClipToPlayhead(playhead, media.MaxLiveLagSegments)
+		}
 	}
 	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
 }

@@ -58,11 +58,11 @@ func startEdgeWithCDN(t *testing.T, source *feedtest.Source) *testEdge {
 }
 
 // getPlacedPlaylist returns the multivariant playlist of a URL that was placed with query, and is opened after delay.
-func (e *testEdge) getPlacedPlaylist(query string, delay time.Duration) string {
+func (e *testEdge) getPlacedPlaylist(query string, delay time.Duration, fields ...string) string {
 	var placed hlsformat.Multivariant
 	placed.IssueTicket(e.cipher, &auth.Ticket{Channel: testChannel, IssuedAt: time.Now().Add(-delay), ExpiresAt: time.Now().Add(time.Minute)}, []wire.Candidate{{ID: primaryID, HTTPSHost: "primary.test"}})
 	_, target, _ := strings.Cut(placed.BuildPlacement().URL, placed.Ticket+"/")
-	return e.getText(placed.Ticket, target+"&"+query)
+	return e.getText(placed.Ticket, target+"&"+query, fields...)
 }
 
 // findReplayTarget returns the path and query of the lowest variant of multivariant on an edge.
@@ -190,14 +190,38 @@ func TestGapOfAnotherContainerDoesNotDivideTheReplay(t *testing.T) {
 	})
 }
 
+var chromiumFields = []string{"Sec-Fetch-Dest", "video", "User-Agent", "Chrome/156.0", "Accept-Encoding", ""}
+
 func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(8, media.ContainerMPEGTS), ampleCapacity)
 		ticket := edge.issueTicket()
-		for _, expected := range []string{"", " 6.ts 7.ts 8.ts"} {
-			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=11s", "Sec-Fetch-Dest", "video", "User-Agent", "Chrome/156.0", "Accept-Encoding", "")
-			expectListing(t, response.Body.String(), "OFFSET=-11.000 MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
+		for _, expected := range []string{"", " 6.ts", " 6.ts 7.ts", " 6.ts 7.ts 8.ts"} {
+			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=11s", chromiumFields...)
+			expectListing(t, startTagPattern.ReplaceAllString(response.Body.String(), ""), "MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+			// A reload of another variant does not block.
+			edge.sendRequest(ticket, "1/replay.m3u8?replay=11s", chromiumFields...)
+			time.Sleep(1500 * time.Millisecond)
+		}
+	})
+}
+
+var startTagPattern = regexp.MustCompile("#EXT-X-START.*\n")
+
+func TestReplayOfChromiumOnTheCDNIsALiveWindowAtItsPlayhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		for range 3 {
+			appendStream(source, media.ContainerMPEGTS, 1)
+		}
+		edge := startEdgeWithCDN(t, source)
+		edge.isDraining.Store(true)
+		path := findPullPath(edge.getPlacedPlaylist("replay=15s", 0, chromiumFields...))
+		edge.isDraining.Store(false)
+		for _, expected := range []string{"3 1.ts 2.ts 3.ts 5.ts", "5 3.ts 5.ts 6.ts 7.ts 9.ts", "8 7.ts 9.ts 10.ts 11.ts ENDLIST"} {
+			expectListing(t, edge.sendPull(path).Body.String(), "MEDIA-SEQUENCE:"+expected)
+			time.Sleep(3 * feedtest.SegmentDuration)
 		}
 	})
 }

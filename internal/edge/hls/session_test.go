@@ -125,6 +125,26 @@ func TestGapHasAnEmptyBody(t *testing.T) {
 	})
 }
 
+func TestScriptPlayerGetsALowerRenditionInPlaceOfAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		late := appendEntry(source, media.ContainerMPEGTS, 0, 1, 2)
+		appendEntry(source, media.ContainerMPEGTS, 0, 2)
+		appendEntry(source, media.ContainerMPEGTS, 0, 0, 1, 2)
+		// No segment shows the layout of rendition 2 after this discontinuity.
+		appendEntry(source, media.ContainerMPEGTS, 1, 2)
+		edge := startTestEdge(t, source, ampleCapacity)
+		const expected = "MEDIA-SEQUENCE:1 1.ts ../0/2.ts ../1/3.ts GAP 4.ts GAP 5.ts"
+		ticket := edge.issueTicket()
+		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, "2/live.m3u8"), ""), expected)
+		source.AddLateSegment(late, 2, []byte("late"))
+		synctest.Wait()
+		for _, ticket := range []string{ticket, edge.issueTicket()} {
+			expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, "2/live.m3u8"), ""), expected)
+		}
+	})
+}
+
 func TestVLCIsListedAGapOnlyWithTheMediaAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(1, media.ContainerMPEGTS)

@@ -18,7 +18,7 @@ type PlaylistVersion struct {
 	FirstEntry     *media.Entry
 	DefersGaps     bool
 	omitsEnds      bool
-	listedCount    int
+	hasEnded       bool
 	sequenceOffset uint64
 	// An entry's revision only increases, so these identify the listed entries.
 	firstSequence, lastSequence, revisionSum uint64
@@ -27,7 +27,7 @@ type PlaylistVersion struct {
 // ComputeVersion returns the version of p, without a FirstEntry.
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 	version := PlaylistVersion{
-		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, omitsEnds: p.OmitsEnds, listedCount: p.listedCount,
+		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
 		sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
 	for _, entry := range p.Entries {

@@ -67,6 +67,8 @@ type File struct {
 	HasStart bool
 	// LiveDiscontinuity is the discontinuity number of the newest entry at that player's join.
 	LiveDiscontinuity uint32
+	// Epoch, unless 0, is the Unix time at which that player would have played media time 0. Its playlist is a live window around its playhead.
+	Epoch int64
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -86,8 +88,8 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
 		file.Playlist, file.HasStart = ReplayPlaylist, true
-		_, _ = fmt.Sscanf(rest, "%d-%d", &file.Number, &file.LiveDiscontinuity) // After an error the names differ.
-		return file, name == formatReplayName(uint32(file.Number), file.LiveDiscontinuity)
+		_, _ = fmt.Sscanf(rest, "%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch) // After an invalid number the names differ.
+		return file, name == file.formatReplayName()
 	}
 	name, file.IsInit = strings.CutPrefix(name, initPrefix)
 	name, _, _ = strings.Cut(name, ".")
@@ -184,6 +186,13 @@ func FormatInitName(discontinuity uint32) string {
 	return initPrefix + strconv.FormatUint(uint64(discontinuity), 10) + ".mp4"
 }
 
-func formatReplayName(startDiscontinuity, liveDiscontinuity uint32) string {
-	return fmt.Sprintf("%s%d-%d.m3u8", replayPrefix, startDiscontinuity, liveDiscontinuity)
+func (f *File) formatReplayName() string {
+	switch {
+	case !f.HasStart:
+		return string(ReplayPlaylist)
+	case f.Epoch == 0:
+		return fmt.Sprintf("%s%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity)
+	default:
+		return fmt.Sprintf("%s%d-%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity, f.Epoch)
+	}
 }

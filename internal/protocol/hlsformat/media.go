@@ -66,8 +66,6 @@ type MediaPlaylist struct {
 
 	// hasEnded is set if the playlist cannot list the entry after Entries.
 	hasEnded bool
-	// listedCount, unless 0, is the number of Entries that the playlist lists. The others still count for its header.
-	listedCount int
 	// sequenceOffset is added to the first media sequence number.
 	sequenceOffset uint64
 }
@@ -118,9 +116,6 @@ func (p *MediaPlaylist) Render() []byte {
 }
 
 func (p *MediaPlaylist) listsEntry(index int) bool {
-	if p.listedCount > 0 && index >= p.listedCount {
-		return false
-	}
 	return !p.Entries[index].IsEnd || !p.OmitsEnds && index < len(p.Entries)-1
 }
 

@@ -1,7 +1,6 @@
 package hlsformat
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -64,8 +63,9 @@ type Multivariant struct {
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
-	// replayName is the name of a replay's media playlists on the CDN.
-	replayName string
+	// replayFile names a replay's media playlists on the CDN. replayPosition is the middle of its first entry.
+	replayFile     File
+	replayPosition time.Duration
 	// unlistedDuration is the media time between the end of a replay's media playlists and LiveEnd.
 	unlistedDuration time.Duration
 	isScript         bool
@@ -74,6 +74,9 @@ type Multivariant struct {
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.isScript = player.CanChangeInit
+	if player.IgnoresStart {
+		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()
+	}
 	if !player.CanFailOver && len(m.Edges) > 0 {
 		m.Edges, m.OverflowURL = m.Edges[:1], ""
 	}
@@ -112,7 +115,7 @@ func (m *Multivariant) formatOverflowTarget() string {
 	if m.ReplayOffset == 0 {
 		return string(LivePlaylist)
 	}
-	target := cmp.Or(m.replayName, string(ReplayPlaylist))
+	target := m.replayFile.formatReplayName()
 	if m.isScript {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
 		target += fmt.Sprintf("?start=%.3f", -m.getStartOffset().Seconds())

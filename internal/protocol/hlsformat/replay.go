@@ -30,12 +30,23 @@ func (p *MediaPlaylist) SetReplayEntries(history []*media.Entry, startIndex int)
 	p.Entries, p.hasEnded = history[first:next], next < len(history)
 }
 
-// ClipToStart makes a player that ignores EXT-X-START begin at position. Such a player begins at the first entry of a
-// playlist that has ended, and otherwise near the last, so the playlist stays short until hasStarted.
-func (p *MediaPlaylist) ClipToStart(position time.Duration, hasStarted bool) {
+// ClipToStart makes a player that ignores EXT-X-START begin at position, and reports whether it also needs ClipToPlayhead.
+// Such a player begins at the first entry of a playlist that has ended.
+func (p *MediaPlaylist) ClipToStart(position time.Duration) (isLive bool) {
 	p.Entries = p.Entries[FindPosition(p.Entries, position):]
-	if !hasStarted && !p.hasEnded && !p.Entries[len(p.Entries)-1].IsEnd {
-		p.listedCount = media.MaxLiveLagSegments
+	return !p.hasEnded && !p.Entries[len(p.Entries)-1].IsEnd
+}
+
+// ClipToPlayhead lists count entries from the one at playhead, and none later. Chromium skips to the last
+// three entries of a live playlist when it starts, and whenever it has requested all that it knew. It follows SetReplayNumbers.
+func (p *MediaPlaylist) ClipToPlayhead(playhead time.Duration, count int) {
+	for index := FindPosition(p.Entries, playhead); index < len(p.Entries)-1; index++ {
+		if p.Entries[index].IsEnd {
+			continue
+		}
+		if count--; count == 0 {
+			p.Entries, p.hasEnded = p.Entries[:index+1], false
+		}
 	}
 }
 
@@ -115,7 +126,8 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	if last.Sequence < newest.Sequence {
 		m.Recent = nil
 	}
-	m.replayName = formatReplayName(entries[0].Discontinuity, newest.Discontinuity)
+	m.replayFile = File{HasStart: true, Number: uint64(entries[0].Discontinuity), LiveDiscontinuity: newest.Discontinuity}
+	m.replayPosition = entries[0].Start + entries[0].Duration/2
 	var playlist MediaPlaylist
 	if playlist.SetReplayEntries(entries, 0); playlist.hasEnded {
 		m.unlistedDuration = m.LiveEnd - playlist.Entries[len(playlist.Entries)-1].GetEnd()

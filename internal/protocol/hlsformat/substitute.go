@@ -24,6 +24,27 @@ func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
 	return chosenIndex
 }
 
+// ChooseGapSubstitute is ChooseSubstitute for the last of entries, but also replaces a gap of renditionIndex.
+// A gap has no layout or keys, so an earlier entry with a segment of that rendition shows what the player can decode.
+func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) int {
+	entry := entries[len(entries)-1]
+	ownIndex := ClampRenditionIndex(entry, renditionIndex)
+	if own := &entry.Renditions[ownIndex]; !own.IsGap() && !own.Late {
+		return ChooseSubstitute(entry, renditionIndex, maxIndex)
+	}
+	chosenIndex := renditionIndex
+	for index := range ownIndex {
+		isDecodable := slices.ContainsFunc(entries, func(earlier *media.Entry) bool {
+			return earlier.Discontinuity == entry.Discontinuity && ownIndex < len(earlier.Renditions) &&
+				!earlier.Renditions[ownIndex].IsGap() && canSubstitute(&earlier.Renditions[index], &earlier.Renditions[ownIndex])
+		})
+		if substitute := &entry.Renditions[index]; isDecodable && !substitute.IsGap() && !substitute.Late && (index <= maxIndex || chosenIndex == renditionIndex) {
+			chosenIndex = index
+		}
+	}
+	return chosenIndex
+}
+
 // CanListLowest reports whether every rendition's playlist can list the lowest rendition's segment of entry.
 func CanListLowest(entry *media.Entry) bool {
 	return !slices.ContainsFunc(entry.Renditions, func(own media.Rendition) bool { return !canSubstitute(&entry.Renditions[0], &own) })
