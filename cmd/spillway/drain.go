@@ -16,7 +16,7 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain SELECTOR...",
 		Short: "Move the viewers of edges to other edges",
 		Long: "Move the viewers of the selected edges to other edges, and wait until they are empty.\n" +
-			"The exit code is 1 if viewers were still there at the deadline, and were cut off.\n" +
+			"The exit code is 1 if viewers were still there at the deadline, and were cut off, or if HLS players still need the edge's redirects.\n" +
 			"A drained edge keeps running, and admits no viewer until --cancel or a restart.",
 		Example: "  spillway drain edge-2 --deadline 20s",
 		Args:    cobra.MinimumNArgs(1),

@@ -21,11 +21,17 @@ func newRestartCommand() *cobra.Command {
 	var options operations.RestartOptions
 	command.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "time for one node to stop and become ready again")
 	command.Flags().DurationVar(&options.Pause, "pause", 3*time.Second, "time between one node's readiness and the next one's stop")
+	isForced := command.Flags().Bool("force", false, "stop an edge even if that cuts off HLS players that cannot change their edge")
 	requirePositiveFlags(command, "timeout")
 	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
 		progress := log.New(command.OutOrStdout(), "", 0)
 		options.OnRestarted = func(target config.Node, elapsed time.Duration) {
 			progress.Printf("Restarted %s in %v.", target.Name, elapsed.Round(100*time.Millisecond))
+		}
+		if *isForced {
+			options.OnCutOff = func(target config.Node, viewers string) {
+				progress.Printf("Stopping %s cuts off up to %s.", target.Name, viewers)
+			}
 		}
 		return session.client.RestartNodes(command.Context(), session.deployment, session.targets, options)
 	})

@@ -114,7 +114,7 @@ func (s *server) drainBeforeExit(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if s.shared.Ledger.GetLoad().ViewerCount == 0 && !s.https.handler.HasManifestViewers() {
+		if s.shared.Ledger.GetLoad().ViewerCount == 0 && !s.https.handler.HasManifestViewers() && s.https.handler.CountPinnedViewers() == 0 {
 			return
 		}
 	}

@@ -28,10 +28,12 @@ type Status struct {
 	Relay relay.Report `json:"relay"`
 	// CutOffCount is the number of sessions since the edge's start that were still open at the deadline of a drain.
 	CutOffCount int64 `json:"cut_off_count"`
+	// PinnedCount is the number of HLS players that cannot change their edge, including those that this edge redirects.
+	PinnedCount int `json:"pinned_count"`
 }
 
 func (s *server) getStatus() Status {
-	return Status{Report: s.buildReport(), Relay: s.relay.GetReport(), CutOffCount: s.departure.cutOffCount.Load()}
+	return Status{Report: s.buildReport(), Relay: s.relay.GetReport(), CutOffCount: s.departure.cutOffCount.Load(), PinnedCount: s.https.handler.CountPinnedViewers()}
 }
 
 // runReporter registers the edge with steering once it has a timeline to serve.

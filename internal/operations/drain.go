@@ -58,5 +58,12 @@ func (c *Client) requireDrainEnded(ctx context.Context, target config.Node) (edg
 	if details.Draining && details.ViewerCount > 0 {
 		return details, fmt.Errorf("%d viewers remain", details.ViewerCount)
 	}
+	if details.Draining && details.PinnedCount > 0 {
+		return details, fmt.Errorf("the edge still redirects %s, so stopping it would cut them off", describePinnedViewers(details.PinnedCount))
+	}
 	return details, nil
+}
+
+func describePinnedViewers(count int) string {
+	return fmt.Sprintf("%d HLS players that cannot change their edge (Chromium's own, VLC, mpv, ffmpeg or GStreamer)", count)
 }

@@ -25,6 +25,8 @@ type RestartOptions struct {
 	Timeout time.Duration
 	// Pause is the time between a node's readiness and the next node's stop, in which its peers reconnect.
 	Pause time.Duration
+	// OnCutOff, if not nil, allows the stop of an edge with viewers that cannot move, and is called before it.
+	OnCutOff func(target config.Node, viewers string)
 	// OnRestarted is called after each node, possibly from several goroutines.
 	OnRestarted func(target config.Node, elapsed time.Duration)
 }
@@ -125,6 +127,13 @@ func (c *Client) restartSequentially(ctx context.Context, deployment *config.Con
 }
 
 func (c *Client) restartAndPause(ctx context.Context, target config.Node, options RestartOptions) error {
+	if details := c.CollectStatuses(ctx, []config.Node{target})[0].Edge; details != nil && details.PinnedCount > 0 {
+		viewers := describePinnedViewers(details.PinnedCount)
+		if options.OnCutOff == nil {
+			return fmt.Errorf("not stopping %s, because it has %s; run `spillway drain %[1]s` and wait until they have left, or cut them off with --force", target.Name, viewers)
+		}
+		options.OnCutOff(target, viewers)
+	}
 	startTime := time.Now()
 	if err := c.restartNode(ctx, target, options.Timeout); err != nil {
 		return fmt.Errorf("%s: %w", target.Name, err)

@@ -2,10 +2,12 @@ package operations
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -63,5 +65,25 @@ func TestRestartRefusesANodeThatNoOtherCanReplace(t *testing.T) {
 				t.Errorf("%s was stopped", testCase.target)
 			}
 		})
+	}
+}
+
+func TestRestartCutsOffPinnedViewersOnlyIfForced(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{EdgeCount: 1})
+	target := deployment.StartHandlers("edge-1", func(env *node.Environment) {
+		env.SetStatusSource(func() any { return edge.Status{Report: loadreport.Report{Draining: true}, PinnedCount: 2} })
+	})
+	client, targets := newAdminClient(t, deployment), selectNodes(t, deployment, "edge-1")
+	_, err := client.requireDrainEnded(t.Context(), targets[0])
+	requireError(t, err, "still redirects 2 HLS players")
+	requireError(t, client.RestartNodes(t.Context(), deployment.Config, targets, RestartOptions{}), "it has 2 HLS players")
+	if !target.IsReady() {
+		t.Fatal("edge-1 was stopped")
+	}
+	var reported string
+	options := RestartOptions{Timeout: time.Millisecond, OnCutOff: func(_ config.Node, viewers string) { reported = viewers }}
+	// No supervisor starts the edge again, so the restart fails after the stop.
+	if err := client.RestartNodes(t.Context(), deployment.Config, targets, options); strings.Contains(err.Error(), "not stopping") || !strings.HasPrefix(reported, "2 HLS players") {
+		t.Errorf("the forced restart reported %q and returned %v, expected 2 HLS players and a stop", reported, err)
 	}
 }

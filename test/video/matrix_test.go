@@ -36,9 +36,10 @@ var (
 
 // shortMatrix selects the cases that run without -matrix, and their players. These need no control.
 var shortMatrix = map[string]string{
-	"full_edge/fmp4/mixed":     "^(hls.js|Chromium|VLC|ffmpeg)$",
-	"silent_region/ts/uniform": "hls.js|video.js",
-	"gap/ts/uniform":           "VLC|mpv|GStreamer",
+	"full_edge/fmp4/mixed":          "^(hls.js|Chromium|VLC|ffmpeg)$",
+	"silent_region/ts/uniform":      "hls.js|video.js",
+	"drain_without_stop/ts/uniform": "Chromium|VLC|ffmpeg",
+	"gap/ts/uniform":                "VLC|mpv|GStreamer",
 }
 
 const (
@@ -78,6 +79,7 @@ var matrixFaults = []matrixFault{
 		c.forEachControl(func(s *plainServers) { s.setState(serverStopped, 0) })
 		c.startFault(scenario.ActionKill, 0)
 	}},
+	{"drain_without_stop", maxFreeze, func(c *matrixCase) { c.drainEdgeWithin(0, "5s") }},
 	{"gap", 2*time.Second + resumeLimit, func(c *matrixCase) {
 		c.droppedNumber.Store(c.pushedNumber.Load() + 1)
 		testutil.WaitUntil(c.t, "the origin has a gap", func() bool { return slices.ContainsFunc(c.listSavedEntries(), (*media.Entry).HasGap) })

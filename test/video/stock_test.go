@@ -249,8 +249,11 @@ func TestStockPlayersSurviveSilentEdgeAndRegionDrain(t *testing.T) {
 	}
 }
 
-func (d *deployment) drainEdge(index int) {
-	response, err := d.AdminClient.Post("https://"+d.Config.Regions[0].Edges[index].Address+edge.DrainPath, "", nil)
+func (d *deployment) drainEdge(index int) { d.drainEdgeWithin(index, "") }
+
+// drainEdgeWithin uses edge.drain_timeout if deadline is empty.
+func (d *deployment) drainEdgeWithin(index int, deadline string) {
+	response, err := d.AdminClient.Post("https://"+d.Config.Regions[0].Edges[index].Address+edge.DrainPath+"?deadline="+deadline, "", nil)
 	testutil.RequireSuccess(d.t, err)
 	testutil.RequireSuccess(d.t, response.Body.Close())
 }

@@ -95,3 +95,34 @@ func TestUnconfirmedSilenceMustRecur(t *testing.T) {
 		}
 	})
 }
+
+func TestLeavingEdgeRedirectsAPinnedPlayerToOneEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.peer = startEdgeWithID(t, source, ampleCapacity, backupID)
+		ticket := edge.issueTicket()
+		expectLocation := func(target, expectedHost string) {
+			t.Helper()
+			time.Sleep(time.Second)
+			response := edge.sendRequest(ticket, target, "User-Agent", "Lavf/59")
+			if actual := response.Header().Get("Location"); expectedHost == "" && response.Code != http.StatusOK ||
+				expectedHost != "" && actual != "https://"+expectedHost+"/hls/"+ticket+"/"+target+"?moves=1" || edge.CountPinnedViewers() != 1 {
+				t.Errorf("%s: status %d, location %q and %d pinned viewers, expected the host %q and 1", target, response.Code, actual, edge.CountPinnedViewers(), expectedHost)
+			}
+		}
+		expectLocation("0/live.m3u8", "")
+		edge.isDraining.Store(true)
+		blocker := edge.peer.options.Ledger.Open(admission.Request{Floor: 0.9 * ampleCapacity})
+		expectLocation("0/live.m3u8", "")
+		edge.placement = []wire.Candidate{spareEdge}
+		expectLocation("0/live.m3u8", spareEdge.HTTPSHost)
+		edge.peer.options.Ledger.Close(blocker)
+		for range 3 * idleSegmentCount {
+			expectLocation("0/2.ts", spareEdge.HTTPSHost)
+		}
+		if time.Sleep(time.Minute); edge.CountPinnedViewers() != 0 {
+			t.Error("a player that has left still counts as pinned")
+		}
+	})
+}

@@ -93,12 +93,13 @@ type Options struct {
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.
 type Handler struct {
-	options  Options
-	mux      *http.ServeMux
-	store    *store
-	sessions sessionTable
-	peers    peerTable
-	metrics  *metrics
+	options   Options
+	mux       *http.ServeMux
+	store     *store
+	sessions  sessionTable
+	peers     peerTable
+	redirects redirectTable
+	metrics   *metrics
 	// pacer limits HLS viewers together to their part of the capacity. They ask for
 	// a segment at nearly the same instant, and would otherwise silence the UDP viewers.
 	pacer *pacing.Pacer
@@ -126,6 +127,7 @@ func NewHandler(options Options) *Handler {
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.sessions.refusalTimes = map[wire.SessionID]time.Time{}
+	h.redirects.redirects = map[wire.SessionID]redirect{}
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
@@ -216,6 +218,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
 	if !isValid {
 		return errNotFound
+	}
+	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request) {
+		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}
 	if r.session, err = h.openSession(request.PathValue("ticket"), file.Playlist == hlsformat.ReplayPlaylist); err != nil {

@@ -88,6 +88,21 @@ func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestReques
 	return r, nil
 }
 
+// adoptPathway sets the primary edge. A player that meets an error, or ignores a clone, chooses a pathway by itself.
+func (r *manifestRequest) adoptPathway() {
+	isFirst := r.route.Primary.ID == 0
+	id, _ := hlsformat.ParsePathwayID(r.route.Pathway) // No edge has the ID 0.
+	r.route.IgnoresClones = r.route.IgnoresClones || !isFirst && r.isListed(id) && !r.isListed(r.route.Primary.ID)
+	switch {
+	case id == r.self.ID:
+		r.route.Primary = r.self
+	case r.isListed(id):
+		r.route.Primary = wire.Candidate{ID: id}
+	case isFirst:
+		r.route.Primary.ID = r.ticket.Candidates[0]
+	}
+}
+
 // serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and its
 // manifest on another edge. It admits nobody: a player stops polling after one refusal.
 func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request) error {
@@ -100,17 +115,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	h.options.Meter.SetPathObserver(request, nil)
 	pathway, isFirst := r.route.Pathway, r.route.Primary.ID == 0
 	r.server = r.self
-	// A player that meets an error, or ignores a clone, chooses a pathway by itself.
-	id, _ := hlsformat.ParsePathwayID(pathway) // No edge has the ID 0.
-	r.route.IgnoresClones = r.route.IgnoresClones || !isFirst && r.isListed(id) && !r.isListed(r.route.Primary.ID)
-	switch {
-	case id == r.self.ID:
-		r.route.Primary = r.self
-	case r.isListed(id):
-		r.route.Primary = wire.Candidate{ID: id}
-	case isFirst:
-		r.route.Primary.ID = r.ticket.Candidates[0]
-	}
+	r.adoptPathway()
 	for _, id := range r.listPlacedEdges() {
 		h.peers.watchPeer(id)
 	}

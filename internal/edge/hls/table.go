@@ -74,6 +74,19 @@ func (t *sessionTable) closeIdleSessions(now time.Time) {
 	maps.DeleteFunc(t.sessions, func(_ sessionKey, s *session) bool { return s.closeIfIdle(now) })
 }
 
+// releaseSession frees the slot of the session of key, unless one of its requests is being answered.
+func (t *sessionTable) releaseSession(key sessionKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if s := t.sessions[key]; s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !s.isIdle && s.activeRequestCount == 0 {
+			s.closeAdmission()
+		}
+	}
+}
+
 func (t *sessionTable) closeAllSessions() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
