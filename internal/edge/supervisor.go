@@ -55,9 +55,10 @@ func (s *supervisor) run(ctx context.Context) error {
 		sample := s.takeSample(interval, now.Sub(dueTime), wasIdle)
 		// The edge's own goroutines can have delayed this one only by their CPU time.
 		s.shared.Clock.RecordCoreWait(now.Sub(s.shared.Epoch), max(now.Sub(dueTime)-sample.ProcessTime, 0))
+		wasProvisional := s.uplink.IsProvisional()
 		hasExcess := s.updateLimits(sample, s.updateUplink(interval, wasPaused))
 		s.updateDeparture(now)
-		if hasExcess || now.Sub(sweepTime) >= sweepInterval {
+		if hasExcess || wasProvisional && !s.uplink.IsProvisional() || now.Sub(sweepTime) >= sweepInterval {
 			sweepTime = now
 			s.catalog.removeExpired()
 			s.updatePullReserve()

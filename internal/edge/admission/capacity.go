@@ -16,6 +16,8 @@ const (
 	// congestedFraction of the observed viewers must report congestion together,
 	// or maxUnexplainedLoss of the bytes must be lost beyond the viewers' random loss.
 	congestedFraction, maxUnexplainedLoss = 0.6, 0.2
+	// Before a cut, loss alone must exceed maxViewerLinkLoss, which is above the random loss that repair covers.
+	maxViewerLinkLoss = 0.35
 	// peakLength observations cover a segment interval. An uplink is not what congests viewers
 	// while the edge sends under peakFraction of its peak in that time.
 	peakLength, peakFraction = 11, 0.6
@@ -72,9 +74,9 @@ type CapacityEstimator struct {
 	fraction, fractionBeforeCuts float64
 	// cutRate is the uplink's rate at the latest cut.
 	cutRate float64
-	// sentRates covers the latest observations, and congestedRates what was delivered in those that were congested
+	// sentRates and deliveredRates cover the latest observations, and congestedRates what was delivered in those that were congested
 	// without interruption. uplinkRates holds the delivered rates of all recent periods of saturation.
-	sentRates, congestedRates, uplinkRates []float64
+	sentRates, deliveredRates, congestedRates, uplinkRates []float64
 
 	observationsSinceCut                int
 	provisionalCutCount                 int
@@ -118,20 +120,24 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	// The edge sends no more than its estimate. Anything beyond that is late feedback, or TCP resending earlier losses.
 	sent, delivered := min(ratePerByte*observation.SentBytes, e.fraction), ratePerByte*observation.DeliveredBytes
 	e.sentRates = getLatest(append(e.sentRates, sent), peakLength)
+	e.deliveredRates = getLatest(append(e.deliveredRates, delivered), peakLength)
 	e.observationsSinceCut++
 
 	isObserved := observation.ViewerCount >= minObservedViewers ||
 		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
-	isLossy := delivered < (1-maxUnexplainedLoss)*sent
+	isLossy := delivered < (1-maxViewerLinkLoss)*sent || e.fraction < 1 && delivered < (1-maxUnexplainedLoss)*sent
 	hasSignal := (isLossy || e.hasCongestedMajority(observation)) && !observation.isDisputed
-	isSending := slices.Max(getLatest(e.sentRates, briefLength)) >= peakFraction*min(slices.Max(e.sentRates), e.fraction)
+	// Flows that back off from heavy loss send less, but still fill the uplink.
+	isSending := e.isNearPeak(e.sentRates) || isLossy && e.isNearPeak(e.deliveredRates)
 	if isObserved && hasSignal && isSending {
 		e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
 	} else {
 		e.congestedRates = nil
 	}
 	isCutRecent := e.observationsSinceCut <= confirmationLength
-	if isObserved && !hasSignal || !isCutRecent {
+	// After a deep cut, a few transfers at a time take the whole capacity.
+	isFull := observation.ViewerCount > 0 && delivered >= peakFraction*e.fraction
+	if (isObserved || isFull) && !hasSignal || !isCutRecent {
 		e.provisionalCutCount = 0
 	}
 	if !isCutRecent {
@@ -144,6 +150,10 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		e.raiseEstimate()
 	}
 	e.wasLossy = isLossy
+}
+
+func (e *CapacityEstimator) isNearPeak(rates []float64) bool {
+	return slices.Max(getLatest(rates, briefLength)) >= peakFraction*min(slices.Max(rates), e.fraction)
 }
 
 func (e *CapacityEstimator) hasCongestedMajority(observation Observation) bool {

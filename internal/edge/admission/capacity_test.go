@@ -106,3 +106,24 @@ func estimateAfterLoss(viewerCount int, sentBytes, deliveredBytes float64) float
 	}
 	return estimator.GetCapacity()
 }
+
+func TestHeavyLossCutsWhileTheFlowsBackOff(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	estimator.Update(Observation{ViewerCount: 4, SentBytes: 5e6, DeliveredBytes: 200e3}, ObservationInterval)
+	for _, sentBytes := range []float64{2e6, 1e6} {
+		estimator.Update(Observation{ViewerCount: 12, SentBytes: sentBytes, DeliveredBytes: 200e3}, ObservationInterval)
+	}
+	if capacity := estimator.GetCapacity(); capacity >= 8e6 {
+		t.Errorf("got capacity %v, expected under 8e6", capacity)
+	}
+}
+
+func TestFewTransfersThatFillTheCapacityConfirmACut(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	feedObservations(estimator, sustainedLength, 30, 30, 8e6)
+	for _, rate := range []float64{1e6, 7.5e6} {
+		if feedObservations(estimator, 1, 2, 0, rate); estimator.IsProvisional() != (rate == 1e6) {
+			t.Errorf("IsProvisional is %t after clean transfers at %v bit/s", estimator.IsProvisional(), rate)
+		}
+	}
+}

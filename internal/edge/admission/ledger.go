@@ -25,6 +25,8 @@ const (
 	grantFraction = 0.88
 	// overcommitFraction of capacity, granted for one segment, would use up about half of a viewer's buffer.
 	overcommitFraction = 1.4
+	// overcommitDuration lets every viewer report, so that the last ones step down although the others have ended the excess.
+	overcommitDuration = 1500 * time.Millisecond
 	// floorTolerance covers the change of one rendition's wire rate between two segments.
 	floorTolerance = 0.1
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
@@ -101,6 +103,8 @@ type Ledger struct {
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
 	backlogBits     float64
 	isOvercommitted atomic.Bool
+	// overcommitEndTime is a value of elapsedTime.
+	overcommitEndTime time.Duration
 	// extraDemands holds each viewer's demand above its floor.
 	extraDemands demandHistogram
 	sessions     []*Session
@@ -143,10 +147,13 @@ func (l *Ledger) SetUncutCapacity(capacity float64) {
 func (l *Ledger) setCapacity(capacity float64) {
 	l.load.Capacity = capacity
 	l.load.FloorCapacity = l.computeFloorCapacity(capacity)
-	l.isOvercommitted.Store(l.load.Granted > overcommitFraction*capacity)
+	if l.load.Granted > overcommitFraction*capacity {
+		l.overcommitEndTime = l.elapsedTime + overcommitDuration
+	}
+	l.isOvercommitted.Store(l.elapsedTime < l.overcommitEndTime)
 }
 
-// IsOvercommitted reports whether, at the last SetLimits, the grants were so far
+// IsOvercommitted reports whether, within overcommitDuration, the grants were so far
 // above the capacity that viewers should not finish their current segments. It takes no lock.
 func (l *Ledger) IsOvercommitted() bool { return l.isOvercommitted.Load() }
 

@@ -158,3 +158,21 @@ func TestSurgeDoesNotLowerAViewerThatWasJustRebalanced(t *testing.T) {
 		t.Errorf("no rebalanced viewer is lowered after %v, expected the same share as for others", rebalancedPriorityTime)
 	}
 }
+
+func TestOvercommitmentOutlastsTheFirstViewersThatStepDown(t *testing.T) {
+	ledger, rates := NewLedger(1e9, 100), []float64{400e3, 2.5e6}
+	sessions := admitViewers(ledger, 12, Request{Floor: rates[0]})
+	for _, s := range sessions {
+		ledger.Grant(s, rates)
+	}
+	ledger.SetLimits(8e6, 100)
+	for _, s := range sessions[1:] {
+		ledger.Grant(s, rates)
+	}
+	for _, expected := range []bool{true, false} {
+		ledger.AdvanceTime(time.Second)
+		if ledger.SetLimits(8e6, 100); ledger.IsOvercommitted() != expected {
+			t.Errorf("IsOvercommitted is %t at %v", !expected, ledger.elapsedTime)
+		}
+	}
+}

@@ -33,6 +33,8 @@ type prefixState struct {
 type prefixTable struct {
 	states                           map[netip.Prefix]*prefixState
 	observationCount, undoneCutCount int
+	// The edge as a whole has been congested in each segment interval from congestionStartTime, and counts so until congestionEndTime.
+	congestionStartTime, congestionEndTime int
 }
 
 // getAddressPrefix does not use the client network, which a viewer names itself.
@@ -95,11 +97,23 @@ func (t *prefixTable) hasSharedCongestion(state *prefixState) bool {
 	return t.observationCount < state.sharedCongestionEndTime
 }
 
+// mayBeSpared reports whether state has had no part in the congestion, although it has had a transfer since its start or may still get one.
+func (t *prefixTable) mayBeSpared(state *prefixState) bool {
+	verdictTime := state.expiryTime - prefixMemoryLength
+	return !t.hasSharedCongestion(state) && (verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength)
+}
+
 // comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.
 func (t *prefixTable) comparePrefixes(total *Observation) {
 	t.observationCount++
 	now, activeCount, agreeingCount, dissentingCount := t.observationCount, 0, 0, 0
 	isCongested := total.ViewerCount >= minObservedViewers/2 && total.showsCongestion()
+	if now >= t.congestionEndTime {
+		t.congestionStartTime = now
+	}
+	if isCongested {
+		t.congestionEndTime = now + peakLength
+	}
 	for prefix, state := range t.states {
 		state.endInterval(now, isCongested)
 		switch {
@@ -108,7 +122,7 @@ func (t *prefixTable) comparePrefixes(total *Observation) {
 		case state.sessionCount == state.idleCount || now >= state.expiryTime:
 		case now < state.congestionEndTime:
 			activeCount, agreeingCount = activeCount+1, agreeingCount+1
-		case state.cleanCount >= dissentLength:
+		case state.cleanCount >= dissentLength || t.mayBeSpared(state):
 			activeCount, dissentingCount = activeCount+1, dissentingCount+1
 		default:
 			activeCount++

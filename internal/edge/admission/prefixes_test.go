@@ -45,3 +45,19 @@ func TestEvictionTakesCongestedPrefixesBeforeNewerViewers(t *testing.T) {
 		t.Errorf("%d of the 6 newest congested sessions were evicted, and %d others", countEvicted(sessions[2:8]), countEvicted(sessions[8:]))
 	}
 }
+
+func TestPrefixesWithoutATransferDisputeNewCongestionForASegmentInterval(t *testing.T) {
+	for _, hasCleanTransfer := range []bool{false, true} {
+		ledger := NewLedger(configuredCapacity, 100)
+		sessions := openInPrefixes(ledger, 9)
+		for index := range peakLength + 2 {
+			now := time.Duration(index) * ObservationInterval
+			if hasCleanTransfer && index == 4 {
+				ledger.RecordPath(now, sessions[8], PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true})
+			}
+			if isDisputed := observeCongestion(ledger, now, sessions[:6]).isDisputed; isDisputed != (hasCleanTransfer || index < peakLength) {
+				t.Errorf("observation %d: isDisputed is %t with hasCleanTransfer=%t", index, isDisputed, hasCleanTransfer)
+			}
+		}
+	}
+}

@@ -49,7 +49,9 @@ func newFlow(bandwidth, loss float64, jitter time.Duration, changes ...netem.Lin
 		Bandwidth: netem.NewConstant(bandwidth), Loss: netem.NewConstant(loss), RTT: netem.NewConstant(testRTT),
 		Jitter: jitter, QueueDepth: 200 * time.Millisecond, Changes: changes,
 	}
-	return &flow{link: netem.NewLink(class, 1, 0), controller: NewController(0, defaultPrior)}
+	f := &flow{link: netem.NewLink(class, 1, 0), controller: NewController(0, defaultPrior)}
+	f.controller.SetLowestRate(testRenditions[0])
+	return f
 }
 
 func (f *flow) runUntil(endTime time.Duration) {
@@ -276,5 +278,21 @@ func TestNetworkTableLearnsAndForgets(t *testing.T) {
 	}
 	if count := len(table.networks); count != maxNetworkCount {
 		t.Errorf("the table has %d networks, expected %d", count, maxNetworkCount)
+	}
+}
+
+func TestOnlyLastingHeavyLossSetsACeiling(t *testing.T) {
+	for _, test := range []struct {
+		lostCounts []int
+		isLimited  bool
+	}{{[]int{0, 99, 0, 0}, false}, {slices.Repeat([]int{35}, 50), false}, {[]int{0, 95, 95, 95}, true}} {
+		ceiling := rateCeiling{minRate: 600e3}
+		for index, lostCount := range test.lostCounts {
+			observed := &report{now: time.Duration(index) * linkmeter.ReportInterval, sentCount: 100, lostCount: lostCount}
+			ceiling.addReport(observed, ByteCount(100-lostCount)*1200, 100e6)
+		}
+		if rate := ceiling.limitRate(100e6); (rate < 100e6) != test.isLimited {
+			t.Errorf("got the rate %v after the losses %v", rate, test.lostCounts)
+		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 // Controller paces one viewer. The rate is the lower of two estimates: the link
 // rate, from the spacing of arrivals inside bursts, and a limit that follows the
 // delivery rate while a queue stands or drops packets. Random loss changes neither.
+// A ceiling overrides both while about half of the packets or more are lost.
 type Controller struct {
 	flight                 flightTracker
 	link                   linkRateFilter
@@ -29,6 +30,7 @@ type Controller struct {
 	lossPosition           lossPositionFilter
 	delivery               deliveryRateFilter
 	floor                  rateFloor
+	ceiling                rateCeiling
 	contention             contentionDetector
 	aqm                    aqmDetector
 	ecn                    ecnValidator
@@ -62,12 +64,21 @@ func NewController(now time.Duration, prior Prior) Controller {
 
 // GetRate returns the pacing rate.
 func (c *Controller) GetRate() Rate {
-	return min(linkFraction*c.link.getRate(), c.limit.current)
+	return c.ceiling.limitRate(min(linkFraction*c.link.getRate(), c.limit.current))
 }
 
 // GetSustainedRate is like GetRate, but ignores a rate that is lowered only briefly to drain a queue, and excludes what a full queue drops.
 func (c *Controller) GetSustainedRate() Rate {
-	return min(linkFraction*c.link.getRate(), max(c.limit.current, c.limit.mean)) * c.contention.getUsefulFraction(c.GetLoss())
+	return c.ceiling.limitRate(min(linkFraction*c.link.getRate(), max(c.limit.current, c.limit.mean)) * c.contention.getUsefulFraction(c.GetLoss()))
+}
+
+// SetLowestRate sets the wire rate of the viewer's lowest rendition. From then on, heavy loss limits the flow to the rate that arrives.
+func (c *Controller) SetLowestRate(rate Rate) { c.ceiling.minRate = catchUpFactor * rate }
+
+// ForgetHeavyLoss removes the ceiling, and the estimated loss beyond that of a radio link. The caller has removed their cause.
+func (c *Controller) ForgetHeavyLoss() {
+	c.ceiling = rateCeiling{minRate: c.ceiling.minRate}
+	c.loss.lost = min(c.loss.lost, maxToleratedRandomLoss*c.loss.sent)
 }
 
 // GetLinkRate returns the rate at which the bottleneck passes a burst.

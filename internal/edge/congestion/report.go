@@ -10,7 +10,7 @@ import (
 // Sample is what one report showed of the path.
 type Sample struct {
 	SentCount, LostCount int
-	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it.
+	// DeliveredBytes passed the bottleneck: the bytes received, plus those lost at random after it, up to maxToleratedRandomLoss.
 	DeliveredBytes, SentBytes ByteCount
 	// IsCongested is set by a recent rise in delay or an overflow.
 	IsCongested bool
@@ -68,11 +68,13 @@ func (c *Controller) runStages(now time.Duration, measurement *linkmeter.Measure
 	observed.queueDelay = c.baseDelay.updateDelay(now, baseDelayWindow, measurement.MinDelay)
 	observed.newestDelay = observed.queueDelay + (measurement.ArrivalTime - measurement.EchoTime).Sub(measurement.MinDelay)
 	c.updateLoss(&observed)
-	deliveredBytes := c.updateDeliveryRate(&observed)
+	receivedBytes := c.flight.getByteCount(observed.sentCount - observed.lostCount)
+	c.updateDeliveryRate(&observed, receivedBytes/ByteCount(1-c.GetLoss()))
 	c.updateLimit(&observed, c.detectSignal(&observed))
+	c.ceiling.addReport(&observed, receivedBytes, c.link.getRate())
 	return Sample{
 		SentCount: observed.sentCount, LostCount: observed.lostCount,
-		DeliveredBytes: deliveredBytes, SentBytes: c.flight.getByteCount(observed.sentCount),
+		DeliveredBytes: receivedBytes / ByteCount(1-min(c.GetLoss(), maxToleratedRandomLoss)), SentBytes: c.flight.getByteCount(observed.sentCount),
 		IsCongested: c.recentDelay.updateDelay(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || observed.hasOverflowed,
 		IsQueued:    observed.isQueued(), HasSlowed: c.link.hasSlowed(now),
 	}
@@ -102,15 +104,13 @@ func (c *Controller) updateLoss(observed *report) {
 	}
 }
 
-func (c *Controller) updateDeliveryRate(observed *report) ByteCount {
-	deliveredBytes := c.flight.getByteCount(observed.sentCount-observed.lostCount) / ByteCount(1-c.GetLoss())
+func (c *Controller) updateDeliveryRate(observed *report, deliveredBytes ByteCount) {
 	wasActive := observed.previousSendTime >= c.pacer.activeSince-wire.TimestampUnit && observed.previousSendTime <= observed.now
 	if observed.interval > 0 && wasActive {
 		c.delivery.addSample(deliveredBytes, observed.interval)
 	} else {
 		c.delivery = deliveryRateFilter{}
 	}
-	return deliveredBytes
 }
 
 func (c *Controller) detectSignal(observed *report) signal {

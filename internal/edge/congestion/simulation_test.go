@@ -85,6 +85,7 @@ type testViewer struct {
 
 func (b *bottleneck) addViewer() *testViewer {
 	v := &testViewer{bottleneck: b, controller: NewController(b.now, defaultPrior), nextSegmentTime: b.now.Truncate(testSegmentDuration)}
+	v.controller.SetLowestRate(testRenditions[0])
 	b.senders = append(b.senders, v.step)
 	return v
 }

@@ -42,7 +42,8 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}
-	status.Throttled = s.lastDeliveryTime > s.lastBurstTime && s.findSendable() != nil && !s.controller.IsWindowFull()
+	waitsForPacer := s.phase == phasePlaying && s.readyQueue != nil && e.shared.Pacer.GetSendTime() > now
+	status.Throttled = (s.lastDeliveryTime > s.lastBurstTime || waitsForPacer) && s.findSendable() != nil && !s.controller.IsWindowFull()
 	if s.phase == phasePlaying {
 		status.Link = wire.Link{Rate: int64(s.controller.GetSustainedRate()), Loss: uint8(min(1000*s.controller.GetLoss(), math.MaxUint8))}
 	}

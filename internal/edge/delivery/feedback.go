@@ -56,6 +56,10 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 
 	measurement := s.meter.Measure(&feedback.Arrivals)
 	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
+	if e.shared.Ledger.IsOvercommitted() {
+		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
+		s.controller.ForgetHeavyLoss()
+	}
 	e.applyPosition(now, s, feedback)
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {

@@ -25,23 +25,6 @@ func TestCapturedAttachStaysWithinTheAmplificationLimit(t *testing.T) {
 	})
 }
 
-func TestLossOnTheViewersLinksLeavesTheCapacity(t *testing.T) {
-	t.Parallel()
-	links, loss := newLinkRange(4e6, 12e6, 0.01), netem.NewConstant(0.25)
-	links.Changes = []netem.LinkChange{{At: simulationStart + 10*time.Second, Loss: &loss}}
-	testutil.ExpectFailure(t, "viewer-loss-cuts-capacity", func() error {
-		for seed := range uint64(30) {
-			s := newSimulation(t, configuredUplink, 200, smallLadder...)
-			s.random, s.prefixCount = netem.NewRandom(seed, 1), 60
-			s.addViewers(60, 2*time.Second, links)
-			if estimates := s.recordCuts(14 * time.Second); len(estimates) > 0 {
-				return fmt.Errorf("seed %d: a healthy uplink of %.3g bit/s was cut to %.3g", seed, configuredUplink, estimates)
-			}
-		}
-		return nil
-	})
-}
-
 func TestSlowLinksGetTheSecondSegmentInTimeWithEverySeed(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()

@@ -40,6 +40,22 @@ func newFixedLink(bandwidth, loss float64) *netem.LinkClass {
 	}
 }
 
+// packetQueue is a link that several viewers share.
+type packetQueue interface {
+	Enqueue(now time.Duration, length int) (departure time.Duration, isAccepted bool)
+}
+
+// dropTailQueue is a packetQueue of any depth.
+type dropTailQueue struct{ netem.Link }
+
+func newDropTailQueue(bandwidth float64, depth time.Duration) *dropTailQueue {
+	return &dropTailQueue{netem.NewLink(&netem.LinkClass{Bandwidth: netem.NewConstant(bandwidth), QueueDepth: depth}, 1, 0)}
+}
+
+func (q *dropTailQueue) Enqueue(now time.Duration, length int) (time.Duration, bool) {
+	return q.SendDownstream(now, length)
+}
+
 // testViewer hosts a playout.Viewer behind an emulated link.
 type testViewer struct {
 	*playout.Viewer
@@ -48,7 +64,7 @@ type testViewer struct {
 	network    uint32
 	link       netem.Link
 	// sharedLink, if set, precedes link.
-	sharedLink *netem.EgressQueue
+	sharedLink packetQueue
 	wakeTime   time.Duration
 	joinTime   time.Duration
 	// joinFloor is the least join time that the link allows.

@@ -154,3 +154,41 @@ func TestFullAccessLinkWithManyPrefixesHarmsNoOtherViewer(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLossOnTheViewersLinksLeavesTheCapacity(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, test := range []struct {
+		loss                   float64
+		prefixCount, seedCount int
+	}{{0.25, 60, 30}, {0.25, 1, 3}, {0.3, 4, 3}} {
+		links, loss := newLinkRange(4e6, 12e6, 0.01), netem.NewConstant(test.loss)
+		links.Changes = []netem.LinkChange{{At: simulationStart + 10*time.Second, Loss: &loss}}
+		for seed := range uint64(test.seedCount) {
+			t.Run(fmt.Sprintf("loss=%v/prefixes=%d/seed=%d", test.loss, test.prefixCount, seed), func(t *testing.T) {
+				t.Parallel()
+				s := newSimulation(t, configuredUplink, 200, smallLadder...)
+				s.random, s.prefixCount = netem.NewRandom(seed, 1), test.prefixCount
+				s.addViewers(60, 2*time.Second, links)
+				if estimates := s.recordCuts(14 * time.Second); len(estimates) > 0 {
+					t.Errorf("a healthy uplink of %.3g bit/s was cut to %.3g", configuredUplink, estimates)
+				}
+			})
+		}
+	}
+}
+
+func TestViewersThatWaitForANarrowedUplinkKeepTheirTransport(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
+		s.random = random
+		viewers := s.addViewers(17, 2*time.Second, fiberLinks)
+		s.runUntil(9500 * time.Millisecond)
+		s.uplink.SetCapacity(8e6)
+		s.runUntil(16 * time.Second)
+		for _, viewer := range viewers {
+			requireAtMost(t, "reports of a path without media", len(viewer.listEvents(playout.EventUnreachable)), 0)
+		}
+	}, 1, 2, 3, 4, 5, 6)
+}

@@ -31,7 +31,7 @@ type Status struct {
 	Overloaded bool
 	// Ended says that the newest entry is the end of the stream.
 	Ended bool
-	// Throttled says that the next symbols wait for a rate limit, and that some of the last burst have arrived.
+	// Throttled says that the next symbols wait for the edge's capacity, or for a rate limit after some of the last burst have arrived.
 	Throttled bool
 	// Link is the edge's estimate, which the viewer passes to its next edge.
 	Link Link

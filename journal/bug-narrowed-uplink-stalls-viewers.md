@@ -1,0 +1,17 @@
+# Viewers waited over 5 s when an uplink narrowed sharply
+
+- **Found by** a model that checked a record of clients' requests independently.
+- **Symptom.** When an uplink fell from 1 Gbit/s to 8 Mbit/s under 12 to 30 viewers, some waited 5 to 7 s for a segment.
+- **Causes and fixes**, from traces of each report:
+
+| Cause | Fix |
+|---|---|
+| The order to abandon large transfers ended once most viewers had stepped down. The others kept 2.5 Mbit/s. | It lasts 1.5 s. |
+| After the cut, about two transfers fit one observation, and four were needed to confirm it. Viewers whose floors no longer fit were not sent away. | Any clean transfers that fill the capacity confirm it, and the eviction follows at once. |
+| A viewer whose last burst was lost waited for the pacer without being told, took UDP for blocked, and joined again over HTTPS. | Its status says `Throttled`. |
+| Flows that [back off](bug-shared-link-stalls.md) sent too little to count as a full uplink, and stayed slow after the cut. | The delivered rate counts too, and a deep cut removes their limits. |
+
+- **Attempts without a measurable gain.** No tail repair during the cut, lower grants for the lost time, and an immediate load report.
+- **Result.** Nine of ten runs stayed within 5 s, at 4.6 to 5.0 s. One took 5.1 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
+- **Cost.** Viewers that do not fit are sent away sooner.
+- **Tests.** `TestOvercommitmentOutlastsTheFirstViewersThatStepDown`, `TestFewTransfersThatFillTheCapacityConfirmACut`, `TestViewersThatWaitForANarrowedUplinkKeepTheirTransport`, `TestHeavyLossCutsWhileTheFlowsBackOff`.
