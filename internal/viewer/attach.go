@@ -23,6 +23,8 @@ const (
 	immediateRetryCount = 2
 	// assumedLinkRate, in bit/s, starts a delayed replay, which leaves the edge time to lower the rendition on a slower link.
 	assumedLinkRate = 50_000_000
+	// streamTicketReuseDelay outlasts the second in which TCP repeats a lost connection request to steering.
+	streamTicketReuseDelay = 1400 * time.Millisecond
 	// maxCookieLength bounds the memory that a challenge can take.
 	maxCookieLength = 128
 )
@@ -195,7 +197,7 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 // no steering node answers. It reports whether there are any.
 func (v *Viewer) reuseTicket(now time.Duration) bool {
 	failed := v.session
-	if !v.hasEdgeFailed() {
+	if !v.hasEdgeFailed() || v.isStreamPath && now < v.attempt.startTime+streamTicketReuseDelay {
 		return false
 	}
 	spare := failed.ticket
@@ -206,6 +208,21 @@ func (v *Viewer) reuseTicket(now time.Duration) bool {
 	v.releaseAttempt()
 	v.attempt = &attempt{id: failed.id, reason: wire.ReasonFailover}
 	v.attempt.beginHandshake(spare)
+	v.setPhase(now, phaseAttaching)
+	return true
+}
+
+// reopenSession returns to the edge that Select has left, after a change of tracks or when steering places the viewer
+// nowhere: it cannot know yet that the viewer's own slot is free. It reports whether there is such an edge.
+func (v *Viewer) reopenSession(now time.Duration) bool {
+	closed := v.search.closed
+	if closed == nil {
+		return false
+	}
+	closed.ticket.candidates = []candidate{closed.edge}
+	v.releaseAttempt()
+	v.attempt, v.search.closed = &attempt{id: closed.id, reason: wire.ReasonJoin, closed: closed}, nil
+	v.attempt.beginHandshake(closed.ticket)
 	v.setPhase(now, phaseAttaching)
 	return true
 }

@@ -44,6 +44,7 @@ func (v *Viewer) handleAttachAnswer(now time.Duration, from PeerID, messageType 
 	defer memory.release()
 	switch message, err := openControlMessage(&v.attempt.sealer, messageType, datagram, memory); {
 	case err != nil || candidate < 0 || message.announcement != nil && message.nonce.Prefix == v.attempt.steeringNoncePrefix:
+	case v.attempt.closed != nil && message.nonce.Prefix == v.attempt.closed.edgeNoncePrefix:
 	case message.challenge != nil:
 		v.handleAttachChallenge(now, candidate, message.challenge.Cookie)
 	case message.refusal != nil:

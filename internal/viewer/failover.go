@@ -25,6 +25,10 @@ const (
 	failedProbeInterval = 500 * time.Millisecond
 	// lateAnswerHold follows a move for late answers. If the new edge's are late too, the viewer's own link is at fault.
 	lateAnswerHold = 10 * time.Second
+	// minStreamSilence covers the backoff of TCP after an outage that has ended too early to delay steering's answer.
+	minStreamSilence = 1400 * time.Millisecond
+	// maxRetransmissionWait covers the backoff of TCP after an outage of up to about 4 s.
+	maxRetransmissionWait = 2 * time.Second
 	// resumeTimeout is the time in which a viewer that loses its edge is promised its next segment.
 	resumeTimeout = 5 * time.Second
 	// unreachableTimeout is how long a search may go without an edge or a refusal before it is reported.
@@ -77,6 +81,19 @@ func (v *Viewer) recordProgress(now time.Duration) {
 	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
 }
 
+// awaitRetransmission follows an answer of the home region's steering, and reports whether it is late. On a stream, the viewer's own link has then
+// been down. TCP has doubled its timeout meanwhile, so the edge's connection can stay silent for as long again, in which it misses no probe.
+func (v *Viewer) awaitRetransmission(now time.Duration) bool {
+	s := v.session
+	if !v.isStreamPath || s == nil || !v.needsFailover() || v.search.wasRefused || now-v.attempt.startTime < v.roundTrip+silenceTimeout {
+		return false
+	}
+	if s.retransmissionTime < v.edgeLossTime {
+		s.retransmissionTime = now + min(now-v.edgeLossTime+2*silenceTimeout, maxRetransmissionWait)
+	}
+	return true
+}
+
 // getProbeTime returns when the edge is next probed.
 func (v *Viewer) getProbeTime() time.Duration {
 	s, timeout, interval := v.session, silenceTimeout, probeInterval
@@ -88,8 +105,10 @@ func (v *Viewer) getProbeTime() time.Duration {
 	switch {
 	case v.hasEdgeFailed():
 		return s.lastProbeTime + failedProbeInterval
+	case v.isStreamPath && s.silentMissCount >= ticketMissCount && s.missCount == failedMissCount-1 && s.unansweredProbeTime != NoDeadline:
+		return max(s.unansweredProbeTime+minStreamSilence, max(s.lastProbeTime, s.retransmissionTime)+interval)
 	case s.unansweredProbeTime != NoDeadline:
-		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime) + interval
+		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime, s.retransmissionTime) + interval
 	}
 	probeTime := s.lastReceiveTime + timeout
 	if s.isOverloaded || !v.hasUnfinishedTransfer() {

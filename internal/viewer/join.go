@@ -50,6 +50,9 @@ type search struct {
 	startTime  time.Duration
 	excluded   []wire.EdgeID
 	wasRefused bool
+	// closed is the session that Select has ended, or nil. The search holds its ID. With keepsEdge, its edge is asked before steering.
+	closed    *session
+	keepsEdge bool
 }
 
 // attempt is the request for one ticket, and then the use of that ticket.
@@ -69,6 +72,8 @@ type attempt struct {
 	overloadCount int
 	// denialTime is when a reply with wire.JoinInvalidToken takes effect, or NoDeadline.
 	denialTime time.Duration
+	// closed is the session whose ticket the attempt uses again, or nil. Its messages can still arrive.
+	closed *session
 
 	handshake
 }
@@ -153,7 +158,7 @@ func (v *Viewer) continueJoin(now time.Duration) {
 	if isDue && !isHedged || now >= a.padding.getDeadline() {
 		v.sendJoin(now, v.search.region, a.node, a.padding.takeCopy(now))
 	}
-	if !isDue || isHedged && a.timer.copyCount >= ticketReuseCopy && a.denialTime == NoDeadline && (v.cancelRebalance(now) || v.reuseTicket(now)) {
+	if !isDue || isHedged && a.timer.copyCount >= ticketReuseCopy && a.denialTime == NoDeadline && (v.cancelRebalance(now) || v.reuseTicket(now) || v.reopenSession(now)) {
 		return
 	}
 	v.probeFailedEdge(now)
@@ -205,8 +210,10 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.attempt.denialTime = min(v.attempt.denialTime, now+denialHoldDuration)
 		return
 	}
-	// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
-	v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
+	if region != v.homeRegion || !v.awaitRetransmission(now) {
+		// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
+		v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
+	}
 	v.search.region = region
 	if v.homeRegion < 0 {
 		v.homeRegion = region
@@ -217,6 +224,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 	switch {
 	case result.Status == wire.JoinAccepted:
 		v.acceptTicket(now, &result)
+	case result.Status.IsRetryable() && v.reopenSession(now):
 	case result.Status.IsRetryable():
 		v.waitForRetry(now, result.RetryAfter)
 	default:

@@ -39,6 +39,9 @@ func (v *Viewer) setPhase(now time.Duration, next phase) {
 	}
 	switch next {
 	case phaseStopped, phaseStreaming:
+		if closed := v.search.closed; closed != nil {
+			v.host.ReleaseSessionID(closed.id)
+		}
 		v.search = search{region: max(0, v.homeRegion), unreachableTime: NoDeadline}
 	case phaseJoining:
 		v.startJoin(now)

@@ -19,7 +19,19 @@ func (v *Viewer) Select(now time.Duration, selection Selection) error {
 	if err := selection.validate(); err != nil {
 		return err
 	}
-	v.config.Selection = selection
+	var closed *session
+	keepsEdge := v.phase == phaseStreaming && selection.Tracks != v.config.Tracks
+	switch {
+	case selection.Channel != v.config.Channel:
+	case v.session == nil:
+		closed, v.search.closed = v.search.closed, nil
+	default:
+		v.releaseAttempt()
+		v.sendClose(now)
+		closed, v.session = v.session, nil
+	}
+	v.Stop(now)
+	v.config.Selection, v.search.closed, v.search.keepsEdge = selection, closed, keepsEdge
 	v.Start(now)
 	return nil
 }
@@ -44,7 +56,9 @@ func (v *Viewer) restart(now time.Duration, reason wire.JoinReason) {
 		v.playhead.bufferEndTime += v.config.ReplayStartDelay
 	}
 	v.lastEdge, v.search.reason, v.recorder = 0, reason, newPlaybackRecorder(now, v.config.Player)
-	v.setPhase(now, phaseJoining)
+	if !v.search.keepsEdge || !v.reopenSession(now) {
+		v.setPhase(now, phaseJoining)
+	}
 }
 
 // Stop is like Suspend, and also releases all buffers. Only Start or Select may follow it.

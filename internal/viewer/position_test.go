@@ -278,3 +278,47 @@ func TestThrottlingAfterJumpsIsNotReportedAsDroppedSymbols(t *testing.T) {
 		s.expectCounts(map[EventKind]int{EventUnreachable: 0})
 	}
 }
+
+func TestChangeOfTracksOrPositionKeepsTheSlot(t *testing.T) {
+	t.Parallel()
+	for _, selection := range []Selection{{Channel: "final", Tracks: "es"}, {Channel: "final", ReplayOffset: time.Minute}} {
+		for _, isSteeringDead := range []bool{false, true} {
+			for seed := range uint64(10) {
+				s := newSimulation(t, seed)
+				s.start()
+				s.runFor(6*second + s.drawDuration(segmentDuration))
+				for _, node := range s.steering {
+					node.refusal, node.retryAfter, node.isDead = wire.JoinNoCapacity, 5*second, isSteeringDead
+				}
+				s.events = nil
+				testutil.RequireSuccess(t, s.viewer.Select(s.now, selection))
+				s.runFor(2 * second)
+				s.expectCounts(map[EventKind]int{EventAttached: 1})
+				s.runFor(10 * second)
+				s.expectCounts(map[EventKind]int{EventAttached: 1, EventRetryAfter: 0, EventSkip: 0, EventStreamLate: 0})
+				s.finish()
+			}
+		}
+	}
+}
+
+func TestChangeOfTracksKeepsTheEdge(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.edges[0].isDead = true
+		s.start()
+		s.runFor(6 * second)
+		s.edges[0].isDead = false
+		for index := range 20 {
+			s.events = nil
+			testutil.RequireSuccess(t, s.viewer.Select(s.now, Selection{Channel: "final", Tracks: []string{"es", "en"}[index%2]}))
+			s.runFor(4*second + s.drawDuration(segmentDuration))
+			s.expectCounts(map[EventKind]int{EventAttached: 1, EventSkip: 0})
+			if edge, stall := s.getLastEvent(EventSegment).Edge, s.getTotalStall(); edge != s.edges[1].peer || stall > 0 {
+				t.Fatalf("change %d: edge %d sends after a stall of %s, expected edge 2 and no stall", index, edge, stall)
+			}
+		}
+		s.finish()
+	})
+}

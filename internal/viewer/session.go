@@ -33,6 +33,8 @@ type session struct {
 	missCount, silentMissCount int
 	// unansweredProbeTime is the first probe since that answer, or NoDeadline.
 	unansweredProbeTime time.Duration
+	// Until retransmissionTime, a stream may be silent because of an outage of the viewer's own link.
+	retransmissionTime time.Duration
 	// Until lateAnswerHoldTime, only silence fails the edge.
 	lateAnswerHoldTime time.Duration
 	// dueTime is when the edge owes more media. It is polled from then on, whatever it announces.
@@ -64,7 +66,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	}
 	v.closeSession(now)
 	v.session = &session{
-		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix,
+		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix, retransmissionTime: immediately,
 		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, dueTime: now + v.playhead.live.targetDuration, lateAnswerHoldTime: holdTime, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
@@ -90,10 +92,14 @@ func (v *Viewer) closeSession(now time.Duration) {
 	if v.session == nil {
 		return
 	}
+	v.sendClose(now)
+	v.releaseSession()
+}
+
+func (v *Viewer) sendClose(now time.Duration) {
 	for range closeCopyCount {
 		v.sendFeedback(now, feedbackOptions{isClose: true})
 	}
-	v.releaseSession()
 }
 
 func (v *Viewer) releaseSession() {

@@ -224,3 +224,26 @@ func TestStreamViewerEndsItsSearchIfOtherEdgesAreFull(t *testing.T) {
 	}
 	s.finish()
 }
+
+func TestStreamViewerWaitsForRetransmissionAfterItsOwnOutage(t *testing.T) {
+	t.Parallel()
+	// The edge's first retransmission after each outage. The shorter one does not delay steering's answer.
+	for outageDuration, retransmissionDelay := range map[time.Duration]time.Duration{500 * millisecond: 1500 * millisecond, 1200 * millisecond: 2000 * millisecond} {
+		for seed := range uint64(10) {
+			s := newSimulation(t, seed)
+			s.startOnStream()
+			var outageEnd time.Duration
+			s.edges[0].getStreamDelay = func() time.Duration {
+				if outageEnd != 0 {
+					return 0
+				}
+				outageEnd = s.now + outageDuration
+				return retransmissionDelay
+			}
+			s.filterDownstream = func([]byte) bool { return s.now >= outageEnd }
+			s.runFor(10 * second)
+			s.expectCounts(map[EventKind]int{EventAttached: 1, EventSkip: 0})
+			s.finish()
+		}
+	}
+}

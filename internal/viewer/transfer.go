@@ -52,6 +52,9 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 	s := v.session
 	isFromEdge := s != nil && s.edge.peer == from && (isAddressed || !s.getsAddressedSymbols)
 	isFromCandidate := v.phase == phaseAttaching && v.attempt.ticket.findCandidate(from) >= 0
+	if isFromCandidate && v.attempt.closed != nil && v.attempt.cookies[0] == nil {
+		return // An edge challenges a used ticket, so this symbol is of the closed session.
+	}
 	var symbol wire.Symbol
 	if !isFromEdge && !isFromCandidate && !isAddressed || symbol.Parse(datagram) != nil {
 		return

@@ -28,7 +28,7 @@ const applicationPage = `<!doctype html>
 <script type="module">
 import { Player } from "player";
 const options = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-window.player = new Player(video, { ...options, ...window.extraOptions, getToken: (protocol) => options.tokens[protocol] });
+window.player = new Player(video, { ...options, getToken: (protocol) => options.tokens[protocol], ...window.extraOptions });
 </script>`
 
 // recordSegments collects the digest and arrival time of each segment that a worker hands to the page, and the page's largest lag.

@@ -13,6 +13,9 @@ import { waitForRetry } from "./wait.js";
 
 /** A playlist older than this many target durations means that the stream is late. */
 const LATE_AGE_SEGMENTS = 1.5;
+/** A save that seems later than the encoder's pace by more than this is late, and not from a CDN's cache. */
+const MAX_CACHE_DELAY_MS = 3000;
+const ARRIVAL_COUNT = 8;
 
 /**
  * HLSSource supplies the files of one live playback or replay from an edge's HLS.
@@ -35,6 +38,8 @@ export class HLSSource {
   #condition;
   /** When the origin saved the newest segment, on the clock of performance.now. */
   #savedTime = Infinity;
+  /** @type {{time: number, endMs: number}[]} When a CDN first listed each recent segment, the newest first. */
+  #arrivals = [];
   /** When the edge last stated savedTime. */
   #reportTime = 0;
   /** When the edge expects the request for the newest segment. */
@@ -93,6 +98,9 @@ export class HLSSource {
       const position = getPosition();
       const replayTime = timeline && position && !this.#isLive ? locatePosition(timeline, position) : undefined;
       this.#condition = this.#findObstacle(timeline, followsEnd ? replayTime : undefined, hasLibrary);
+      if (timeline && this.#isLive && position?.sequence === timeline.fragments.slice(-1)[0].sn && findPlayableStart(timeline, locatePosition(timeline, position)).time < locatePosition(timeline, position)) {
+        this.#condition ??= "late"; // The previous picture has shown all of the newest segment.
+      }
       if (this.#condition) {
         [isOutdated, hasReloaded] = [isOutdated || this.#condition !== "late", false];
       }
@@ -270,8 +278,7 @@ export class HLSSource {
 
   /** @type {NonNullable<Source["fetchHistory"]>} */
   async fetchHistory(signal) {
-    const url = listVariants(this.#multivariant)[0].replace(/\/live\.m3u8.*/, "/replay.m3u8");
-    return parseMediaPlaylist(decodeText((await this.#route.fetchFile(url, new Transfer(), signal)).body), url).fragments;
+    return this.#route.fetchHistory(this.#multivariant, signal);
   }
 
   /** @type {Source["readFile"]} */
@@ -296,9 +303,9 @@ export class HLSSource {
     if (turn !== null) {
       this.#turnTime = performance.now() + Number(turn);
     }
-    if (age !== null) {
+    if (age !== null || headers.has("Spillway-End")) {
       this.#reportTime = performance.now();
-      this.#savedTime = this.#reportTime - Number(age);
+      this.#savedTime = age === null ? this.#estimateSavedTime(Number(headers.get("Spillway-End"))) : this.#reportTime - Number(age);
     }
     if (age !== null || maxRendition !== null) {
       this.maxRendition = Number(maxRendition ?? Infinity);
@@ -306,6 +313,19 @@ export class HLSSource {
     if (lossRatio !== null) {
       this.lossRatio = Number(lossRatio);
     }
+  }
+
+  /**
+   * A CDN's playlist has no age. The recent one that arrived earliest, at the pace of the media, has spent the least time in the cache.
+   * @param {number} endMs The media time at which the playlist that has just arrived ends.
+   */
+  #estimateSavedTime(endMs) {
+    const now = performance.now();
+    if (endMs !== this.#arrivals[0]?.endMs) {
+      this.#arrivals = [{ time: now, endMs }, ...this.#arrivals].slice(0, ARRIVAL_COUNT);
+    }
+    const estimates = this.#arrivals.map((arrival) => arrival.time + endMs - arrival.endMs);
+    return Math.min(...estimates.filter((time) => time > estimates[0] - MAX_CACHE_DELAY_MS));
   }
 
   /** Returns the seconds since the origin saved the newest segment. */

@@ -134,10 +134,10 @@ export class LibraryEngine {
     Object.assign(files, { readFile, handleFailure: playback.handleFailure, signal: playback.controller.signal });
     Object.assign(hls.config, {
       startPosition: start.time,
-      maxMaxBufferLength: FORWARD_BUFFER_SEGMENTS * start.timeline.targetduration,
       audioPreference: audio && { name: audio.name },
       subtitlePreference: subtitles && { name: subtitles.name },
     });
+    this.#limitBuffer();
     Object.defineProperty(hls, "liveSyncPosition", { get: () => this.#getSyncPosition() });
     // Deferred, so that hls.js finishes its own handling first.
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
@@ -157,6 +157,11 @@ export class LibraryEngine {
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
     video.addEventListener("seeking", () => this.#detectSeek(), { signal });
     hls.loadSource(start.url);
+  }
+
+  #limitBuffer() {
+    const { isLive, seeks } = this.#context;
+    this.#hls.config.maxMaxBufferLength = (!isLive && seeks.expectsSeek() ? 1 : FORWARD_BUFFER_SEGMENTS) * this.#start.timeline.targetduration;
   }
 
   /** hls.js goes to this time after an error of its first segment or key, and when the picture has left the playlist. null keeps the position. */
@@ -201,6 +206,10 @@ export class LibraryEngine {
       // A segment without separate tracks arrives without the names of its codecs.
       this.#context.keepsCodecs = true;
       this.#playback.handleFailure(new TrackChangeError(error.message));
+    } else if (this.transport === "webtransport" && (isUnsupported || details === "bufferAddCodecError")) {
+      // Over HLS the browser can choose a rendition with other codecs than the lowest.
+      this.#context.lacksLowestCodec = true;
+      this.#playback.handleFailure(error);
     } else if (fatal || finalError) {
       this.#playback.handleFailure(finalError ?? error);
     } else if (details === "fragGap" && frag) {
@@ -322,6 +331,7 @@ export class LibraryEngine {
     const { source, controller } = this.#playback;
     const [details, hasPlayed] = [this.#hls.latestLevelDetails, video.played.length > 0];
     this.#detectSeek();
+    this.#limitBuffer();
     if (!details || video.readyState === video.HAVE_NOTHING) {
       return;
     }

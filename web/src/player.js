@@ -6,6 +6,7 @@ import { prefetchPlacement } from "./join.js";
 import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
+import { SeekLimiter } from "./seek-limiter.js";
 import { findPlayableStart } from "./timeline.js";
 import { TokenCache } from "./tokens.js";
 import { TransportChoice } from "./transport-choice.js";
@@ -72,7 +73,7 @@ export class Player extends EventTarget {
     const dispatchEvent = (type, detail) => void this.dispatchEvent(new CustomEvent(type, { detail }));
     this.#context = {
       video, options, dispatchEvent, isLive: replaySeconds === 0, tracks: { audio, subtitles }, tokens: new TokenCache(options, signal),
-      keyConfig: buildKeyConfig(options), cues: new CueQueue(dispatchEvent),
+      keyConfig: buildKeyConfig(options), cues: new CueQueue(dispatchEvent), seeks: new SeekLimiter(),
       // A jump before the first frame only chooses the start position.
       reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && !this.#hasPlayed && video.played.length === 0) || dispatchEvent("notice", notice)),
       handleRewind: () => this.#request || this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
@@ -81,9 +82,11 @@ export class Player extends EventTarget {
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
     video.addEventListener("waiting", () => video.seeking || video.played.length === 0 || dispatchEvent("notice", { kind: "stall" }), { signal });
     video.addEventListener("play", () => this.#handlePlay(), { signal });
+    /** @type {Promise<unknown> | undefined} */
+    let prefetch;
     this.#context.tokens.addEventListener("unchanged", () => {
       if (this.#shown?.engine.transport === "webtransport" && !this.#context.placement) {
-        prefetchPlacement(this.#context, signal).catch(() => {}); // The next refresh causes another attempt.
+        prefetch ??= prefetchPlacement(this.#context, signal).catch(() => {}).then(() => (prefetch = undefined)); // The next refresh causes another attempt.
       }
     }, { signal });
     const timer = setInterval(() => this.#handleTick(), TICK_INTERVAL_MS);
@@ -99,6 +102,9 @@ export class Player extends EventTarget {
 
   /** Starts playback of a player that was idle, or tries again after an error. */
   start() {
+    if (this.#pending.webtransport?.source.continuesSession) {
+      this.#pending.webtransport.controller.abort();
+    }
     this.#releaseEngine();
     this.#startSources({});
     this.#library.then((library) => library && !this.#shown && this.#isStarted && (this.#attachment ??= attachLibrary(this.#context, library, this.#lifetime.signal)));
@@ -112,6 +118,17 @@ export class Player extends EventTarget {
     if (!(seconds >= 0 && Number.isFinite(seconds))) {
       throw new RangeError(`seconds must be a finite number and not negative, got ${seconds}`);
     }
+    const [{ seeks, isLive }, { behindLiveSeconds }] = [this.#context, this.getStatus()];
+    if (seeks.admitSeek() || isLive || seconds === 0 || behindLiveSeconds === undefined || !this.#shown) {
+      this.#startSeek(seconds);
+    } else {
+      seeks.deferredSeconds = (seeks.deferredSeconds ?? 0) + seconds - behindLiveSeconds;
+    }
+  }
+
+  /** @param {number} seconds As for seekBehindLive. */
+  #startSeek(seconds) {
+    this.#context.seeks.recordStart();
     const [shown, isRewinding] = [this.#shown, !this.#context.isLive];
     if (seconds === 0 && shown?.isLive && !shown.playback.controller.signal.aborted && !shown.engine.getLastSequence?.() && (isRewinding || shown.engine.transport === "webtransport")) {
       // The shown source is still live, and another one could need a second slot.
@@ -145,10 +162,10 @@ export class Player extends EventTarget {
   /** @returns {Status} */
   getStatus() {
     const { edge, replayWindowSeconds } = this.#pending.hls?.source.getFigures() ?? {};
-    const figures = this.#shown?.engine.getFigures();
+    const [figures, behindLiveSeconds] = [this.#shown?.engine.getFigures(), this.#getBehindLiveSeconds()];
     return {
       edge, replayWindowSeconds, bitrate: undefined, maxBitrate: undefined, sequence: undefined, ...figures,
-      behindLiveSeconds: (this.#request ?? figures)?.behindLiveSeconds,
+      behindLiveSeconds: behindLiveSeconds === undefined ? undefined : behindLiveSeconds + (this.#context.seeks.deferredSeconds ?? 0),
       state: this.#getState(), error: this.#error, isLive: this.#context.isLive, transport: this.#shown?.engine.transport,
     };
   }
@@ -190,8 +207,13 @@ export class Player extends EventTarget {
     return this.#request ? this.#request.position : this.#shown?.engine.getPosition();
   }
 
+  #getBehindLiveSeconds() {
+    return (this.#request ?? this.#shown?.engine.getFigures())?.behindLiveSeconds;
+  }
+
   #prefersViewer() {
-    return this.#context.isLive && !this.#context.hasAudioStopped && this.#transportChoice.prefersViewer(this.#shown?.playback.source.lossRatio);
+    const { isLive, hasAudioStopped, lacksLowestCodec } = this.#context;
+    return isLive && !hasAudioStopped && !lacksLowestCodec && this.#transportChoice.prefersViewer(this.#shown?.playback.source.lossRatio);
   }
 
   /**
@@ -202,6 +224,10 @@ export class Player extends EventTarget {
     const backoffMs = drawBackoffMs(this.#watchdog.startCount);
     [this.#error, this.#isStarted] = [undefined, true];
     this.#watchdog.recordStart();
+    if (this.#context.isLive && this.#pending.webtransport?.source.continuesSession) {
+      this.#pending.webtransport.opened ??= this.#openSource(this.#pending.webtransport);
+      return;
+    }
     const startsWithViewer = !previous && this.#prefersViewer();
     if (startsWithViewer) {
       this.#startViewer();
@@ -216,11 +242,23 @@ export class Player extends EventTarget {
 
   #prepareViewer() {
     try {
-      return this.#pending.webtransport ?? this.#addSource("webtransport", (handleFailure, signal) => new ViewerSource(this.#context, handleFailure, signal));
+      return this.#pending.webtransport ?? this.#addViewer();
     } catch (error) {
       this.#abandonViewer(error);
       return undefined;
     }
+  }
+
+  /**
+   * @param {ViewerSource} [previous] The source whose stream has ended.
+   * @returns {Playback}
+   */
+  #addViewer(previous) {
+    return this.#addSource("webtransport", (handleFailure, signal) => {
+      const source = new ViewerSource(this.#context, handleFailure, signal, previous);
+      source.addEventListener("ended", () => this.#context.isLive && this.#shown?.playback.source === source && this.#addViewer(source));
+      return source;
+    });
   }
 
   #startViewer() {
@@ -302,14 +340,18 @@ export class Player extends EventTarget {
     if (source.transport === "webtransport") {
       this.#denialCount = 0;
       this.#transportChoice.recordSuccess(lossRatio);
-      context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
+      // A replay or a fallback must not depend on the token server.
+      context.tokens.getToken("hls").catch(() => {}); // The cache repeats a failed request.
+      if (!source.continuesSession) {
+        context.reportNotice({ kind: "transport", transport: "webtransport", reason: "the link is lossy, or the application asked for it" });
+      }
     }
   }
 
   /** Ends the current engine and its source. The next one continues at its position, and plays only if this one was playing. */
   #releaseEngine() {
     const { video } = this.#context;
-    this.#request ??= { position: this.#getPosition(), behindLiveSeconds: this.getStatus().behindLiveSeconds };
+    this.#request ??= { position: this.#getPosition(), behindLiveSeconds: this.#getBehindLiveSeconds() };
     if (video.played.length > 0 || !video.paused) {
       // The element pauses by itself at the end, and after an error.
       video.autoplay = !video.paused || video.ended || Boolean(video.error);
@@ -331,6 +373,13 @@ export class Player extends EventTarget {
       this.#releaseEngine();
       Object.values(this.#pending).forEach(({ controller }) => controller.abort());
       this.#error = error;
+      return;
+    }
+    if (isUpgrade && playback.source.continuesSession) {
+      // HLS waits for the next stream instead.
+      if (playback.opened) {
+        this.#startSources({ previous: playback.source });
+      }
       return;
     }
     const isTransportIntact = error instanceof TrackChangeError || (error instanceof TokenChangeError && this.#denialCount++ === 0);
@@ -357,7 +406,7 @@ export class Player extends EventTarget {
     const { sequence, offsetSeconds = 0 } = this.#getPosition() ?? {};
     if (!this.#context.isLive && !this.#pending.hls && this.#watchdog.startCount > 1 && sequence) {
       // Two engines have failed at this position of the replay.
-      this.#request = { behindLiveSeconds: this.getStatus().behindLiveSeconds, position: { sequence: sequence + 1, offsetSeconds } };
+      this.#request = { behindLiveSeconds: this.#getBehindLiveSeconds(), position: { sequence: sequence + 1, offsetSeconds } };
       this.#context.reportNotice({ kind: "skip", first: sequence, last: sequence });
     }
     (this.#pending.hls ?? this.#shown?.playback)?.handleFailure(new Error("the picture is frozen"));
@@ -376,13 +425,17 @@ export class Player extends EventTarget {
     const [{ isLive }, lastSequence] = [this.#context, this.#shown?.engine.getLastSequence?.()];
     // The end of a stream has a sequence number of its own, which only a replay's playlist lists.
     const position = lastSequence ? { sequence: lastSequence + (isLive ? 2 : 1), offsetSeconds: 0 } : this.#getPosition();
-    this.#request = { position, behindLiveSeconds: isLive ? undefined : this.getStatus().behindLiveSeconds, followsEnd: true };
+    this.#request = { position, behindLiveSeconds: isLive ? undefined : this.#getBehindLiveSeconds(), followsEnd: true };
+    this.#context.lacksLowestCodec = false;
     this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
   }
 
   #handleTick() {
-    const { video, isLive } = this.#context;
+    const { video, isLive, seeks } = this.#context;
     this.#shown?.engine.handleTick?.();
+    if (seeks.deferredSeconds !== undefined && (seeks.isDue() || video.ended)) {
+      this.#startSeek(Math.max(Number.MIN_VALUE, (this.#getBehindLiveSeconds() ?? 0) + seeks.deferredSeconds));
+    }
     this.#hasPlayed ||= video.played.length > 0 || this.#reportedState === "paused";
     const hasEnded = this.#getCondition() === "ended";
     // An element that has stalled at the very end never ends.

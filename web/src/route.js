@@ -1,11 +1,12 @@
 import { PlaybackError } from "./errors.js";
 import { joinChannel, requestPlacement } from "./join.js";
-import { BASE_URL_PATTERN, getFileName, listVariants } from "./playlist.js";
+import { decodeText, Transfer } from "./loader.js";
+import { BASE_URL_PATTERN, getFileName, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { explainDenial, needsExtension } from "./tokens.js";
 import { deriveController, drawBackoffMs, hedgeAttempts, waitForRetry } from "./wait.js";
 
 /** @import { Placement } from "./join.js" */
-/** @import { Reply, Transfer } from "./loader.js" */
+/** @import { Reply } from "./loader.js" */
 /** @import { Edge } from "./playlist.js" */
 /** @import { Condition, Context } from "./types.js" */
 
@@ -183,6 +184,16 @@ export class EdgeRoute {
     const startTime = performance.now();
     await fetch(url, { method: "HEAD", mode: "no-cors", credentials: "omit", cache: "no-store", signal });
     this.#connectMs ||= performance.now() - startTime;
+  }
+
+  /**
+   * Lists the segments of the replay window.
+   * @param {string} multivariant
+   * @param {AbortSignal} signal
+   */
+  async fetchHistory(multivariant, signal) {
+    const url = listVariants(multivariant)[0].replace(/\/live\.m3u8.*/, "/replay.m3u8");
+    return parseMediaPlaylist(decodeText((await this.fetchFile(url, new Transfer(), signal)).body), url).fragments;
   }
 
   /**

@@ -24,6 +24,8 @@
 const MAX_LAG_SEGMENTS = 3;
 /** The lag just after a new segment. It leaves 1.6 segments of buffer for a failover. */
 const PEAK_LAG_SEGMENTS = 2.6;
+/** Shorter segments do not reduce the buffer, unless the target duration is shorter too. */
+const MIN_USUAL_SECONDS = 2;
 /** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
 export const FORWARD_BUFFER_SEGMENTS = 3;
 /** A picture within this distance of its target is not corrected. */
@@ -93,12 +95,23 @@ export function isInterrupted({ fragments, edge, live }, videoTimeline) {
 }
 
 /**
+ * Returns the duration in which the lag is counted. Irregular keyframes raise the target duration far above that of most segments.
+ * The result still leaves one such segment in the buffer when the longest arrives.
+ * @param {Timeline} timeline
+ */
+function getUsualDuration({ fragments, targetduration }) {
+  const durations = fragments.map(({ duration }) => duration).sort((a, b) => b - a);
+  const median = durations[Math.floor((durations.length - 1) / 2)];
+  return Math.min(targetduration, Math.max(MIN_USUAL_SECONDS, median, (durations[0] + median) / PEAK_LAG_SEGMENTS));
+}
+
+/**
  * Returns the time whose lag grows to PEAK_LAG_SEGMENTS with the next segment.
  * @param {Timeline} timeline
  * @param {number} ageSeconds The time since the newest segment was saved.
  */
-function getTargetTime({ edge, targetduration }, ageSeconds) {
-  return edge - PEAK_LAG_SEGMENTS * targetduration + Math.min(ageSeconds, targetduration);
+function getTargetTime(timeline, ageSeconds) {
+  return timeline.edge - PEAK_LAG_SEGMENTS * getUsualDuration(timeline) + Math.min(ageSeconds, timeline.targetduration);
 }
 
 /**

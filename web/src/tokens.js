@@ -30,6 +30,11 @@ function readClaims(token) {
   }
 }
 
+/** @param {string} token */
+function getRemainingMs(token) {
+  return (readClaims(token).exp ?? Infinity) * 1000 - Date.now();
+}
+
 /**
  * Names the reason for which steering denied token.
  * @param {string} token
@@ -95,7 +100,7 @@ export class TokenCache extends EventTarget {
   }
 
   /**
-   * Asks the application, and dispatches an event named protocol if the token has changed, or "unchanged" if it is the same and has not expired.
+   * Asks the application, and dispatches an event named protocol if the token has changed, or "unchanged" if the previous one remains and has not expired.
    * @param {Protocol} protocol
    * @returns {Promise<string>} The token, or "" if the application has none.
    */
@@ -107,13 +112,12 @@ export class TokenCache extends EventTarget {
         const timer = setTimeout(() => reject(new Error(`getToken("${protocol}") did not settle within ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
         this.#requestToken(protocol).then(resolve, reject).finally(() => clearTimeout(timer));
       });
-      const remainingMs = (readClaims(token).exp ?? Infinity) * 1000 - Date.now();
-      delayMs = Math.min(Math.max(REFRESH_FRACTION * remainingMs, delayMs), MAX_TIMER_DELAY_MS);
-      if (token === previousToken && remainingMs > -CLOCK_LEEWAY_MS) {
-        this.dispatchEvent(new Event("unchanged"));
-      }
+      delayMs = Math.min(Math.max(REFRESH_FRACTION * getRemainingMs(token), delayMs), MAX_TIMER_DELAY_MS);
       return token;
     } finally {
+      if (previousToken && previousToken === this.#tokens.get(protocol) && getRemainingMs(previousToken) > -CLOCK_LEEWAY_MS) {
+        this.dispatchEvent(new Event("unchanged"));
+      }
       clearTimeout(this.#timers.get(protocol));
       if (!this.#signal.aborted) {
         // A failed request schedules the next one, and the previous token stays in use.

@@ -82,8 +82,10 @@
  * @property {import("./join.js").Placement} [placement] The latest placement over HLS whose ticket no edge has rejected.
  * @property {number} [decodableBitrate] The viewer's limit after it has received a rendition that the browser cannot decode.
  * @property {boolean} [keepsCodecs] The decoder has failed over WebTransport, so the viewer asks only for the codecs of the lowest rendition.
+ * @property {boolean} [lacksLowestCodec] The browser cannot decode those either, so the rest of the stream plays over HLS.
  * @property {import("./cues.js").CueQueue} cues
  * @property {{audio: string, subtitles?: string}} tracks The selected tracks, by name or language.
+ * @property {import("./seek-limiter.js").SeekLimiter} seeks
  * @property {import("./tokens.js").TokenCache} tokens
  * @property {<Type extends keyof EventDetails>(type: Type, detail: EventDetails[Type]) => void} dispatchEvent
  * @property {(notice: Notice) => void} reportNotice
@@ -108,6 +110,7 @@
  * A source supplies playlists and segments over one transport, until its signal is aborted.
  * @typedef {object} Source
  * @property {"hls" | "webtransport"} transport
+ * @property {boolean} [continuesSession] The source has the viewer of the previous stream, and waits for the next.
  * @property {number} [lossRatio]
  * @property {number} [maxRendition]
  * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean, followsEnd?: boolean}) => Promise<Start>} open

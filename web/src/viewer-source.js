@@ -1,5 +1,6 @@
 import { TokenChangeError, TrackChangeError } from "./errors.js";
 import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
+import { EdgeRoute } from "./route.js";
 import { estimateReplayWindow, getBufferedSeconds, isInterrupted, locatePosition } from "./timeline.js";
 import { getSharedTime } from "./workers/messages.js";
 
@@ -28,7 +29,14 @@ export class ViewerSource extends EventTarget {
   #context;
   #signal;
   #handleFailure;
-  #viewerWorker = new Worker(new URL("./viewer-worker.js", import.meta.url), { type: "module" });
+  /** @type {Worker} */
+  #viewerWorker;
+  /** @type {Worker} */
+  #transportWorker;
+  /** It is aborted when the workers stop, or pass to the source of the next stream. */
+  #ownership = new AbortController();
+  /** @type {EdgeRoute | undefined} */
+  #historyRoute;
   /** @type {SegmentEvent[]} The newest first. */
   #segments = [];
   /** @type {Record<string, string>} */
@@ -51,25 +59,44 @@ export class ViewerSource extends EventTarget {
    * @param {Context} context
    * @param {(error: unknown) => void} handleFailure
    * @param {AbortSignal} signal
+   * @param {ViewerSource} [previous] The source of the stream that has just ended. Its viewer keeps its session, and so needs no token and no free slot for the next.
    */
-  constructor(context, handleFailure, signal) {
+  constructor(context, handleFailure, signal, previous) {
     super();
     this.#context = context;
     this.#handleFailure = handleFailure;
     this.#signal = signal;
-    const transportWorker = new Worker(new URL("./transport-worker.js", import.meta.url), { type: "module" });
-    const { port1, port2 } = new MessageChannel();
-    transportWorker.postMessage({ port: port1, hosts: context.options.steering.slice(0, 2) }, [port1]);
-    this.#viewerWorker.postMessage({ kind: "load", port: port2, moduleURL: new URL("./viewer.wasm", import.meta.url).href }, [port2]);
-    for (const worker of [transportWorker, this.#viewerWorker]) {
-      worker.addEventListener("message", ({ data }) => this.#handleEvent(data), { signal });
+    this.continuesSession = Boolean(previous);
+    if (previous) {
+      previous.#ownership.abort();
+      this.#viewerWorker = previous.#viewerWorker;
+      this.#transportWorker = previous.#transportWorker;
+      [this.#tracks, this.#edge] = [previous.#tracks, previous.#edge];
+    } else {
+      this.#viewerWorker = new Worker(new URL("./viewer-worker.js", import.meta.url), { type: "module" });
+      this.#transportWorker = new Worker(new URL("./transport-worker.js", import.meta.url), { type: "module" });
+      const { port1, port2 } = new MessageChannel();
+      this.#transportWorker.postMessage({ port: port1, hosts: context.options.steering.slice(0, 2) }, [port1]);
+      this.#viewerWorker.postMessage({ kind: "load", port: port2, moduleURL: new URL("./viewer.wasm", import.meta.url).href }, [port2]);
+    }
+    const listening = { signal: this.#ownership.signal };
+    for (const worker of [this.#transportWorker, this.#viewerWorker]) {
+      worker.addEventListener("message", ({ data }) => this.#handleEvent(data), listening);
       worker.onerror = () => handleFailure(new Error("a worker of the viewer failed"));
     }
+    context.tokens.addEventListener("udp", async () => this.#viewerWorker.postMessage({ kind: "token", token: await context.tokens.getToken("udp") }), listening);
     signal.addEventListener("abort", () => {
-      // The workers tell the edge that the viewer leaves, and then end themselves.
-      this.#viewerWorker.postMessage({ kind: "stop" });
+      this.#stopWorkers();
       this.dispatchEvent(new Event("change"));
     });
+  }
+
+  /** The workers tell the edge that the viewer leaves, and then end themselves. It has no effect once another source has them. */
+  #stopWorkers() {
+    if (!this.#ownership.signal.aborted) {
+      this.#viewerWorker.postMessage({ kind: "stop" });
+      this.#ownership.abort();
+    }
   }
 
   /** @type {Source["open"]} */
@@ -77,17 +104,17 @@ export class ViewerSource extends EventTarget {
     const { tokens, options, video, keepsCodecs = false } = this.#context;
     const { steering, channel, region = "", network = "" } = options;
     const maxBitrate = this.#context.decodableBitrate ?? options.maxBitrate ?? 0;
-    const token = await tokens.getToken("udp");
-    this.#copyTracks();
-    this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, ...this.#tracks } });
-    const sendToken = async () => this.#viewerWorker.postMessage({ kind: "token", token: await tokens.getToken("udp") });
-    tokens.addEventListener("udp", sendToken, { signal: this.#signal });
-    if (!token || !(await library)) {
-      throw new Error("the viewer needs a token for udp, and hls.js");
+    if (!this.continuesSession) {
+      const token = await tokens.getToken("udp");
+      this.#copyTracks();
+      this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, ...this.#tracks } });
+      if (!token || !(await library)) {
+        throw new Error("the viewer needs a token for udp, and hls.js");
+      }
     }
     // A picture that plays over HLS changes over once the viewer has its segment.
     await this.#waitUntil(() => {
-      const playingSequence = video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
+      const playingSequence = this.continuesSession || video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
       return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
     });
     this.updateTracks();
@@ -107,7 +134,7 @@ export class ViewerSource extends EventTarget {
       const [selected, requested] = [tracks, this.#tracks].map((names) => findTrack(this.#playlists["index.m3u8"], kind, names[kind]));
       return selected?.uri && tracks[kind] !== this.#tracks[kind] && (selected.name !== requested?.name || !this.#playlists[selected.uri]);
     };
-    if (isMissing("audio") || isMissing("subtitles")) {
+    if (!this.#ownership.signal.aborted && (isMissing("audio") || isMissing("subtitles"))) {
       this.#copyTracks();
       this.#viewerWorker.postMessage({ kind: "tracks", tracks: this.#tracks });
     }
@@ -140,6 +167,16 @@ export class ViewerSource extends EventTarget {
     const body = this.#segments.find(({ files }) => name in files)?.files[name].slice(0);
     // After a change of tracks it can also ask by an outdated playlist, and retries this status with the next.
     return { status: body ? 200 : 503, body: body ?? "" };
+  }
+
+  /**
+   * The viewer receives nothing of a segment that it skips, so the tags come over HLS.
+   * @type {NonNullable<Source["fetchHistory"]>}
+   */
+  async fetchHistory(signal) {
+    const route = new EdgeRoute({ ...this.#context, isLive: false, reportNotice() {} }, { handleHeaders() {}, previous: this.#historyRoute }, signal);
+    this.#historyRoute = route;
+    return route.fetchHistory((await route.findEdge()).placement.playlist, signal);
   }
 
   /** @param {() => boolean} isDone */
@@ -241,7 +278,10 @@ export class ViewerSource extends EventTarget {
       case "ended":
         [this.#playlists, this.#condition] = [event.playlists, "ended"];
         if (this.#start) {
-          this.#viewerWorker.postMessage({ kind: "stop" });
+          this.dispatchEvent(new Event("ended"));
+          this.#stopWorkers();
+        } else if (this.continuesSession) {
+          this.#handleFailure(new Error("the next stream has ended too"));
         }
         break;
       case "playhead":
@@ -264,6 +304,9 @@ export class ViewerSource extends EventTarget {
         break;
       case "condition":
         this.#condition = event.condition;
+        if (this.continuesSession && this.#segments.length === 0 && event.condition === "unreachable") {
+          this.#handleFailure(new Error("no edge answers over WebTransport"));
+        }
         break;
       case "attached":
         if (event.isMove) {

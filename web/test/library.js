@@ -9,10 +9,14 @@ export function readFile(hls, request) {
   return new Promise((resolve) => new hls.config.loader().load({ responseType: "text", ...request }, {}, { onSuccess: ({ data }) => resolve(data), onError: resolve }));
 }
 
-/** Has the viewer's worker deliver its first segment. */
-export function deliverSegment(worker) {
-  const playlists = { "index.m3u8": "#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n", "media.m3u8": "#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n100.m4s\n" };
-  worker.dispatchEvent(new MessageEvent("message", { data: { kind: "segment", index: 0, sequence: 100, startSeconds: 0, playlists } }));
+export function postEvent(worker, data) {
+  worker.dispatchEvent(new MessageEvent("message", { data }));
+}
+
+/** Has the viewer's worker deliver a segment, by default its first. */
+export function deliverSegment(worker, sequence = 100, index = 0) {
+  const playlists = { "index.m3u8": "#EXT-X-STREAM-INF:BANDWIDTH=1\nmedia.m3u8\n", "media.m3u8": `#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n${sequence}.m4s\n` };
+  postEvent(worker, { kind: "segment", index, sequence, startSeconds: 0, playlists });
 }
 
 export function createLibraryEnvironment(t) {
@@ -22,7 +26,14 @@ export function createLibraryEnvironment(t) {
   globalThis.self = globalThis;
   globalThis.WebTransport = class {};
   globalThis.Worker = function () {
-    const worker = Object.assign(new EventTarget(), { postMessage: ({ kind, config }) => kind === "start" && workers.push(Object.assign(worker, { config })) });
+    const worker = Object.assign(new EventTarget(), {
+      postMessage({ kind, config }) {
+        worker.isStopped ||= kind === "stop";
+        if (kind === "start") {
+          workers.push(Object.assign(worker, { config }));
+        }
+      },
+    });
     return worker;
   };
   t.mock.method(Hls, "isSupported", () => true);

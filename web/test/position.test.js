@@ -125,3 +125,19 @@ for (const delaysMs of [[7000, 7000], [600_000, 100]]) {
     assert.ok(performance.now() - startTime < 8000);
   });
 }
+
+test("a series of seeks starts few sources, and ends at the last position", async (t) => {
+  const { clock, instances, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  const player = startPlayer({ replaySeconds: 190 });
+  await waitForEngine();
+  for (let count = 0; count < 25; count++) {
+    player.seekBehindLive(185 - 5 * count);
+    assert.ok(Math.abs(player.getStatus().behindLiveSeconds - (185 - 5 * count)) < 0.001);
+    await clock.tickAsync(1000);
+  }
+  assert.ok(instances.length <= 8, `${instances.length} engines`);
+  instances.length = 0;
+  player.seekBehindLive(60);
+  const { sequence } = await waitForEngine();
+  assert.ok(Math.abs(sequence - (100 + (26 - 60) / 2)) <= 2, `segment ${sequence}`);
+});

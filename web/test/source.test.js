@@ -135,3 +135,33 @@ test("a viewer that has waited for the next stream keeps its session", async (t)
   const { searchParams } = deployment.requests.findLast(({ pathname }) => pathname.endsWith("index.m3u8"));
   assert.deepEqual([searchParams.get("ticket"), searchParams.get("edge")], ["first", "e1"]);
 });
+
+test("the age of the newest segment on a CDN counts from its first playlist", async (t) => {
+  const { deployment, clock, video, options, signal, waitForResult } = createEnvironment(t);
+  Object.assign(deployment, { playlistQuery: "", lastSequence: 100, playlistHeaders: { "Spillway-End": 200_000 } });
+  const { fetch } = globalThis;
+  globalThis.fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    response.headers.delete("Spillway-Age");
+    return response;
+  };
+  const source = new HLSSource({ video, options, isLive: true, tracks: {}, tokens: new TokenCache(options, signal) }, undefined, signal);
+  await waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
+  await clock.tickAsync(1800);
+  await waitForResult(source.readFile("https://e1/hls/first/0/live.m3u8", new Transfer(), signal));
+  await clock.tickAsync(1200);
+  assert.equal(Math.round(source.getFigures().overdueSeconds), 1);
+});
+
+test("a live source waits for the next segment instead of repeating the newest", async (t) => {
+  const { deployment, clock, video, options, signal, waitForResult } = createEnvironment(t);
+  deployment.lastSequence = 100;
+  const source = new HLSSource({ video, options, isLive: true, tracks: {}, tokens: new TokenCache(options, signal) }, undefined, signal);
+  const opened = source.open({ library: Promise.resolve(true), getPosition: () => ({ sequence: 100, offsetSeconds: 1.99 }) });
+  await clock.tickAsync(1000);
+  assert.equal(source.getCondition(), "late");
+  deployment.lastSequence = 101;
+  const { time, timeline, downloaded } = await waitForResult(opened);
+  await waitForResult(downloaded);
+  assert.equal(time, timeline.fragments.find(({ sn }) => sn === 101).start);
+});

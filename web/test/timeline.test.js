@@ -77,3 +77,11 @@ test("a track is found by name or language in any letter case", () => {
   const requests = [["audio", "home, RADIO"], ["audio", "ES"], ["audio", "fr"], ["subtitles", "en"], ["subtitles", "es"], ["subtitles", ""]];
   assert.deepEqual(requests.map(([kind, name]) => findTrack(multivariant, kind, name)?.uri), ["a", "a", "b", "c", undefined, undefined]);
 });
+
+test("a target duration far above the usual segment does not enlarge the lag", () => {
+  const measurePeakLag = (durations) => {
+    const timeline = { ...createTimeline(1, durations), targetduration: 4 };
+    return (timeline.edge - getLiveTarget(timeline, 0, { currentTime: timeline.edge }).time).toFixed(1);
+  };
+  assert.deepEqual([[2, 1.4, 2.9, 2, 1.9, 2], [4, 2, 2, 1.8, 2, 2], [4, 4, 0.2, 4, 4, 4]].map(measurePeakLag), ["5.2", "6.0", "10.4"]);
+});

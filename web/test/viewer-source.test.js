@@ -9,7 +9,7 @@ function createSource(t, video) {
   globalThis.Worker = function (url) {
     return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
   };
-  return { source: new ViewerSource({ options, video }, assert.fail, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
+  return { source: new ViewerSource({ options, video, tokens: new EventTarget() }, assert.fail, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
 }
 
 test("a stream is late until the playhead moves again, and then ends", (t) => {

@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +39,8 @@ const (
 	receiveWindow = 32 << 10
 	// controlStreamCount covers the control stream, the two of QPACK, and one that a browser reserves.
 	controlStreamCount = 4
+	// Firefox keeps only 10 of the datagrams that it reads from its socket at once. It gets bursts of half that, at up to 24 Mbit/s.
+	firefoxBurstSize, firefoxBurstInterval = 5, 2 * time.Millisecond
 )
 
 // settings enable WebTransport in the drafts that browsers implement: 02 to 06, 14, and 15 on.
@@ -126,6 +130,7 @@ func serveConnection(connection *quic.Conn, options *Options) {
 		}
 		writer.WriteHeader(http.StatusOK)
 		session.stream = writer.(http3.HTTPStreamer).HTTPStream()
+		session.isFirefox = strings.Contains(request.UserAgent(), "Firefox/")
 		options.ServeSession(session)
 		_ = session.Close()
 	}
@@ -139,11 +144,14 @@ type Session struct {
 	stream      *http3.Stream
 	idleTimer   *time.Timer
 	idleTimeout time.Duration
+	isFirefox   bool
 
 	sendMutex sync.Mutex
 	// path is that of the latest Send, and payload its scratch space.
 	path    *path
 	payload []byte
+	// nextBurstTime is the earliest time of the next burst to Firefox.
+	nextBurstTime time.Time
 }
 
 // GetRemoteAddress returns the browser's address, which the handshake has proven.
@@ -159,6 +167,20 @@ func (s *Session) Send(datagrams ...[]byte) error {
 		s.path = current
 		current.movedConnection.Store(s.connection)
 	}
+	if !s.isFirefox {
+		return s.sendBurst(datagrams)
+	}
+	for burst := range slices.Chunk(datagrams, firefoxBurstSize) {
+		time.Sleep(time.Until(s.nextBurstTime))
+		if err := s.sendBurst(burst); err != nil {
+			return err
+		}
+		s.nextBurstTime = time.Now().Add(firefoxBurstInterval * time.Duration(len(burst)) / firefoxBurstSize)
+	}
+	return nil
+}
+
+func (s *Session) sendBurst(datagrams [][]byte) error {
 	s.path.expectPackets(len(datagrams))
 	for _, datagram := range datagrams {
 		// This is the framing of RFC 9297. The stream's own method would allocate a copy for it.

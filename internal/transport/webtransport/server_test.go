@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"slices"
@@ -199,4 +200,18 @@ func TestConnectionsAreRefusedWithoutRoomAndClosedWhenUnused(t *testing.T) {
 		_, err := dial(server)
 		return err == nil
 	})
+}
+
+func TestFirefoxGetsBurstsThatFitItsQueue(t *testing.T) {
+	const datagramCount, queueLength = 100, 10
+	server, path := startEchoServer(t, ipv4Loopback, time.Minute, true), openPath(t, ipv4Loopback)
+	testutil.RequireValue(webtransporttest.DialWithHeader(t.Context(), path, server.address, http.Header{"User-Agent": {"Mozilla/5.0 Gecko/20100101 Firefox/140.0"}}))
+	path.dropsUpstream.Store(true)
+	session, expectedCount, firstMessageCount, startTime := <-server.sessions, path.receivedCounts[0].Load()+datagramCount, path.messageCount.Load(), time.Now()
+	testutil.RequireSuccess(t, session.Send(slices.Repeat([][]byte{make([]byte, maxSymbolDatagramSize)}, datagramCount)...))
+	duration := time.Since(startTime)
+	testutil.WaitUntil(t, "the datagrams arrive", func() bool { return path.receivedCounts[0].Load() >= expectedCount })
+	if messageCount := path.messageCount.Load() - firstMessageCount; messageCount < datagramCount/queueLength || duration < datagramCount/queueLength*time.Millisecond {
+		t.Errorf("%d datagrams took %d messages and %s, expected at most %d per message and millisecond", datagramCount, messageCount, duration, queueLength)
+	}
 }

@@ -20,6 +20,11 @@ const packetSize = 1250
 
 // Dial opens a session with server over socket. It does not verify the certificate. The connection is closed when ctx is done.
 func Dial(ctx context.Context, socket net.PacketConn, server net.Addr) (*http3.RequestStream, error) {
+	return DialWithHeader(ctx, socket, server, http.Header{})
+}
+
+// DialWithHeader is like Dial, and sends header with the request.
+func DialWithHeader(ctx context.Context, socket net.PacketConn, server net.Addr, header http.Header) (*http3.RequestStream, error) {
 	connection, err := quic.DialEarly(ctx, socket, server, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{http3.NextProtoH3}},
 		&quic.Config{EnableDatagrams: true, InitialPacketSize: packetSize, DisablePathMTUDiscovery: true})
 	if err != nil {
@@ -31,7 +36,7 @@ func Dial(ctx context.Context, socket net.PacketConn, server net.Addr) (*http3.R
 		return nil, err
 	}
 	if err := stream.SendRequestHeader(&http.Request{
-		Method: http.MethodConnect, Proto: "webtransport", Header: http.Header{},
+		Method: http.MethodConnect, Proto: "webtransport", Header: header,
 		Host: server.String(), URL: &url.URL{Scheme: "https", Host: server.String(), Path: webtransport.Path},
 	}); err != nil {
 		return nil, err
