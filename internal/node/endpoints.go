@@ -137,6 +137,9 @@ func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
 		if err == nil {
 			err = next.resolveOwnAddresses(request.Context())
 		}
+		if err == nil && e.CheckViewerCertificate() == nil {
+			err = next.checkViewerCertificate(time.Now())
+		}
 		if err != nil {
 			http.Error(writer, "the node would not start again: "+err.Error(), http.StatusUnprocessableEntity)
 			return

@@ -67,9 +67,19 @@ func TestStopRequiresTheNamesThatTheNextStartResolves(t *testing.T) {
 		deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
 		target, admin := deployment.StartHandlers(test.nodeName, registerNothing), deployment.NewClient(pki.RoleAdmin)
 		deployment.UpdateConfig(func(c *config.Config) { test.modify(&c.Regions[0]) })
+		testutil.RequireSuccess(t, deployment.Secrets.RenewCertificates(deployment.Config.ListViewerHosts()))
 		status, body := sendRequest(admin, http.MethodPost, target, node.StopPath)
 		if status != test.expectedStatus || status != http.StatusAccepted && !strings.Contains(body, "lookup unknown.test") {
 			t.Errorf("case %d: got status %d and %q, expected status %d", index, status, body, test.expectedStatus)
 		}
+	}
+}
+
+func TestStopRefusesAViewerCertificateForAnotherHost(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, EdgeCount: 1})
+	target, admin := deployment.StartHandlers("edge-1", registerNothing), deployment.NewClient(pki.RoleAdmin)
+	deployment.UpdateConfig(func(c *config.Config) { c.Regions[0].Edges[0].ViewerAddress = "192.0.2.1:443" })
+	if status, body := sendRequest(admin, http.MethodPost, target, node.StopPath); status != http.StatusUnprocessableEntity || !strings.Contains(body, "does not cover") {
+		t.Errorf("got status %d and %q, expected a refusal that names the certificate", status, body)
 	}
 }

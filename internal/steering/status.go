@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
@@ -24,6 +25,8 @@ type Status struct {
 	DenialCount  uint64 `json:"denial_count"`
 	// TicketKeyID names the key that seals this node's tickets.
 	TicketKeyID uint32 `json:"ticket_key_id,omitempty"`
+	// TokenKeyIDs names the keys whose tokens the node accepts. The first is the one that signs.
+	TokenKeyIDs []auth.TokenKeyID `json:"token_key_ids,omitempty"`
 	// Audience describes the region's viewers and channels.
 	Audience AudienceStatus `json:"audience"`
 }
@@ -62,6 +65,7 @@ func (s *server) getStatus() Status {
 		PlacementCount: s.counters.placed.Load() + spillCount,
 		SpillCount:     spillCount,
 		TicketKeyID:    s.keys.Load().ticketCipher.ListKeyIDs()[0],
+		TokenKeyIDs:    s.keys.Load().verifier.ListKeyIDs(),
 		RebalanceCount: s.counters.rebalanced.Load(),
 		RefusalCount:   s.counters.refused.Load() + s.env.ViewerGate.RefusalCount.Load(),
 		DenialCount:    s.counters.denied.Load(),

@@ -22,7 +22,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Viewers in {{ $labels.region }} have lost their edge, and no other has room."}
       - alert: SpillwayDemandExceedsCapacity
-        expr: 0.85 * sum by (region) (spillway_edge_demand_bits_per_second) > sum by (region) (spillway_edge_capacity_bits_per_second)
+        expr: >
+          0.85 * sum by (region) (spillway_edge_demand_bits_per_second)
+            > sum by (region) (spillway_edge_capacity_bits_per_second unless on (node) spillway_node_ready == 0)
         for: 15s
         labels: {severity: warning}
         annotations: {summary: "Viewers in {{ $labels.region }} get lower renditions, because the edges lack capacity."}
@@ -119,9 +121,11 @@ groups:
       - alert: SpillwayRegionCannotAbsorbAnEdgeFailure
         expr: >
           sum by (region) (spillway_edge_viewers)
-            > sum by (region) (spillway_edge_max_viewers) - max by (region) (spillway_edge_max_viewers)
+            > sum by (region) (spillway_edge_max_viewers unless on (node) spillway_node_ready == 0)
+            - max by (region) (spillway_edge_max_viewers unless on (node) spillway_node_ready == 0)
           or sum by (region) (spillway_edge_floor_bits_per_second)
-            > sum by (region) (spillway_edge_capacity_bits_per_second) - max by (region) (spillway_edge_capacity_bits_per_second)
+            > sum by (region) (spillway_edge_capacity_bits_per_second unless on (node) spillway_node_ready == 0)
+            - max by (region) (spillway_edge_capacity_bits_per_second unless on (node) spillway_node_ready == 0)
         for: 30s
         labels: {severity: warning, promise: failover}
         annotations: {summary: "The viewers in {{ $labels.region }} would not fit without its largest edge."}

@@ -116,3 +116,16 @@ tests:
       - expr: count(ALERTS{alertname="SpillwayOriginIsWaiting", alertstate="firing"})
         eval_time: 30s
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a drained edge adds no capacity
+    interval: 10s
+    input_series:
+      - {series: 'spillway_node_ready{node="edge-1", region="west"}', values: 0x6}
+      - {series: 'spillway_edge_capacity_bits_per_second{node="edge-1", region="west"}', values: 100x6}
+      - {series: 'spillway_edge_capacity_bits_per_second{node="edge-2", region="west"}', values: 100x6}
+      - {series: 'spillway_edge_demand_bits_per_second{node="edge-2", region="west"}', values: 150x6}
+      - {series: 'spillway_edge_floor_bits_per_second{node="edge-2", region="west"}', values: 20x6}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname=~"SpillwayDemandExceedsCapacity|SpillwayRegionCannotAbsorbAnEdgeFailure", alertstate="firing"})
+        eval_time: 40s
+        exp_samples: [{labels: '{}', value: 2}]

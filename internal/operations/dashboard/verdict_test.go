@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/internal/operations/overview"
 	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
@@ -100,4 +101,24 @@ func TestVerdictNamesNodesWithWrongSecrets(t *testing.T) {
 		}
 	}
 	s.expectVerdict(t, overview.SeverityCritical, "the ticket key of region-1-steering-3 is missing on region-1-edge-2.")
+}
+
+func TestVerdictNamesASteeringNodeWithOtherTokenKeys(t *testing.T) {
+	for _, test := range []struct {
+		ids      []auth.TokenKeyID
+		severity overview.Severity
+		text     string
+	}{
+		{[]auth.TokenKeyID{1, 3}, overview.SeverityGood, ""},
+		{[]auth.TokenKeyID{3, 1, 5}, overview.SeverityWarning, "the keys of region-1-steering-1 differ"},
+		{[]auth.TokenKeyID{1}, overview.SeverityCritical, "the keys of region-1-steering-1 differ"},
+	} {
+		s := newSimulation(1, 2)
+		s.editSteering = func(nodeName string, status *steering.Status) {
+			if status.TokenKeyIDs = []auth.TokenKeyID{3, 1}; nodeName == "region-1-steering-1" {
+				status.TokenKeyIDs = test.ids
+			}
+		}
+		s.expectVerdict(t, test.severity, test.text)
+	}
 }

@@ -89,6 +89,7 @@ func (o *Overview) Assess() Verdict {
 	isComplete := o.assessCompleteness(&verdict)
 	o.assessNodes(&verdict)
 	o.assessTicketKeys(&verdict)
+	o.assessTokenKeys(&verdict)
 	if audience == "" {
 		audience = o.describeAudience(verdict.Severity, isComplete)
 	}

@@ -1,8 +1,6 @@
 package overview
 
 import (
-	"slices"
-
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
@@ -63,23 +61,4 @@ func (e *Edge) GetState() placement.EdgeState {
 		return EdgeInvalidCertificate
 	}
 	return placement.EdgeActive
-}
-
-// assessTicketKeys finds the steering nodes and edges of which one has missed a rotation.
-func (o *Overview) assessTicketKeys(verdict *Verdict) {
-	var steeringNames, edgeNames []string
-	for _, node := range o.Nodes {
-		if node.Steering == nil {
-			continue
-		}
-		if names, _ := node.Steering.ListEdgesWithoutTicketKey(); len(names) > 0 {
-			steeringNames, edgeNames = append(steeringNames, node.Name), append(edgeNames, names...)
-		}
-	}
-	if len(steeringNames) > 0 {
-		slices.Sort(edgeNames)
-		verdict.AddAlarm(Alarm{Name: "ticket keys", Severity: SeverityCritical},
-			"Joins fail, because the ticket key of %s is missing on %s. Copy the current ticket.keys to every machine, and run `spillway reload`.",
-			FormatNames(steeringNames), FormatNames(slices.Compact(edgeNames)))
-	}
 }

@@ -31,9 +31,17 @@ func (v *TokenVerifier) FindKeyID(token string) TokenKeyID {
 	return 0
 }
 
+// ListKeyIDs returns the ID of each key. The first key signs.
+func (v *TokenVerifier) ListKeyIDs() (ids []TokenKeyID) {
+	for _, key := range v.keys {
+		ids = append(ids, computeKeyID(key))
+	}
+	return ids
+}
+
 // IsKeyRetired reports whether id names a key that v does not have.
 func (v *TokenVerifier) IsKeyRetired(id TokenKeyID) bool {
-	return id != 0 && !slices.ContainsFunc(v.keys, func(key []byte) bool { return computeKeyID(key) == id })
+	return id != 0 && !slices.Contains(v.ListKeyIDs(), id)
 }
 
 // SetTokenKeyID must follow SetGrant. It makes the session's end explicit, because the sealed form has the ID after that field.
