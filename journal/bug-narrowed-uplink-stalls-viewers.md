@@ -7,11 +7,12 @@
 | Cause | Fix |
 |---|---|
 | The order to abandon large transfers ended once most viewers had stepped down. The others kept 2.5 Mbit/s. | It lasts 1.5 s. |
-| After the cut, about two transfers fit one observation, and four were needed to confirm it. Viewers whose floors no longer fit were not sent away. | Any clean transfers that fill the capacity confirm it, and the eviction follows at once. |
+| After the cut, about two transfers fit one observation, and four were needed to confirm it. Viewers whose floors no longer fit were not sent away. | The end of heavy loss confirms it, as do any clean transfers that fill the capacity, and the eviction follows at once. |
 | A viewer whose last burst was lost waited for the pacer without being told, took UDP for blocked, and joined again over HTTPS. | Its status says `Throttled`. |
+| The replacements were sent in any order. | The viewer that has waited longest goes first. |
 | Flows that [back off](bug-shared-link-stalls.md) sent too little to count as a full uplink, and stayed slow after the cut. | The delivered rate counts too, and a deep cut removes their limits. |
 
 - **Attempts without a measurable gain.** No tail repair during the cut, lower grants for the lost time, and an immediate load report.
-- **Result.** Nine of ten runs stayed within 5 s, at 4.6 to 5.0 s. One took 5.1 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
+- **Result.** Twelve of twelve runs stayed within 5 s, at 4.2 to 4.9 s. While a cut was confirmed only by a drained queue, five of 22 still took up to 5.5 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
 - **Cost.** Viewers that do not fit are sent away sooner.
-- **Tests.** `TestOvercommitmentOutlastsTheFirstViewersThatStepDown`, `TestFewTransfersThatFillTheCapacityConfirmACut`, `TestViewersThatWaitForANarrowedUplinkKeepTheirTransport`, `TestHeavyLossCutsWhileTheFlowsBackOff`.
+- **Tests.** `TestOvercommitmentOutlastsTheFirstViewersThatStepDown`, `TestFewTransfersThatFillTheCapacityConfirmACut`, `TestEndOfHeavyLossConfirmsACutWhileTheQueueDrains`, `TestViewersThatWaitForANarrowedUplinkKeepTheirTransport`, `TestHeavyLossCutsWhileTheFlowsBackOff`.

@@ -81,6 +81,7 @@ type CapacityEstimator struct {
 	observationsSinceCut                int
 	provisionalCutCount                 int
 	wasLossy, wasSaturated, isConfirmed bool
+	wasCutForLoss                       bool
 	// hadFewPrefixes and undoneCutCount are those of the observation that caused the latest cut.
 	hadFewPrefixes bool
 	undoneCutCount int
@@ -97,9 +98,10 @@ func (e *CapacityEstimator) SetConfigured(configured float64) { e.configured = c
 // GetCapacity returns the lower of the configured and the estimated capacity.
 func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.configured }
 
-// IsProvisional reports whether the latest cut may still be undone.
+// IsProvisional reports whether the latest cut may still be undone. One that has ended heavy loss is right, although the queue drains slowly.
 func (e *CapacityEstimator) IsProvisional() bool {
-	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount
+	hasEndedLoss := e.wasCutForLoss && !e.wasLossy && e.observationsSinceCut >= briefLength
+	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount && !hasEndedLoss
 }
 
 // GetUncutCapacity returns the configured capacity while a cut rests on so few address prefixes that they may share an access link,
@@ -145,7 +147,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	}
 	if e.wasSaturated = e.recordSaturation(isLossy && e.wasLossy); e.wasSaturated {
 		e.hadFewPrefixes, e.undoneCutCount = observation.hasFewPrefixes, observation.undoneCutCount
-		e.lowerEstimate()
+		e.lowerEstimate(isLossy)
 	} else if !hasSignal || !isCutRecent {
 		e.raiseEstimate()
 	}
@@ -196,7 +198,7 @@ func (e *CapacityEstimator) raiseEstimate() {
 }
 
 // lowerEstimate starts, deepens or undoes a provisional cut, unless the last step has not had its time.
-func (e *CapacityEstimator) lowerEstimate() {
+func (e *CapacityEstimator) lowerEstimate(isLossy bool) {
 	if e.provisionalCutCount > maxCutCount || e.provisionalCutCount > 0 && e.observationsSinceCut < settlingLength {
 		return
 	}
@@ -210,7 +212,7 @@ func (e *CapacityEstimator) lowerEstimate() {
 	default:
 		e.fraction = e.fractionBeforeCuts
 	}
-	e.cutRate, e.observationsSinceCut = rate, 0
+	e.cutRate, e.observationsSinceCut, e.wasCutForLoss = rate, 0, isLossy
 }
 
 func areSimilar(rate, otherRate float64) bool {

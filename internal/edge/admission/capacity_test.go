@@ -127,3 +127,14 @@ func TestFewTransfersThatFillTheCapacityConfirmACut(t *testing.T) {
 		}
 	}
 }
+
+func TestEndOfHeavyLossConfirmsACutWhileTheQueueDrains(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for range 2 * briefLength {
+		estimator.Update(Observation{ViewerCount: 30, SentBytes: 5e6, DeliveredBytes: min(200e3, estimator.GetCapacity()/80)}, ObservationInterval)
+	}
+	wasProvisional := estimator.IsProvisional()
+	if feedObservations(estimator, 1, 8, 8, 8e6); !wasProvisional || estimator.IsProvisional() {
+		t.Errorf("IsProvisional is %t during the loss and %t after it", wasProvisional, estimator.IsProvisional())
+	}
+}

@@ -291,7 +291,8 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {
 		e.shared.Counters.AbandonedTransfers.Add(1)
 		e.openTransfer(now, s, t.sequence, t.segment, rendition, encoding)
-		t.priority = min(t.priority, now+available-s.segmentDuration)
+		// Among viewers with equal deadlines, the one whose previous segment came first has waited longest.
+		t.priority = min(t.priority, now+available-s.segmentDuration+s.startOffset/2)
 	}
 }
 
