@@ -27,6 +27,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	var reply loadreport.Reply
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, loadreport.MaxSize)).Decode(&report)
 	if err == nil {
+		report.RoundTrip, _ = time.ParseDuration(request.Header.Get(loadreport.RoundTripHeader)) // The header is optional.
 		s.updatePlacerWithHeartbeat(func(now time.Duration) { reply, err = s.placer.HandleReport(now, &report) })
 	}
 	if err != nil {

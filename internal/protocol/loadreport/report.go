@@ -16,6 +16,8 @@ import (
 const (
 	// Path is the versioned URL path to which an edge POSTs a Report as JSON.
 	Path = "/v1/load-reports"
+	// RoundTripHeader holds the shorter duration of the edge's last two successful requests to the same node, as in "1.5ms".
+	RoundTripHeader = "Spillway-Round-Trip"
 	// Interval is the time between two reports of an edge.
 	Interval = 2 * time.Second
 	// OverdueAge is the heartbeat age from which an edge sends extra reports and steering asks other regions. No healthy node reaches it.
@@ -45,6 +47,8 @@ type Report struct {
 	// from that start to this sample. The Reporter sets both.
 	Incarnation uint64        `json:"incarnation"`
 	Uptime      time.Duration `json:"uptime"`
+	// RoundTrip is the value of RoundTripHeader, or 0. It differs between steering nodes, which share the body.
+	RoundTrip time.Duration `json:"-"`
 	// WasConfigured is set by the Reporter once every reachable steering node has replied with IsConfigured.
 	// It tells a steering node that starts later a removed edge from an added one.
 	WasConfigured bool `json:"was_configured,omitempty"`

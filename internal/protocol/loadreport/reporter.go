@@ -37,6 +37,8 @@ type Reporter struct {
 	// waitingReports has a key for each steering node with a request in flight, and the report that follows it, or nil.
 	// A concurrent request would need a TLS handshake, when one of the two nodes is already short of time.
 	waitingReports map[string]*encodedReport
+	// roundTrips holds the durations of the last two successful requests to each steering node.
+	roundTrips map[string][2]time.Duration
 	// failingAddresses limits logging to one line per outage of a steering node.
 	failingAddresses sync.Map
 	// configuredAddresses holds the steering nodes that have replied with IsConfigured.
@@ -53,7 +55,7 @@ type encodedReport struct {
 func (r *Reporter) Run(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	r.waitingReports = map[string]*encodedReport{}
+	r.waitingReports, r.roundTrips = map[string]*encodedReport{}, map[string][2]time.Duration{}
 	incarnation, startTime, wasConfigured := rand.Uint64(), time.Now(), false
 	// The random first period keeps edges that start together out of phase.
 	ticker := time.NewTicker(rand.N(Interval) + 1)
@@ -149,10 +151,25 @@ func (r *Reporter) postReport(ctx context.Context, address string, report *encod
 	if err != nil {
 		return Reply{}, err
 	}
+	request.Header.Set(RoundTripHeader, r.getRoundTrip(address).String())
+	startTime := time.Now()
 	if body, err = httpcall.FetchBody(r.Client, request, MaxSize); err != nil {
 		return Reply{}, err
 	}
+	r.recordRoundTrip(address, time.Since(startTime))
 	var reply Reply
 	err = json.Unmarshal(body, &reply)
 	return reply, err
+}
+
+func (r *Reporter) getRoundTrip(address string) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return min(r.roundTrips[address][0], r.roundTrips[address][1])
+}
+
+func (r *Reporter) recordRoundTrip(address string, duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.roundTrips[address] = [2]time.Duration{r.roundTrips[address][1], duration}
 }

@@ -92,3 +92,35 @@ func TestReporterKeepsItsIntervalBesideAStalledNode(t *testing.T) {
 		}
 	})
 }
+
+// delayedSteering answers each request after the next of delays, and ends the test after the last.
+type delayedSteering struct {
+	delays     []time.Duration
+	roundTrips []string
+	cancel     context.CancelFunc
+}
+
+func (s *delayedSteering) RoundTrip(request *http.Request) (*http.Response, error) {
+	if index := len(s.roundTrips); index < len(s.delays) {
+		s.roundTrips = append(s.roundTrips, request.Header.Get(loadreport.RoundTripHeader))
+		time.Sleep(s.delays[index])
+	} else {
+		s.cancel()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{}`))}, nil
+}
+
+func TestReporterStatesOnlyALastingRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		steering := &delayedSteering{delays: []time.Duration{3 * time.Second, 0, 5 * time.Second, 4 * time.Second, 0, 0}, cancel: cancel}
+		reporter := &loadreport.Reporter{
+			Client: &http.Client{Transport: steering}, ListSteeringAddresses: func() []string { return []string{"delayed"} },
+			CollectReport: func() loadreport.Report { return loadreport.Report{} }, HandleReply: func(*loadreport.Report, loadreport.Reply) {},
+		}
+		reporter.Run(ctx)
+		if actual, expected := strings.Join(steering.roundTrips, " "), "0s 0s 0s 0s 4s 0s"; actual != expected {
+			t.Errorf("got the round trips %q, expected %q", actual, expected)
+		}
+	})
+}

@@ -143,3 +143,17 @@ func TestEqualSeedsGiveEqualPlacements(t *testing.T) {
 		t.Error("viewer counts per edge must depend on the seed and on nothing else")
 	}
 }
+
+func TestSurgeStaysWithinBoundWithAConstantReportDelay(t *testing.T) {
+	s := newSimulation(1)
+	region := s.addRegion(3, repeatCapacity(12, 16_000)...)
+	for _, edge := range region.edges[:6] {
+		edge.reportDelay = 5 * time.Second
+	}
+	s.runFor(10 * time.Second)
+	s.runJoins(region, 1500, 4*time.Second)
+	s.runJoins(region, 16_000, 4*time.Second)
+	if s.maxLoadRatio > loadRatioLimit {
+		t.Errorf("load ratio is %.3f, expected at most %v", s.maxLoadRatio, loadRatioLimit)
+	}
+}

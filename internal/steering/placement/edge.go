@@ -87,7 +87,11 @@ func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Repor
 	e.stream.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
 	e.observeFetches(sampleTime, report.HasSlowFetches)
 	e.health.isUnreachable, e.health.aliveTime = false, max(e.health.aliveTime, sampleTime)
-	placed := e.pending.removeBefore(sampleTime - arrivalDelay)
+	earliestSampleTime := sampleTime
+	if report.RoundTrip > maxReportDelay { // sampleTime cannot show a delay that all reports have.
+		earliestSampleTime = min(sampleTime, now-report.RoundTrip)
+	}
+	placed := e.pending.removeBefore(earliestSampleTime - arrivalDelay)
 	e.updateTurnover(report, placed.count)
 	e.report, e.hasReport, e.isLoadAssumed = *report, true, false
 	e.report.Networks = nil

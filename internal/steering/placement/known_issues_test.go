@@ -8,23 +8,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-func TestSurgeStaysWithinBoundWithAConstantReportDelay(t *testing.T) {
-	s := newSimulation(1)
-	region := s.addRegion(3, repeatCapacity(12, 16_000)...)
-	for _, edge := range region.edges[:6] {
-		edge.reportDelay = 5 * time.Second
-	}
-	s.runFor(10 * time.Second)
-	s.runJoins(region, 1500, 4*time.Second)
-	s.runJoins(region, 16_000, 4*time.Second)
-	testutil.ExpectFailure(t, "constant-report-delay-herds", func() error {
-		if s.maxLoadRatio > loadRatioLimit {
-			return fmt.Errorf("load ratio is %.3f, expected at most %v", s.maxLoadRatio, loadRatioLimit)
-		}
-		return nil
-	})
-}
-
 // If all shields are lossy, only some transfers are slow, so one edge has slow fetches a segment before its peers.
 func TestFirstEdgeWithSlowFetchesKeepsItsViewersIfAllFollow(t *testing.T) {
 	s := newSimulation(1)

@@ -55,6 +55,8 @@ type simulatedEdge struct {
 	ledger    *admission.Ledger
 	policy    departure.Policy
 	isLeaving bool
+	// roundTrips follows loadreport.Reporter.
+	roundTrips [2]time.Duration
 
 	isDead, dropsReports, isCutOffFromViewers, isCutOffFromStream bool
 	reportDelay, extraRTT                                         time.Duration
@@ -228,7 +230,9 @@ func (s *simulation) sendReport(edge *simulatedEdge) {
 	}
 	report.Networks = s.measureNetworks(edge)
 	report.RenditionViewerCounts = [8]int{1, 1, 1, 1, 4}
+	report.RoundTrip = min(edge.roundTrips[0], edge.roundTrips[1])
 	s.scheduleEvent(edge.reportDelay, func() {
+		edge.roundTrips = [2]time.Duration{edge.roundTrips[1], s.now - report.Uptime}
 		for _, node := range edge.region.nodes {
 			s.passHeartbeat(edge.region, node)
 			reply, err := node.HandleReport(s.now, &report)
