@@ -16,20 +16,26 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
-func TestCopiesOfARefusedRequestCountOnce(t *testing.T) {
-	const requestCount, copyCount = 20, 3
+// newServerWithOneEdge returns a server whose edge has viewerCount of 10 viewers, and a viewer's credential.
+func newServerWithOneEdge(t *testing.T, viewerCount int) (*server, *auth.Credential) {
 	env := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}).NewEnvironment("steering-1")
 	now := time.Now()
 	s := &server{env: env, startTime: now, mediaBudget: pacing.NewPacer(1), relay: relay.NewOverShields(env), placer: placement.NewPlacer(placement.Settings{}, 1)}
 	testutil.RequireSuccess(t, s.applyConfig(env.GetConfig()))
 	address := netip.MustParseAddrPort("127.0.0.1:443")
-	testutil.RequireValue(s.placer.HandleReport(0, &loadreport.Report{Name: "edge-1", Address: address, Capacity: 1e9, ViewerCount: 10, MaxViewers: 10}))
+	testutil.RequireValue(s.placer.HandleReport(0, &loadreport.Report{Name: "edge-1", Address: address, Capacity: 1e9, ViewerCount: viewerCount, MaxViewers: 10}))
 	token := testutil.RequireValue(auth.MintToken(env.GetTokenKeys()[0], auth.Claims{Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: now.Add(time.Hour)}))
-	credential, handler := testutil.RequireValue(auth.ParseCredential(token)), joinHandler{server: s}
+	return s, testutil.RequireValue(auth.ParseCredential(token))
+}
+
+func TestCopiesOfARefusedRequestCountOnce(t *testing.T) {
+	const requestCount, copyCount = 20, 3
+	s, credential := newServerWithOneEdge(t, 10)
+	now, handler := s.startTime, joinHandler{server: s}
 	for session := range wire.SessionID(requestCount) {
 		join := testutil.RequireValue(auth.NewJoin(credential, wire.JoinRequest{Session: 1 + session, Channel: "final"}))
 		for range copyCount {
-			handler.handleDatagram(now, address.Addr(), join.AppendCopy(nil, 0, 0), false)
+			handler.handleDatagram(now, netip.MustParseAddr("127.0.0.1"), join.AppendCopy(nil, 0, 0), false)
 		}
 	}
 	if sum := qoe.SumGroups(s.joins.ListCumulative(0)); sum.RefusalCount != requestCount {

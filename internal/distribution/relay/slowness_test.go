@@ -108,3 +108,22 @@ func TestStalledFetchFromTheLastShieldIsDetected(t *testing.T) {
 		}
 	})
 }
+
+func TestPauseOfAllNearShieldsIsNotDetectedAsStalledFetches(t *testing.T) {
+	// With these delays, the last heartbeat is stale by the time that the fetch counts as stalled.
+	for delay := time.Duration(0); delay <= 300*time.Millisecond; delay += 100 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge := startRegion(t)
+			f.setLinks([]string{"edge"}, allShields, feedtest.Link{ChunkDelay: 200 * time.Millisecond})
+			entry := f.appendEntries(1)[0]
+			for index := range bitrates {
+				edge.PrefetchSegment(entry, index)
+			}
+			time.Sleep(delay)
+			f.setLinks([]string{"edge"}, nearShields, blocked)
+			if time.Sleep(3 * time.Second); edge.HasStalledFetches(time.Now()) {
+				t.Errorf("HasStalledFetches is true although all near shields paused %v into the fetch", delay)
+			}
+		})
+	}
+}

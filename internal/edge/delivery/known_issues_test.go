@@ -75,3 +75,23 @@ func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T
 		return nil
 	})
 }
+
+// The simulated steering refuses nobody, as if it had no load report.
+func TestEdgeRecoversFromTenTimesItsAudience(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount = 1000
+	s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.8, 1200*time.Microsecond)
+	excess := s.addViewers(9*viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(17 * time.Second)
+	for _, viewer := range excess {
+		viewer.filterUpstream = func([]byte) bool { return false }
+	}
+	s.runUntil(27 * time.Second)
+	testutil.ExpectFailure(t, "edge-collapses-at-ten-times-capacity", func() error {
+		if count := s.measurePlayback(33*time.Second, viewers...).segmentCount; count < 3*viewerCount*9/10 {
+			return fmt.Errorf("viewers got %d segments from 10 to 16 s after the overload, expected %d", count, 3*viewerCount)
+		}
+		return nil
+	})
+}

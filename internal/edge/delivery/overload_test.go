@@ -78,8 +78,8 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 	}, 1, 2)
 }
 
-// measureAfterPause pauses the edge for 3 s, and summarizes the period from 10 to 16 s after the pause.
-func measureAfterPause(t *testing.T, random netem.Random, viewerCount int, utilization float64, messageCost time.Duration) playback {
+// startBusyEdge returns an edge whose processor has served viewerCount viewers until 11 s.
+func startBusyEdge(t *testing.T, random netem.Random, viewerCount int, utilization float64, messageCost time.Duration) (*simulation, []*testViewer) {
 	s := newSimulation(t, 1e9, viewerCount, 4e3)
 	s.random = random
 	viewers := s.addViewers(viewerCount, 2*time.Second, newFixedLink(20e6, 0))
@@ -87,7 +87,13 @@ func measureAfterPause(t *testing.T, random netem.Random, viewerCount int, utili
 	s.runUntil(5 * time.Second)
 	s.worker = &slowWorker{simulation: s, messageCost: messageCost, estimator: admission.NewProcessorEstimator()}
 	s.worker.runStep()
-	requireAtMost(t, "stall ratio before the pause", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
+	requireAtMost(t, "stall ratio before the fault", s.measurePlayback(11*time.Second, viewers...).stallRatio, 0)
+	return s, viewers
+}
+
+// measureAfterPause pauses the edge for 3 s, and summarizes the period from 10 to 16 s after the pause.
+func measureAfterPause(t *testing.T, random netem.Random, viewerCount int, utilization float64, messageCost time.Duration) playback {
+	s, viewers := startBusyEdge(t, random, viewerCount, utilization, messageCost)
 	s.worker.pauseEndTime = s.now + 3*time.Second
 	s.runUntil(24 * time.Second)
 	return s.measurePlayback(30*time.Second, viewers...)

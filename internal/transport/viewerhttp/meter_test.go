@@ -56,9 +56,9 @@ func TestBytesWithoutAChargeAreCharged(t *testing.T) {
 	testutil.WaitUntil(t, "the pacer has counted the response", func() bool { return getChargedLength() > bodyLength })
 }
 
-func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
-	meter := newTestMeter()
-	getChargedLength, writeLength := trackCharges(meter), meter.GetMaxWriteLength()
+// stallViewer returns a response that has filled the viewer's receive buffer, its connection and the bytes that were written.
+func stallViewer(t *testing.T, meter *Meter) (body io.Reader, connection *viewerConnection, prepaidLength int) {
+	writeLength := meter.GetMaxWriteLength()
 	connections, prepaidLengths := make(chan *viewerConnection, 1), make(chan int, 1)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
 		connection, prepaidLength := getConnection(request), 0
@@ -81,8 +81,14 @@ func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
 		<-request.Context().Done()
 	})
 	response := sendRequest(t, client, address)
-	defer response.Body.Close()
-	connection, prepaidLength := <-connections, <-prepaidLengths
+	t.Cleanup(func() { _ = response.Body.Close() })
+	return response.Body, <-connections, <-prepaidLengths
+}
+
+func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
+	meter := newTestMeter()
+	getChargedLength, writeLength := trackCharges(meter), meter.GetMaxWriteLength()
+	body, connection, prepaidLength := stallViewer(t, meter)
 
 	if unsentLength := int(connection.getTCPInfo().Notsent_bytes); unsentLength > 2*writeLength {
 		t.Errorf("%d bytes are unsent, expected at most %d", unsentLength, 2*writeLength)
@@ -93,7 +99,7 @@ func TestStalledViewerHoldsOneWriteWhichIsChargedWhenSent(t *testing.T) {
 		return math.Abs(getChargedLength()+float64(prepaidLength)-wireLength) < float64(writeLength)/10
 	}
 	testutil.WaitUntil(t, "the unsent bytes are refunded", isReconciled)
-	testutil.RequireValue(io.CopyN(io.Discard, response.Body, int64(prepaidLength)))
+	testutil.RequireValue(io.CopyN(io.Discard, body, int64(prepaidLength)))
 	testutil.WaitUntil(t, "the refunded bytes are charged again", isReconciled)
 }
 
