@@ -34,6 +34,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 		s.serveHLSJoin(writer, request, start)
 	})
 	mux.HandleFunc(hlsformat.PlacementPattern, s.servePlacement)
+	mux.HandleFunc(hlsformat.FirstManifestPattern, s.serveFirstManifest)
 	mux.Handle(hlsformat.MediaPattern, start)
 	mux.HandleFunc("GET "+node.ReadinessPath, s.serveReadiness)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))

@@ -28,6 +28,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	player := hlsformat.ClassifyPlayer(request.Header)
 	playlist.SetPlayer(player)
+	playlist.OfferFirstManifest(request.Host, func(id wire.EdgeID) string { return (*s.edgeHosts.Load())[id] })
 	// A player that its edges refuse before playback joins again, but one that has started fails.
 	switch startKind := request.URL.Query().Get("start"); {
 	case mayBeRefused || startKind == "edge" || playlist.ReplayOffset > 0:

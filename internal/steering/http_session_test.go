@@ -24,12 +24,19 @@ import (
 
 var ticketPattern = regexp.MustCompile(`https://[^/]+/hls/([^/]+)/`)
 
+var viewerClient = &http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
 // hlsFixture is a steering node with one edge and the channel "final".
 type hlsFixture struct {
 	t            *testing.T
 	deployment   *nodetest.Deployment
 	target, edge *nodetest.Node
 	tokenExpiry  time.Time
+	// origin is empty, or makes the viewer a script player.
+	origin string
 }
 
 func startHLSFixture(t *testing.T) *hlsFixture { return startHLSFixtureWithEdges(t, 1) }
@@ -41,7 +48,7 @@ func startHLSFixtureWithEdges(t *testing.T, edgeCount int) *hlsFixture {
 	source.AppendRandom("final", 400e3)
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount})
 	deployment.Start("shield-1", relaytest.ServeSource(source))
-	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour)}
+	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour), ""}
 }
 
 // sendJoin requests file, which replaces the name of the multivariant playlist in the join URL.
@@ -57,7 +64,8 @@ func (f *hlsFixture) sendJoinWithClaims(method, file string, claims auth.Claims)
 	joinURL := hlsformat.FormatJoinURL(f.target.GetNode().ViewerAddress, mintToken(auth.AudienceHLS), "final")
 	request := testutil.RequireValue(http.NewRequest(method, strings.Replace(joinURL, hlsformat.MultivariantFileName, file, 1), nil))
 	request.Header.Set("Authorization", "Bearer "+mintToken(auth.AudienceBackend))
-	return testutil.SendRequest(&http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}, request)
+	request.Header.Set("Origin", f.origin)
+	return testutil.SendRequest(viewerClient, request)
 }
 
 func (f *hlsFixture) fetchTicket(method, file string) string {
@@ -134,5 +142,34 @@ func TestHLSJoinListsAThirdEdgeOfItsOwnRegion(t *testing.T) {
 		if !strings.Contains(playlist, "\nhttps://"+edge.GetNode().ViewerAddress+"/") {
 			t.Errorf("expected a pathway for %s in\n%s", edge.GetNode().Name, playlist)
 		}
+	}
+}
+
+func TestFirstManifestOfShakaPlayerNeedsOnlyItsPrimary(t *testing.T) {
+	f := startHLSFixtureWithEdges(t, 2)
+	f.origin = "https://page.test"
+	edges := []*nodetest.Node{f.edge, startReportingEdge(f.deployment, "edge-2", 0)}
+	waitForStatus(t, f.deployment, f.target, "two reports", func(status *steering.Status) bool {
+		return min(status.Edges[0].MeanDemand, status.Edges[1].MeanDemand) > 0
+	})
+	f.fetchTicket(http.MethodGet, "index.m3u8")
+	_, playlist := f.sendJoin(http.MethodGet, "index.m3u8?start=edge")
+	match := regexp.MustCompile(`SERVER-URI="(.*?)",PATHWAY-ID="(.*?)"`).FindStringSubmatch(playlist)
+	if !strings.Contains(match[1], f.target.GetNode().ViewerAddress) {
+		t.Fatalf("the first manifest is at %s, expected the steering node", match[1])
+	}
+	fetchManifest := func(query string) (int, string) {
+		return testutil.SendRequest(viewerClient, testutil.RequireValue(http.NewRequest(http.MethodGet, match[1]+query, nil)))
+	}
+	testutil.WaitUntil(t, "a manifest with the primary first", func() bool {
+		_, manifest := fetchManifest("")
+		return strings.Contains(manifest, `["`+match[2]) && strings.Contains(manifest, "/steering.json?retries=1")
+	})
+	otherPlayerStatus, _ := fetchManifest("?_HLS_pathway=" + match[2])
+	for _, edge := range edges {
+		edge.Stop()
+	}
+	if status, _ := fetchManifest(""); status != http.StatusFound || otherPlayerStatus != http.StatusFound {
+		t.Errorf("status %d without a primary and %d for another player, expected redirects", status, otherPlayerStatus)
 	}
 }

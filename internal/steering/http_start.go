@@ -74,15 +74,24 @@ func countStartRenditions(renditions []media.Rendition) int {
 	return count
 }
 
+// openHLSTicket returns the ticket in the path of request. If that is invalid, it answers request and returns false.
+func (s *server) openHLSTicket(writer http.ResponseWriter, request *http.Request) (auth.Ticket, bool) {
+	ticket, err := hlsformat.OpenTicket(s.getKeys().ticketCipher, request.PathValue("ticket"), time.Now())
+	if err != nil || len(ticket.Candidates) == 0 {
+		http.Error(writer, "the ticket is invalid or has expired", http.StatusForbidden)
+		return auth.Ticket{}, false
+	}
+	viewerhttp.SetOwner(request, ticket.Subject)
+	return ticket, true
+}
+
 // ServeHTTP redirects to the primary edge whatever it does not serve.
 func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	now := time.Now()
-	ticket, err := hlsformat.OpenTicket(s.server.getKeys().ticketCipher, request.PathValue("ticket"), now)
-	if err != nil || len(ticket.Candidates) == 0 {
-		http.Error(writer, "the ticket is invalid or has expired", http.StatusForbidden)
+	ticket, isValid := s.server.openHLSTicket(writer, request)
+	if !isValid {
 		return
 	}
-	viewerhttp.SetOwner(request, ticket.Subject)
 	if now.Sub(ticket.IssuedAt) < startLifetime {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
 			writeBody(writer, request, body)

@@ -133,6 +133,7 @@ func NewHandler(options Options) *Handler {
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
 	h.store = &store{timeline: options.Timeline, renders: h.metrics.playlistRenders}
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
+	h.addRoute(hlsformat.FirstManifestPattern, h.serveFirstManifest)
 	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{rendition}/{file}", h.servePull)

@@ -2,7 +2,6 @@ package hls
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -159,8 +158,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
 	}
-	writer.Header().Set("Content-Type", "application/vnd.apple.steering-list")
-	_ = json.NewEncoder(writer).Encode(manifest) // an error means that the viewer has disconnected
+	manifest.WriteResponse(writer)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -69,7 +70,23 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID), ticket.GetSessionEndTime())
 	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
+	playlist.OfferFirstManifest(request.Host, h.options.Edge.GetViewerAddress)
 	playlist.SetHeaders(writer.Header())
 	_, _ = writer.Write(viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, "")) // an error means that the viewer has disconnected
+	return nil
+}
+
+func (h *Handler) serveFirstManifest(writer http.ResponseWriter, request *http.Request) error {
+	ticket, err := h.openTicket(request.PathValue("ticket"))
+	if err != nil {
+		return err
+	}
+	viewerhttp.SetOwner(request, ticket.Subject)
+	listed := ticket.Candidates
+	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), func() bool {
+		ctx, cancel := context.WithTimeout(request.Context(), hlsformat.FirstManifestTimeout)
+		defer cancel()
+		return h.peers.waitForStatus(ctx, listed[0], time.Time{}).Reason == wire.ReasonJoin && ctx.Err() == nil
+	})
 	return nil
 }

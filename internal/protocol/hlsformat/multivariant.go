@@ -69,6 +69,8 @@ type Multivariant struct {
 	// unlistedDuration is the media time between the end of a replay's media playlists and LiveEnd.
 	unlistedDuration time.Duration
 	isScript         bool
+	// firstManifestHost is set by OfferFirstManifest.
+	firstManifestHost string
 }
 
 // SetPlayer omits the pathways that player cannot use.
@@ -79,6 +81,13 @@ func (m *Multivariant) SetPlayer(player Player) {
 	}
 	if !player.CanFailOver && len(m.Edges) > 0 {
 		m.Edges, m.OverflowURL = m.Edges[:1], ""
+	}
+}
+
+// OfferFirstManifest lets the node at host serve FirstManifestPattern, if getEdgeHost knows the edge of the later manifests.
+func (m *Multivariant) OfferFirstManifest(host string, getEdgeHost func(wire.EdgeID) string) {
+	if len(m.Edges) > 1 && getEdgeHost(m.Edges[len(m.Edges)-1].ID) != "" {
+		m.firstManifestHost = host
 	}
 }
 
@@ -146,8 +155,11 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 	if len(m.Edges) > PathwayCount {
 		route.BackupHost = m.Edges[PathwayCount-1].HTTPSHost
 	}
-	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n",
-		route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost), firstPathwayID)
+	manifestURL := route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost, SteeringFileName)
+	if m.isScript && m.firstManifestHost != "" {
+		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
+	}
+	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)
 	for _, edge := range m.Edges {
 		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}

@@ -4,7 +4,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -140,7 +142,7 @@ func (r *Route) buildReplayQuery() url.Values {
 	return query
 }
 
-func (r *Route) formatManifestURL(hostPort string) string {
+func (r *Route) formatManifestURL(hostPort, fileName string) string {
 	query := r.buildPlaybackQuery()
 	if r.Primary.ID != 0 {
 		query.Set("edge", FormatPathwayID(r.Primary.ID))
@@ -159,9 +161,9 @@ func (r *Route) formatManifestURL(hostPort string) string {
 		query.Set("host", r.Primary.HTTPSHost)
 	}
 	if query.Encode() == "" {
-		return formatURL(hostPort, r.Ticket, SteeringFileName)
+		return formatURL(hostPort, r.Ticket, fileName)
 	}
-	return formatURL(hostPort, r.Ticket, SteeringFileName) + "?" + query.Encode()
+	return formatURL(hostPort, r.Ticket, fileName) + "?" + query.Encode()
 }
 
 // Manifest is a Content Steering manifest.
@@ -171,6 +173,12 @@ type Manifest struct {
 	ReloadURI  string         `json:"RELOAD-URI"`
 	Priority   []string       `json:"PATHWAY-PRIORITY"`
 	Clones     []PathwayClone `json:"PATHWAY-CLONES,omitempty"`
+}
+
+// WriteResponse sends the manifest.
+func (m *Manifest) WriteResponse(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "application/vnd.apple.steering-list")
+	_ = json.NewEncoder(writer).Encode(m) // an error means that the viewer has disconnected
 }
 
 // PathwayClone adds an edge that the multivariant playlist does not list.
@@ -190,7 +198,7 @@ type PathwayClone struct {
 // BuildManifest ranks the pathways of edges, without repetitions, and sends the player to serverHost for the next manifest.
 // listed holds the edges of the player's multivariant playlist, and is not empty.
 func (r *Route) BuildManifest(edges []wire.Candidate, serverHost string, listed []wire.EdgeID, renditionCount int, tracks []media.Track, ttl time.Duration) *Manifest {
-	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(serverHost)}
+	manifest := &Manifest{Version: 1, TTLSeconds: int(ttl / time.Second), ReloadURI: r.formatManifestURL(serverHost, SteeringFileName)}
 	for _, edge := range edges {
 		pathwayID := FormatPathwayID(edge.ID)
 		if slices.Contains(manifest.Priority, pathwayID) {

@@ -1,0 +1,35 @@
+package steering
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func (s *server) serveFirstManifest(writer http.ResponseWriter, request *http.Request) {
+	ticket, isValid := s.openHLSTicket(writer, request)
+	if !isValid {
+		return
+	}
+	listed := ticket.Candidates
+	hlsformat.ServeFirstManifest(writer, request, listed, (*s.edgeHosts.Load())[listed[len(listed)-1]], func() bool { return s.isEdgeReady(request.Context(), listed[0]) })
+}
+
+// isEdgeReady reports whether the edge with id is of this region, and passes a probe within hlsformat.FirstManifestTimeout.
+func (s *server) isEdgeReady(ctx context.Context, id wire.EdgeID) bool {
+	for _, edge := range s.env.GetRegion().Edges {
+		if wire.ComputeEdgeID(edge.Name) != id {
+			continue
+		}
+		select {
+		// Other callers share the probe, so the viewer must not cancel it.
+		case result := <-s.requestReadiness(context.WithoutCancel(ctx), edge.Address):
+			return result.Err == nil
+		case <-time.After(hlsformat.FirstManifestTimeout):
+		}
+	}
+	return false
+}
