@@ -59,6 +59,10 @@ func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multiva
 	if _, isConfigured := (*s.server.edgeHosts.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now) {
 		return false
 	}
+	// Only an edge lists more entries than the origin pushes.
+	if len(hlsformat.ClipLiveWindow(playlist.Recent)) == feed.WindowLength {
+		return false
+	}
 	// After a change of pathway video.js forgets which variants it cannot decode, and HEVC in MPEG-TS then stops its picture.
 	return playlist.Recent[len(playlist.Recent)-1].Container != media.ContainerMPEGTS || !slices.ContainsFunc(playlist.Renditions, func(rendition media.Rendition) bool {
 		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")

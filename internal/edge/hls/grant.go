@@ -19,7 +19,7 @@ const maxRaisedFloorFraction, maxPinnedFloorFraction = 0.5, 0.9
 type listing struct {
 	newestSequence uint64
 	// substitutes and grants hold rendition indexes, by sequence number modulo their length.
-	substitutes, grants [feed.WindowLength]uint8
+	substitutes, grants [maxLiveWindowLength]uint8
 }
 
 // renewGrant sets grantedIndex for a player of the variant with variantIndex. It
@@ -74,7 +74,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	l := &s.listings[variantIndex]
 	playlist.Substitutes = make([]uint8, len(window))
 	for index, entry := range window {
-		slot := entry.Sequence % feed.WindowLength
+		slot := entry.Sequence % maxLiveWindowLength
 		if entry.Sequence > l.newestSequence {
 			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
 			if s.canSubstitute && player.CanChangeInit && player.CanFailOver {
@@ -110,7 +110,7 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	for index := range s.listings {
 		// A listing expires with its entry, so that a viewer cannot use one old grant for ever.
 		if l := &s.listings[index]; l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
-			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%feed.WindowLength]))
+			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%maxLiveWindowLength]))
 		}
 	}
 	// Shaka Player needs 2 s for each step down, so one step per segment must be enough.

@@ -492,3 +492,20 @@ func TestOnlySpareCapacityMayWaitInTheKernel(t *testing.T) {
 		}
 	})
 }
+
+func TestLivePlaylistOfShortEntriesLastsThreeTargetDurations(t *testing.T) {
+	for duration, targetDuration := range map[time.Duration]time.Duration{250 * time.Millisecond: 2 * time.Second, 2 * time.Second: 30 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			for range 100 {
+				source.Append(media.Entry{Channel: testChannel, Duration: duration, TargetDuration: targetDuration, Renditions: []media.Rendition{{Bitrate: 8}}}, []byte{0})
+			}
+			edge := startEdgeWithCDN(t, source)
+			for _, text := range []string{edge.getNewViewerText("0/live.m3u8"), edge.getPulledText("0/live.m3u8")} {
+				if actual := time.Duration(strings.Count(text, "#EXTINF")) * duration; actual < 3*targetDuration {
+					t.Errorf("the playlist lasts %v, expected at least 3 times %v", actual, targetDuration)
+				}
+			}
+		})
+	}
+}

@@ -51,7 +51,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if player.NeedsNewEntry {
 		r.session.recordListing(r.file.Stream, newest.Sequence)
 	}
-	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
+	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
 		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
@@ -83,10 +83,6 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	hlsformat.SetPlaylistHeaders(header)
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
 	return nil
-}
-
-func (h *Handler) listLiveEntries(r *mediaRequest) []*media.Entry {
-	return hlsformat.ClipLiveWindow(h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow))
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.

@@ -65,7 +65,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 }
 
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
-	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(r), Stream: r.file.Stream, Kind: r.file.Playlist}
+	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist}
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 		if err != nil {
