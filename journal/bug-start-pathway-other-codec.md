@@ -6,8 +6,8 @@
 
 **Cause.** The join checked the substitution only for script players, but the playlist made it for all.
 
-**Fix.** The playlist checks both the player and the renditions.
+**Fix.** The playlist first checked both the player and the renditions. It now [makes no substitution](bug-start-pathway-numbering.md).
 
 **Cost.** None known.
 
-**Tests.** `TestStartPathwaySubstitutesOnlyWhatThePlayerCanDecode`.
+**Tests.** `TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge`.

@@ -41,7 +41,6 @@ type startServer struct {
 	budget, climbBudget *rate.Limiter
 
 	playlists hlsformat.Cache[viewerhttp.Text]
-	heads     hlsformat.Cache[hlsformat.Head]
 	started   recentSessions
 }
 
@@ -148,7 +147,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
-	} else if hasFirstEntryForm(request, stream, entry) {
+	} else if stream.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}
 	// The timeout includes the wait for a concurrent request.
@@ -156,7 +155,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	defer cancel()
 	text, err := s.playlists.GetValue(newest, version, func() (viewerhttp.Text, error) {
 		playlist.DateRangeEntries = s.server.relay.GetWindow().ListDateRangeEntries(newest.Channel)
-		if err := s.setFirstEntry(ctx, &playlist, version.FirstEntry); err != nil {
+		if err := s.setInlineSegment(ctx, &playlist, version.FirstEntry); err != nil {
 			return viewerhttp.Text{}, err
 		}
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil

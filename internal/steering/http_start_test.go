@@ -15,27 +15,26 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-func TestStartPathwaySubstitutesOnlyWhatThePlayerCanDecode(t *testing.T) {
-	for _, test := range []struct {
-		origin       string
-		lowestLayout uint32
-		expected     bool
-	}{{"https://page.test", 1, true}, {"https://page.test", 2, false}, {"", 1, false}, {"", 2, false}} {
-		synctest.Test(t, func(t *testing.T) {
-			source := feedtest.NewSource()
-			entry := source.Append(media.Entry{
-				Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerFMP4, Renditions: []media.Rendition{{Layout: test.lowestLayout}, {Layout: 1}},
-			}, []byte("low"), []byte("high"))
-			request := httptest.NewRequest(http.MethodGet, "/?position=1ms&head=1", nil)
-			if test.origin != "" {
-				request.Header.Set("Origin", test.origin)
+func TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		var entries []*media.Entry
+		for range 3 {
+			entries = append(entries, source.Append(media.Entry{
+				Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerSynthetic, Renditions: make([]media.Rendition, 2),
+			}, []byte("low rendition"), []byte("high rendition")))
+		}
+		start := newStartServer(&server{relay: relaytest.Start(t, source)})
+		for index, origin := range []string{"", "", "https://page.test", "https://page.test"} {
+			// The previous release issued the parameter head.
+			request, stream := httptest.NewRequest(http.MethodGet, "/?position=1001ms&head=1", nil), hlsformat.Stream{RenditionIndex: index % 2}
+			request.Header.Set("Origin", origin)
+			expected := (&hlsformat.MediaPlaylist{Entries: entries, Stream: stream}).Render()[len(hlsformat.PlaylistHeader):]
+			if text := start.encodePlaylist(http.Header{}, request, entries, stream); !strings.HasSuffix(string(text), string(expected)) {
+				t.Errorf("origin %q: got\n%s\nexpected\n%s", origin, text, expected)
 			}
-			text := newStartServer(&server{relay: relaytest.Start(t, source)}).encodePlaylist(http.Header{}, request, []*media.Entry{entry}, hlsformat.Stream{RenditionIndex: 1})
-			if actual := strings.Contains(string(text), "../0/1.m4s"); actual != test.expected {
-				t.Errorf("%+v: got\n%s", test, text)
-			}
-		})
-	}
+		}
+	})
 }
 
 func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {

@@ -14,7 +14,7 @@ type PlaylistVersion struct {
 	Stream      Stream
 	Kind        PlaylistKind
 	Substitutes string
-	// FirstEntry has the Head or the InlineSegment, if there is one.
+	// FirstEntry has the InlineSegment, if there is one.
 	FirstEntry     *media.Entry
 	DefersGaps     bool
 	omitsEnds      bool

@@ -2,35 +2,12 @@ package hlsformat
 
 import (
 	"encoding/base64"
-	"fmt"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// These parameters of a start pathway's playlist hold Multivariant.StartPosition and HasHead.
-const (
-	PositionParameter = "position"
-	HeadParameter     = "head"
-)
-
-// Head is the beginning of a rendition's segment, which a playlist lists as an entry of its own. A player that
-// needs a whole entry then starts after fewer bytes. The entries before it take the next lower media sequence numbers.
-type Head struct {
-	// Entry is nil in the zero value, which divides no segment.
-	Entry *media.Entry
-	// Length does not include the initialization section.
-	Length   int
-	Duration time.Duration
-}
-
-// appendEntries appends the two byte ranges of the file with name, which has length bytes.
-func (h *Head) appendEntries(text []byte, name string, length int) []byte {
-	const rangeFormat = "#EXT-X-BYTERANGE:%d@%d\n%s"
-	programTime := h.Entry.GetProgramTime()
-	text = appendSegment(text, programTime, h.Entry.Tags, h.Duration, fmt.Sprintf(rangeFormat, h.Length, 0, name))
-	return appendSegment(text, programTime.Add(h.Duration), "", h.Entry.Duration-h.Duration, fmt.Sprintf(rangeFormat, length-h.Length, h.Length, name))
-}
+// PositionParameter of a start pathway's playlist holds Multivariant.StartPosition.
+const PositionParameter = "position"
 
 // InlineSegment is a track's segment that a playlist contains, as data: URIs, with its initialization section.
 type InlineSegment struct {

@@ -1,13 +1,11 @@
 package hlsformat
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func listEntriesWithAudio() (entries []*media.Entry) {
@@ -23,16 +21,6 @@ func listEntriesWithAudio() (entries []*media.Entry) {
 	return entries
 }
 
-func TestHeadDividesOneSegmentAndKeepsTheLaterSequenceNumbers(t *testing.T) {
-	entries := listEntriesWithAudio()
-	text := string((&MediaPlaylist{Entries: entries, Head: Head{Entry: entries[1], Length: 30, Duration: 600 * time.Millisecond}}).Render())
-	const expected = "00:00:16.000Z\n#EXT-X-CUE-IN\n#EXTINF:0.600,\n#EXT-X-BYTERANGE:30@0\n8.m4s\n" +
-		"#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:16.600Z\n#EXTINF:1.400,\n#EXT-X-BYTERANGE:70@30\n8.m4s\n"
-	if !strings.Contains(text, expected) || !strings.Contains(text, "MEDIA-SEQUENCE:6\n") || strings.Count(text, "#EXTINF") != 4 || strings.Contains(text, "INDEPENDENT") {
-		t.Errorf("expected four entries from number 6, with %q; got\n%s", expected, text)
-	}
-}
-
 func TestInlineSegmentReplacesOnlyItsOwnURIs(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[2].Discontinuity = 1
@@ -43,14 +31,4 @@ func TestInlineSegmentReplacesOnlyItsOwnURIs(t *testing.T) {
 			t.Errorf("expected %q once in\n%s", expected, text)
 		}
 	}
-}
-
-func TestSegmentsBeforeAHeadKeepTheirSequenceNumbers(t *testing.T) {
-	testutil.ExpectFailure(t, "start-pathway-numbering", func() error {
-		entries := listEntriesWithAudio()
-		if text := (&MediaPlaylist{Entries: entries, Head: Head{Entry: entries[1], Length: 30, Duration: time.Second}}).Render(); !strings.Contains(string(text), "MEDIA-SEQUENCE:7\n") {
-			return errors.New("segment 7 has another media sequence number than on an edge")
-		}
-		return nil
-	})
 }

@@ -54,8 +54,7 @@ type MediaPlaylist struct {
 	Kind    PlaylistKind
 	// Substitutes is empty, or holds for each entry the rendition whose segment it lists. See ChooseSubstitute.
 	Substitutes []uint8
-	// Head and Inline are optional, and have an element of Entries.
-	Head   Head
+	// Inline is optional, and has an element of Entries.
 	Inline InlineSegment
 	// DefersGaps lists a gap only once media or the end of the stream follows it.
 	DefersGaps bool
@@ -97,13 +96,9 @@ func (p *MediaPlaylist) Render() []byte {
 				}
 				text = keys.AppendKeys(text, file.Keys)
 			}
-			if entry == p.Head.Entry {
-				text = p.Head.appendEntries(text, FormatSegmentName(entry), file.Length)
-			} else {
-				uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+formatFileName(entry, &track, fileIndex))
-				text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
-				fileIndex++
-			}
+			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+formatFileName(entry, &track, fileIndex))
+			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
+			fileIndex++
 			if tags = ""; !isGap || !p.DefersGaps {
 				listedLength = len(text)
 			}
@@ -124,9 +119,9 @@ func (p *MediaPlaylist) omitsTrack(track *media.Track) bool {
 	return track.Late && p.Kind == LivePlaylist
 }
 
-// appendSegment appends one entry of a playlist. location is its URI, after any EXT-X-BYTERANGE line.
-func appendSegment(text []byte, programTime time.Time, tags string, duration time.Duration, location string) []byte {
-	return fmt.Appendf(hlstag.AppendProgramTime(text, programTime), "%s#EXTINF:%.3f,\n%s\n", tags, duration.Seconds(), location)
+// appendSegment appends one entry of a playlist.
+func appendSegment(text []byte, programTime time.Time, tags string, duration time.Duration, uri string) []byte {
+	return fmt.Appendf(hlstag.AppendProgramTime(text, programTime), "%s#EXTINF:%.3f,\n%s\n", tags, duration.Seconds(), uri)
 }
 
 func (p *MediaPlaylist) renderHeader() []byte {
@@ -141,12 +136,7 @@ func (p *MediaPlaylist) renderHeader() []byte {
 			targetDuration = max(targetDuration, file.Duration.Round(time.Second))
 		}
 	}
-	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n")
-	if p.Head.Entry != nil {
-		firstSequence--
-	} else {
-		text = append(text, independentSegmentsTag...)
-	}
+	text := []byte(PlaylistHeader + "#EXT-X-VERSION:6\n" + independentSegmentsTag)
 	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n", targetDuration/time.Second)
 	return fmt.Appendf(text, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", firstSequence, first.Discontinuity)
 }

@@ -53,9 +53,8 @@ type Multivariant struct {
 	LiveEnd time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves the playlists of that many renditions.
 	StartRenditionCount int
-	// StartPosition, if not 0, is the media time at which that pathway starts, with a Head if HasHead is set. It excludes IsBlocking.
+	// StartPosition, if not 0, is the media time at which that pathway starts. It excludes IsBlocking.
 	StartPosition time.Duration
-	HasHead       bool
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
@@ -101,10 +100,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte(PlaylistHeader)
-	if !m.HasHead {
-		text = append(text, independentSegmentsTag...)
-	}
+	text := []byte(PlaylistHeader + independentSegmentsTag)
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.getStartOffset())...)
@@ -169,8 +165,6 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
 				return route.formatPlaylistURL(primary.HTTPSHost, directory)
-			case m.HasHead:
-				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns&%s=1", PositionParameter, m.StartPosition, HeadParameter))
 			case m.StartPosition != 0:
 				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
 			default:

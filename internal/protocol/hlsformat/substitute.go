@@ -45,11 +45,6 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 	return chosenIndex
 }
 
-// CanListLowest reports whether every rendition's playlist can list the lowest rendition's segment of entry.
-func CanListLowest(entry *media.Entry) bool {
-	return !slices.ContainsFunc(entry.Renditions, func(own media.Rendition) bool { return !canSubstitute(&entry.Renditions[0], &own) })
-}
-
 // canSubstitute reports whether a player needs no other decoder, display mode or licence for substitute than for own.
 func canSubstitute(substitute, own *media.Rendition) bool {
 	isLayoutHidden := own.Layout == 0 && own.Keys != ""

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength a short first entry and its audio too.
+	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength the first audio and some video too.
 	joinLength, lossyJoinLength = 12 << 10, 64_000
 	// tailLength is about the last flight of a first segment.
 	tailLength = 25_000

@@ -59,11 +59,6 @@ func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Durati
 	return connection.handshake.computeDelay(requestTime, time.Duration(connection.getTCPInfo().Min_rtt)*time.Microsecond)
 }
 
-// GetRTT returns the shortest round-trip time of the request's connection.
-func GetRTT(request *http.Request) time.Duration {
-	return time.Duration(getConnection(request).getTCPInfo().Min_rtt) * time.Microsecond
-}
-
 // MeasureStart estimates a player's start time, after its first segment has been written in response to request.
 // Steering received the join at joinTime. A write returns before its bytes arrive, so report is
 // called on another goroutine once they are acknowledged or the connection has closed. The duplication of its packets ends then.
