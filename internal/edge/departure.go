@@ -60,6 +60,7 @@ func (s *server) updateDeparture(now time.Time) {
 	if timeline.IsStale(now) {
 		s.https.staleTime.Store(&now)
 	}
+	s.shared.IsTimelineStale.Store(timeline.IsStale(now))
 	confirmedTime := timeline.ConfirmedTime
 	decision := s.departure.policy.Update(now, departure.Health{
 		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -22,10 +23,33 @@ func TestFFmpegPlaysThroughTheDeathOfItsEdge(t *testing.T) {
 	testutil.ExpectFailure(t, "stock-player-stops-without-its-edge", func() error { return player.checkFreezes(resumeLimit) })
 }
 
+func TestVLCPlaysThroughAnEncoderRestartInFMP4(t *testing.T) {
+	reserveCores(t)
+	c := startMatrixCase(t, matrixFault{}, media.ContainerFMP4, false)
+	player := c.startPlayer(findStockPlayer("VLC"), c.JoinURL, nil)
+	testutil.WaitUntil(t, "VLC plays", func() bool { return player.getOutcome(time.Now()).startDelay > 0 })
+	time.Sleep(settlingTime)
+	c.Encoder.Kill()
+	c.startEncoder()
+	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", func() error { return player.checkFreezes(2*time.Second + resumeLimit) })
+}
+
+func TestStockPlayerJoinsDespiteAPausedSteeringNode(t *testing.T) {
+	reserveCores(t)
+	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 100)
+	d.StartFault(&cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionPause}, Nodes: d.LocalNodes[len(d.LocalNodes)-len(d.Config.Regions[0].Steering):]})
+	player := d.startPlayer(findStockPlayer("ffmpeg"), d.JoinURL, nil)
+	testutil.ExpectFailure(t, "paused-steering-hangs-join", func() error { return player.checkFreezes(resumeLimit) })
+}
+
+func findStockPlayer(name string) stockPlayer {
+	players := listStockPlayers()
+	return players[slices.IndexFunc(players, func(player stockPlayer) bool { return player.name == name })]
+}
+
 // startFFmpegPlayer returns once ffmpeg has shown a frame and requested a segment from an edge.
 func (d *deployment) startFFmpegPlayer() (player *runningPlayer, edgeIndex int) {
-	players := listStockPlayers()
-	player = d.startPlayer(players[slices.IndexFunc(players, func(player stockPlayer) bool { return player.name == "ffmpeg" })], d.JoinURL, nil)
+	player = d.startPlayer(findStockPlayer("ffmpeg"), d.JoinURL, nil)
 	testutil.WaitUntil(d.t, "ffmpeg plays from an edge", func() bool {
 		player.mutex.Lock()
 		defer player.mutex.Unlock()

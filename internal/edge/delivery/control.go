@@ -51,8 +51,9 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	// s.isFetching also lasts while the fetched segment waits for the pacer, which is no reason to leave the edge.
 	isFetching := s.isFetching && s.waitList == &e.fetchWaiters
 	isStarved := e.starvation.isStarved() && s.readyQueue != nil && s.isConfirmed && s.nextSequence <= newest.Sequence
-	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold ||
-		isFetching && (s.isFetchLate(now) || s.phase != phaseAdmitted) || isStarved
+	// Without the origin, no edge can fetch. An edge that has lost it alone sets Move.
+	isFetchLate := isFetching && (s.isFetchLate(now) || s.phase != phaseAdmitted) && !e.shared.IsTimelineStale.Load()
+	status.Late = s.sendSequence > newest.Sequence && !newest.IsEnd && now-newest.SavedTime > newest.TargetDuration+threshold || isFetchLate || isStarved
 	switch delay := -status.NextSend; {
 	case isFetching:
 		status.NextSend = overdueProbeInterval

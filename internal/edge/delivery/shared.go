@@ -31,6 +31,8 @@ type Shared struct {
 	Settings atomic.Pointer[config.EdgeSettings]
 	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
 	IsLeaving atomic.Bool
+	// IsTimelineStale is set while the edge misses the origin's heartbeats.
+	IsTimelineStale atomic.Bool
 	// IsBehind is set while work queues for the CPU.
 	IsBehind atomic.Bool
 	// QueuedRequestCount requests of admitted HLS viewers wait for a processor.

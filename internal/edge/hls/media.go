@@ -18,6 +18,8 @@ const (
 	// HLS allows a blocking reload maxSequenceLead entries ahead, for up to waitSegmentCount target durations.
 	maxSequenceLead  = 2
 	waitSegmentCount = 3
+	// maxReloadHold bounds waitForNewEntry for a live playlist.
+	maxReloadHold = 5 * time.Minute
 	// Blocking reloads end over a part of the segment interval that is spreadPerUtilization times the edge's utilization.
 	spreadPerUtilization = 1.5
 )
@@ -42,7 +44,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	player := hlsformat.ClassifyPlayer(r.Header)
 	if player.NeedsNewEntry {
-		h.waitForNewEntry(ctx, r)
+		h.waitForNewEntry(r)
 	}
 	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
 		return err
@@ -120,17 +122,22 @@ func (s *session) hasStarted() bool {
 	return s.requestedSequence != 0 || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
 }
 
-// waitForNewEntry blocks a reload that would repeat the viewer's previous playlist. After a timeout it is sent unchanged, because an error status ends playback.
-func (h *Handler) waitForNewEntry(ctx context.Context, r *mediaRequest) {
+// waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.
+// After maxReloadHold, or if the edge is leaving, it is sent unchanged, because an error status ends playback.
+func (h *Handler) waitForNewEntry(r *mediaRequest) {
 	newest := r.getNewestEntry()
 	// The player alternates between one request for video and one for audio, so audio with more files than the video would fall behind.
 	hasShorterAudio := slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && track.CountFiles() > 1 })
 	if newest.IsEnd || hasShorterAudio || !r.session.hasListed(r.file.Stream, newest.Sequence) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, (waitSegmentCount-1)*newest.TargetDuration)
-	defer cancel()
-	_, _ = h.getEntry(ctx, r, newest.Sequence+1)
+	for deadline := time.Now().Add(maxReloadHold); time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(r.Context(), (waitSegmentCount-1)*newest.TargetDuration)
+		_, err := h.getEntry(ctx, r, newest.Sequence+1)
+		if cancel(); !errors.Is(err, errStreamLate) || h.options.Edge.ShouldViewersMove() || r.file.Playlist == hlsformat.ReplayPlaylist {
+			return
+		}
+	}
 }
 
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched

@@ -192,3 +192,17 @@ func TestPlayerWithOneInitSectionKeepsItsRenditionWhileItsFloorFits(t *testing.T
 		expectSegmentStatus("3.m4s", http.StatusServiceUnavailable)
 	})
 }
+
+func TestReloadOfChromiumWaitsThroughAnEncoderOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		time.AfterFunc(time.Minute, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		for _, expected := range []string{"1.ts\n", "2.ts\n"} {
+			if text := edge.getText(ticket, "0/live.m3u8", chromiumFields...); !strings.HasSuffix(text, expected) {
+				t.Errorf("expected the playlist to end with %s, got\n%s", expected, text)
+			}
+		}
+	})
+}
