@@ -220,7 +220,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if !isValid {
 		return errNotFound
 	}
-	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request) {
+	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, file.Playlist != "") {
 		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}

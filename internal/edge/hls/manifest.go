@@ -274,7 +274,7 @@ func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus
 			continue
 		}
 		if status := h.peers.waitForStatus(r.Context(), id, primaryStatus.getSilenceTime()); status.canServe(r.ticket.Session) && !status.IsFull {
-			return wire.Candidate{ID: id}, true
+			return wire.Candidate{ID: id, HTTPSHost: h.options.Edge.GetViewerAddress(id)}, true
 		}
 	}
 	return wire.Candidate{}, false

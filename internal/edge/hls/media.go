@@ -106,11 +106,11 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
 	followsPlayhead := playlist.OmitsEnds && hlsformat.ClassifyPlayer(r.Header).IgnoresStart && playlist.ClipToStart(position)
 	playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
-	if start := playlist.Entries[0].Start; followsPlayhead && r.session.hasStarted() {
+	if followsPlayhead && r.session.hasStarted() {
 		// The first reload must have a new entry too.
-		playlist.ClipToPlayhead(start+time.Since(r.session.ticket.IssuedAt), media.MaxLiveLagSegments+1)
+		playlist.ClipToPlayhead(position+time.Since(r.session.ticket.IssuedAt), media.MaxLiveLagSegments+1)
 	} else if followsPlayhead {
-		playlist.ClipToPlayhead(start, media.MaxLiveLagSegments)
+		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
 	}
 	return nil
 }

@@ -55,7 +55,8 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 }
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
-func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request) bool {
+// Only a playlist begins a move, so that no segment waits for a search that fails.
+func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, isPlaylist bool) bool {
 	ctx, cancel := context.WithTimeout(request.Context(), redirectTimeout)
 	defer cancel()
 	r, err := h.parseManifestRequest(request.WithContext(ctx))
@@ -65,6 +66,9 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	r.route.Primary = r.self
 	edge, isFound := h.redirects.findEdge(r.ticket.Session)
+	if !isFound && !isPlaylist {
+		return false
+	}
 	if !isFound || h.peers.waitForStatus(ctx, edge.ID, time.Time{}).Reason != wire.ReasonJoin {
 		edge, isFound = h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{})
 		// A refusal would stop the player.

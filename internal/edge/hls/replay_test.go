@@ -197,13 +197,25 @@ func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(8, media.ContainerMPEGTS), ampleCapacity)
 		ticket := edge.issueTicket()
 		for _, expected := range []string{"", " 6.ts", " 6.ts 7.ts", " 6.ts 7.ts 8.ts"} {
-			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=11s", chromiumFields...)
+			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=12s", chromiumFields...)
 			expectListing(t, startTagPattern.ReplaceAllString(response.Body.String(), ""), "MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
 			// A reload of another variant does not block.
-			edge.sendRequest(ticket, "1/replay.m3u8?replay=11s", chromiumFields...)
+			edge.sendRequest(ticket, "1/replay.m3u8?replay=12s", chromiumFields...)
 			time.Sleep(1500 * time.Millisecond)
 		}
+	})
+}
+
+func TestReplayOfChromiumFromTheOldestEntryAdvancesInRealTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(20, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket, target := edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=10h", 0, chromiumFields...))
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK)
+		source.ExpireBefore(testChannel, 4)
+		time.Sleep(3 * feedtest.SegmentDuration)
+		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, target, chromiumFields...), ""), "MEDIA-SEQUENCE:4 4.ts 5.ts 6.ts 7.ts")
 	})
 }
 

@@ -75,7 +75,9 @@ type Multivariant struct {
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.isScript = player.CanChangeInit
-	if player.IgnoresStart {
+	if player.IgnoresStart && m.replayFile.HasStart {
+		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
+		m.ReplayOffset = m.LiveEnd - m.replayPosition
 		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()
 	}
 	if !player.CanFailOver && len(m.Edges) > 0 {
