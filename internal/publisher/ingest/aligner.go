@@ -27,8 +27,9 @@ type trackPart struct {
 	start, duration time.Duration
 	// source is the upload that begins with the part, or nil.
 	source *upload
-	// digest identifies the upload that the part is from.
-	digest media.Digest
+	// digest and sequence identify the upload that the part is from.
+	digest   media.Digest
+	sequence uint64
 	// uploadLength is that upload's size in bytes, and bitrate its mean rate in bit/s.
 	uploadLength int
 	bitrate      int64
@@ -44,6 +45,8 @@ type trackPart struct {
 	skipped []trackPart
 	// hasSkippedTimes means that they are all that is missing before it.
 	hasSkippedTimes bool
+	// followsDowntime means that they continue the last entry of the previous process.
+	followsDowntime bool
 	// isPostponed means that a slot has left the part to the next one.
 	isPostponed bool
 	segmentTags
@@ -56,6 +59,14 @@ func (p trackPart) hasVideo() bool { return p.clip != nil && p.clip.HasVideo() }
 func (p trackPart) getEnd() time.Duration { return p.start + p.duration }
 
 func (p trackPart) followsMissingFile() bool { return len(p.skipped) > 0 }
+
+// getHoleTolerance returns how much missing audio before p needs no gap.
+func (p trackPart) getHoleTolerance() time.Duration {
+	if p.followsMissingFile() {
+		return audioEndTolerance
+	}
+	return minAudioSpan
+}
 
 // splitParts cuts clear media that is too long for partDuration. The first part has the playlist's tags.
 func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
@@ -94,6 +105,8 @@ type slot struct {
 	// epoch counts the timestamp discontinuities up to this slot.
 	epoch, period int
 	creationTime  time.Time
+	// restoredAge is how long before creationTime its first part has arrived or was due, if that is restored, unlisted or skipped during downtime.
+	restoredAge time.Duration
 	// dueTime is creationTime without the delay of a stalled upload.
 	dueTime time.Time
 	// parts has the last of the files of a separate audio track.
@@ -118,6 +131,9 @@ type slot struct {
 }
 
 func (s *slot) getEnd() time.Duration { return s.start + s.duration }
+
+// isDowntime reports whether the slot is for a segment that the encoder has skipped before this process's first.
+func (s *slot) isDowntime() bool { return s.restoredAge > 0 && len(s.parts) == len(s.files) }
 
 // aligner groups parts into slots by media time, because file numbers restart
 // with the encoder and drift apart between tracks after an outage. It has no I/O or clock.
@@ -188,7 +204,7 @@ func (a *aligner) openSlot(now time.Time, next trackPart) (*slot, error) {
 	}
 	a.isOpaque = next.isOpaque || next.clip == nil && a.isOpaque
 	added := a.appendSlot(now, next.start, next.duration)
-	added.isMarked = next.isDiscontinuity
+	added.isMarked, added.restoredAge = next.isDiscontinuity, now.Sub(cmp.Or(next.restoredTime, now))
 	return added, nil
 }
 
@@ -256,7 +272,8 @@ func (a *aligner) appendGaps(now time.Time, total time.Duration) {
 
 // getMaxJump returns the longest jump after the last slot that an outage explains.
 func (a *aligner) getMaxJump(now time.Time) time.Duration {
-	return min(now.Sub(a.slots[len(a.slots)-1].creationTime)+outageToleranceSegments*a.targetDuration, maxOutage)
+	last := a.slots[len(a.slots)-1]
+	return min(now.Sub(last.creationTime)+last.restoredAge+outageToleranceSegments*a.targetDuration, maxOutage)
 }
 
 // splitIntoGaps returns equal durations that add up to total, which is at least half the target duration.

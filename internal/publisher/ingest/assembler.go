@@ -31,6 +31,7 @@ type assembler struct {
 	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
 	minPartCount int
 	fileGaps     []*fileGaps
+	savedEntries []savedEntry
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder
@@ -95,13 +96,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 	queue := a.textQueues[segment.track]
 	if queue == nil {
-		queue = &textQueue{}
-		// A restored upload is older than the first slots.
-		for _, submitted := range a.aligner.slots {
-			if submitted.submission != nil && submitted.isMarked && submitted.creationTime.After(segment.clock.originTime.Add(segment.listing.start+segment.listing.duration/2)) {
-				queue.videoSpliceCount++
-			}
-		}
+		queue = a.newTextQueue(now, segment)
 	}
 	if now.Sub(queue.arrivalTime) < segment.listing.duration/2 {
 		a.burstTime = now
@@ -214,12 +209,13 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 	if pending := a.aligner.findPendingSlot(); pending != nil {
 		return a.getSlotDeadline(pending), true
 	}
+	deadline, ok := a.getPromotionTime()
 	for _, gaps := range a.fileGaps {
-		if !gaps.deadline.IsZero() {
-			return gaps.deadline, true
+		if !gaps.deadline.IsZero() && (!ok || gaps.deadline.Before(deadline)) {
+			deadline, ok = gaps.deadline, true
 		}
 	}
-	return a.getPromotionTime()
+	return deadline, ok
 }
 
 // getSlotDeadline gives a stream's first audio longer, because players set up their decoders from the
@@ -228,6 +224,9 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	// The tracks of an encoder that reads a file or sends a backlog are as far apart as the CPU makes them, so the wait begins when it has caught up.
 	// Until its tracks are known, nothing shows when that is, and no viewer waits yet.
 	tracks, isCertain := a.chooseLadder(pending)
+	if pending.isDowntime() && isCertain {
+		return pending.creationTime
+	}
 	startTime, maxDelay := pending.creationTime, maxAudioDelaySegments*a.aligner.targetDuration
 	if a.burstTime.After(startTime) && slices.Index(a.aligner.slots, pending) >= len(a.aligner.slots)-maxSlotCount {
 		if tracks.mayGrow && !isCertain {
@@ -241,7 +240,7 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	lacksAudio := func(track string) bool {
 		return a.lastHeader == nil && pending.parts[track].clip == nil || pending.isLast && !a.hasAudio(pending, track)
 	}
-	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) {
+	if slices.ContainsFunc(a.getLadder().listAudioTracks(), lacksAudio) || a.awaitsLastText(pending, tracks) {
 		// Audio that trails the video by several segments is still arriving.
 		if pending.isLast && a.aligner.findNextSlot(pending) == nil {
 			startTime = startTime.Add(min(max(0, a.audioTime.Sub(startTime)), maxLateness))
@@ -271,8 +270,11 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		if !isCertain && isComplete {
 			holdDuration = max(0, now.Sub(a.arrivalTime))
 		}
+		if a.activeLadder.isEmpty() {
+			a.resumeTimeline(pending, tracks)
+		}
 		a.submitRemainders(now, pending)
-		a.submitSlot(pending, tracks, max(holdDuration, pending.measureRestoredAge(now)))
+		a.submitSlot(pending, tracks, max(holdDuration, pending.restoredAge, pending.measureRestoredAge(now)))
 		if a.lastSlot = pending; pending.isLast && a.aligner.findNextSlot(pending) == nil {
 			a.submitRemainders(now, nil)
 		}
@@ -300,12 +302,27 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && (a.lastHeader == nil || a.activeLadder.isEmpty()) || queue != nil && queue.isUploadImminent(pending))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
-		!slices.ContainsFunc(tracks.Alternates, lacksText)
+		!slices.ContainsFunc(tracks.Alternates, lacksText) && !a.awaitsLastText(pending, tracks)
+}
+
+// awaitsLastText reports whether pending ends the stream, and a subtitle track that is not paused has yet to.
+func (a *assembler) awaitsLastText(pending *slot, tracks ladder) bool {
+	for track, queue := range a.textQueues {
+		if pending.isLast && tracks.hasTrack(track) && pending.creationTime.Sub(queue.arrivalTime) <= getMaxDuration(pending.targetDuration) {
+			if _, isEnded := a.catalog.findNextListing(track); !isEnded {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // chooseLadder returns the ladder of pending. An uncertain one has only
 // the tracks that have arrived so far, so it is used only at the deadline.
 func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) {
+	if next := a.aligner.findNextSlot(pending); pending.isDowntime() && next != nil && a.activeLadder.isEmpty() {
+		return a.chooseLadder(next)
+	}
 	usable := maps.Clone(pending.parts)
 	maps.DeleteFunc(usable, func(_ string, p trackPart) bool { return p.clip == nil })
 	names, textTracks := slices.Collect(maps.Keys(usable)), slices.Sorted(maps.Keys(a.textQueues))

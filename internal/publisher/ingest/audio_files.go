@@ -21,6 +21,8 @@ type fileCursor struct {
 	gapDuration time.Duration
 	// hasLateFile means that the track has not paused since the last slot, but is behind.
 	hasLateFile bool
+	// nextSequence is the playlist's number for the next file, if each gap stands for one.
+	nextSequence uint64
 	// hasGap means that a gap has followed the last file.
 	hasGap bool
 	// fileInterval is the last uploadInterval of any epoch, or 0 before the track's first file.
@@ -32,7 +34,7 @@ func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
 	if cursor, ok := a.fileCursors[track]; ok && cursor.epoch == target.epoch {
 		return cursor
 	}
-	return fileCursor{epoch: target.epoch, end: target.start, fileInterval: a.fileCursors[track].fileInterval}
+	return fileCursor{epoch: target.epoch, end: target.start, fileInterval: a.fileCursors[track].fileInterval, nextSequence: a.fileCursors[track].nextSequence}
 }
 
 func (a *assembler) hasLongEncryptedFiles(source *slot, cursor fileCursor) bool {
@@ -43,10 +45,12 @@ func (a *assembler) hasLongEncryptedFiles(source *slot, cursor fileCursor) bool 
 func (a *assembler) getOverdueEnd(source *slot, track string, cursor fileCursor) (end time.Duration, isOverdue bool) {
 	listedDuration, isEnded := a.catalog.findNextListing(track)
 	switch missing := source.getEnd() - cursor.end; {
-	case source.isLast && !isEnded, source.isShort && listedDuration > 0 && (missing-listedDuration).Abs() < audioEndTolerance:
+	case (source.isShort || source.isLast) && listedDuration > 0 && (missing-listedDuration).Abs() < audioEndTolerance, source.isRemainder:
 		// The next entry, if any, probably has other timestamps.
+		return source.getEnd(), missing > audioEndTolerance
+	case source.isLast && !isEnded:
 		return source.getEnd(), missing > minAudioSpan
-	case a.hasEncryptedMedia && cursor.fileInterval == 0:
+	case a.hasEncryptedMedia && cursor.fileInterval == 0 && !source.isDowntime():
 		// An encrypted file cannot be split, so it fits no gaps if it outlasts an entry.
 		return source.getEnd(), source.start-cursor.end > videoTimeout
 	case a.hasLongEncryptedFiles(source, cursor):
@@ -68,12 +72,12 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 		if segment == nil {
 			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
 		}
-		a.appendFileGaps(source, &cursor, track, file.start, media.MaxFileCount-len(track.Files)-len(files[index:]))
+		a.appendFileGaps(source, &cursor, track, file.start, file.getHoleTolerance(), media.MaxFileCount-len(track.Files)-len(files[index:]))
 		// Gaps already list the beginning of a late file that cannot be split.
 		if overlap := cursor.end - file.start; file.isEncrypted() && cursor.hasGap && overlap > minAudioSpan && overlap < file.duration {
 			file.start, file.duration = cursor.end, file.duration-overlap
 		}
-		cursor.hasGap, cursor.fileInterval = false, min(cmp.Or(file.usualDuration, file.uploadInterval), maxTargetDuration)
+		cursor.hasGap, cursor.nextSequence, cursor.fileInterval = false, file.sequence+1, min(cmp.Or(file.usualDuration, file.uploadInterval), maxTargetDuration)
 		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
 		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
 		if cursor.uploadInterval = file.uploadInterval; file.usualDuration > minAudioSpan && file.usualDuration <= getMaxDuration(source.targetDuration) {
@@ -85,7 +89,7 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 		gapEnd, isOverdue = holeEnd, true
 	}
 	if segment == nil && isOverdue {
-		a.appendFileGaps(source, &cursor, track, gapEnd, media.MaxFileCount)
+		a.appendFileGaps(source, &cursor, track, gapEnd, audioEndTolerance, media.MaxFileCount)
 		cursor.end = max(cursor.end, gapEnd)
 	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
 		segment, track.IsDeferred = cursor.initSection, true
@@ -95,9 +99,9 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 	return segment
 }
 
-// appendFileGaps covers the time from cursor to end with at most freeCount gaps.
-func (a *assembler) appendFileGaps(source *slot, cursor *fileCursor, track *media.Track, end time.Duration, freeCount int) {
-	for ; freeCount > 0 && end-cursor.end > minAudioSpan; freeCount-- {
+// appendFileGaps covers the time from cursor to end with at most freeCount gaps, unless it is within tolerance.
+func (a *assembler) appendFileGaps(source *slot, cursor *fileCursor, track *media.Track, end, tolerance time.Duration, freeCount int) {
+	for ; freeCount > 0 && end-cursor.end > tolerance; freeCount, tolerance = freeCount-1, minAudioSpan {
 		usual := cmp.Or(cursor.gapDuration, source.targetDuration)
 		maxDuration := getMaxDuration(source.targetDuration)
 		if a.hasLongEncryptedFiles(source, *cursor) {
@@ -109,7 +113,7 @@ func (a *assembler) appendFileGaps(source *slot, cursor *fileCursor, track *medi
 		if (source.isShort || source.isLast) && freeCount > 1 && end-cursor.end > usual+minAudioSpan {
 			gap.Duration = usual
 		}
-		cursor.hasGap, cursor.fileInterval = true, cmp.Or(cursor.fileInterval, usual)
+		cursor.hasGap, cursor.nextSequence, cursor.fileInterval = true, cursor.nextSequence+1, cmp.Or(cursor.fileInterval, usual)
 		track.Files, cursor.end, cursor.uploadDuration, cursor.uploadInterval = append(track.Files, gap), cursor.end+gap.Duration, 0, 0
 	}
 }

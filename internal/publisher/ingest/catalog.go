@@ -30,6 +30,8 @@ type upload struct {
 	path        string
 	body        []byte
 	arrivalTime time.Time
+	// sender is the result of identifySender, or 0.
+	sender uint32
 }
 
 // trackSegment is a segment whose track and initialization section are known.
@@ -48,6 +50,9 @@ type trackSegment struct {
 	missingCount uint64
 	// hasOpaquePeer means that an audio or video track of the same encoder is opaque.
 	hasOpaquePeer bool
+	// hasSavedProgress means that its playlist continues one of the previous process, and isSaved that this has had the file.
+	hasSavedProgress, isSaved bool
+	downtime                  *downtime
 }
 
 type multivariant struct {
@@ -81,6 +86,9 @@ type catalog struct {
 	isNearlyFull bool
 	// restoredTimes holds the first arrival of those pending files that the previous process has left.
 	restoredTimes map[string]time.Time
+	// savedProgress is that of the previous process. savedClockShift converts its opaque media times to this one's.
+	savedProgress   map[string]trackProgress
+	savedClockShift *time.Duration
 	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
 	hasUnsavedState bool
 }
@@ -147,6 +155,7 @@ func (c *catalog) addSegment(file upload) {
 // and an error for each one that it dropped. Those that remain have at most maxLength bytes.
 func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
+	c.addPredictedListings(now, func(file upload, _ listing) bool { return !now.Before(c.getReadyTime(file)) })
 	c.sortPending()
 	c.isNearlyFull = len(c.pending) > maxPendingCount/2 || c.measurePending() > maxLength/2
 	for _, file := range c.pending {
@@ -156,8 +165,9 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 			}
 		} else if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
 			// The wait for a playlist is not part of the encoder's silence.
-			segment.arrivalTime = now
-			ready = append(ready, segment)
+			if segment.arrivalTime = now; !segment.isSaved {
+				ready = append(ready, segment)
+			}
 		} else {
 			waiting = append(waiting, file)
 		}
@@ -217,6 +227,8 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 	listed := c.listings[file.path]
 	clock := listed.clock
 	switch tracks := c.findLadder(listed.track); {
+	case c.findPredictingTrack(file.path) != "":
+		return file.arrivalTime.Add(maxLateness)
 	case clock == nil:
 		return time.Time{}
 	case c.isRetryAfterEnd(file):
@@ -285,7 +297,7 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 func (c *catalog) getFlushTime(now time.Time) time.Time {
 	for _, file := range c.pending {
 		listed := c.listings[file.path]
-		if readyTime := c.getReadyTime(file); readyTime.After(now) && (!listed.isOpaque || len(c.clocks) == 1 || c.findMultivariant(listed.track) != "") {
+		if readyTime := c.getReadyTime(file); readyTime.After(now) && c.findPredictingTrack(file.path) == "" && (!listed.isOpaque || len(c.clocks) == 1 || c.findMultivariant(listed.track) != "") {
 			now = readyTime
 		}
 	}
@@ -312,15 +324,20 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if classifyFile(upload{body: c.initSections.getNewestBody(listed.initPath)}) != kindInitSection {
 		segment.listing.initKeys = listed.initKeySet.formatTags(0, true)
 	}
+	saved := c.continueProgress(listed)
 	segment.skipped, segment.hasOpaquePeer = c.listSkipped(listed), c.followOpaquePeers(listed)
 	if expected := listed.clock.expectedSequence; expected > 0 {
 		segment.missingCount = listed.sequence - min(expected, listed.sequence)
 	}
-	segment.listing.restoredTime = c.restoredTimes[file.path]
+	segment.listing.restoredTime, segment.digest = cmp.Or(c.restoredTimes[file.path], listed.restoredTime), media.ComputeDigest(file.body)
+	segment.hasSavedProgress, segment.downtime = !saved.Time.IsZero(), c.findDowntime(listed, saved.Timeline)
+	segment.isSaved = saved.Digests[listed.sequence] == segment.digest
 	listed.clock.hasUpload = listed.clock.hasUpload || segment.listing.restoredTime.IsZero()
+	if segment.isSaved {
+		return segment, true
+	}
 	listed.isUsed, listed.clock.expectedSequence = true, max(listed.clock.expectedSequence, listed.sequence+1)
-	listed.digest = media.ComputeDigest(file.body)
-	segment.digest = listed.digest
+	listed.digest = segment.digest
 	c.listings[file.path], listed.clock.useTime = listed, now
 	return segment, true
 }

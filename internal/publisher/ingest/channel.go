@@ -134,15 +134,22 @@ func (c *channel) addPlaylist(file upload) error {
 	if c.assembler.lastHeader == nil && len(parsed.segments) == 1 && parsed.segments[0].sequence == 0 {
 		c.embedsAudio = false
 	}
-	for index := range parsed.segments {
-		listed := &parsed.segments[index]
-		listed.path, listed.initPath = localizePath(c.name, file.path, listed.path), localizePath(c.name, file.path, listed.initPath)
-	}
-	isOutdated := c.catalog.addListings(file.path, parsed.segments, file.arrivalTime)
+	c.submitAbandonedFiles(func(predicted listing) bool {
+		return predicted.track == file.path && parsed.skipsSequence(predicted.sequence)
+	})
+	isOutdated := c.addListings(file, parsed.segments)
 	c.catalog.pending = slices.DeleteFunc(c.catalog.pending, func(part upload) bool {
 		return parsed.partPaths[part.path] && c.catalog.listings[part.path].clock == nil
 	})
 	return errors.Join(err, c.recordEndList(file, parsed, isOutdated))
+}
+
+func (c *channel) addListings(playlist upload, segments []listedSegment) (isOutdated bool) {
+	for index := range segments {
+		listed := &segments[index]
+		listed.path, listed.initPath = localizePath(c.name, playlist.path, listed.path), localizePath(c.name, playlist.path, listed.initPath)
+	}
+	return c.catalog.addListings(playlist, segments)
 }
 
 func (c *channel) addMultivariant(file upload) error {
@@ -170,6 +177,7 @@ func (c *channel) addInitSection(file upload) error {
 		return fmt.Errorf("initialization section length must be at most %d bytes, got %d", maxInitLength, len(file.body))
 	}
 	isRepeat := bytes.Equal(c.catalog.initSections.getNewestBody(file.path), file.body)
+	c.submitAbandonedFiles(func(predicted listing) bool { return predicted.initPath == file.path && !isRepeat })
 	c.catalog.initSections.addUpload(file)
 	if isRepeat {
 		return nil
@@ -270,8 +278,8 @@ func (c *channel) submitOutputs(now time.Time) {
 	omissions = c.reporter.reportOmissions(c.name, omissions)
 	for _, next := range outputs {
 		next.submission.Omissions = omissions
-		if !next.isLate {
-			c.recordHeader(next.submission)
+		if c.catalog.hasUnsavedState = true; !next.isLate {
+			c.isEnded = next.submission.IsEnd
 		}
 		if c.embedsAudio {
 			if err := c.embedAudio(next); err != nil {
@@ -322,12 +330,14 @@ func (c *channel) isIdle(silence time.Duration) bool {
 	return isEnding && !c.switcher.hasStandby() || silence > 2*c.switcher.getTimeout()
 }
 
-// awaitsRendition reports whether the next entry has only some of its renditions.
+// awaitsRendition reports whether the next entry has only some of its renditions and audio tracks.
 func (c *channel) awaitsRendition() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pending := c.assembler.aligner.findPendingSlot()
-	return pending != nil && slices.ContainsFunc(c.assembler.getLadder().Variants, func(v variant) bool { return pending.parts[v.Track].clip == nil })
+	pending, tracks := c.assembler.aligner.findPendingSlot(), c.assembler.getLadder()
+	lacksAudio := func(track string) bool { return !c.assembler.hasAudio(pending, track) }
+	return pending != nil && (slices.ContainsFunc(tracks.Variants, func(v variant) bool { return pending.parts[v.Track].clip == nil }) ||
+		slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio))
 }
 
 // closeChannel submits the segments that still wait. An end that the encoder has announced

@@ -92,7 +92,7 @@ func newEncoder(t *testing.T) *encoder {
 }
 
 func (e *encoder) putFile(path string, body []byte) {
-	if err := e.channel.addUpload(upload{path, body, time.Now()}); err != nil {
+	if err := e.channel.addUpload(upload{path: path, body: body, arrivalTime: time.Now()}); err != nil {
 		e.t.Fatal(err)
 	}
 }

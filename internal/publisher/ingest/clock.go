@@ -46,6 +46,11 @@ type playlistClock struct {
 	beginTime, updateTime time.Time
 	// hasUpload means that this process has received one of those.
 	hasUpload bool
+	// lastPath is that of the newest segment, and predicted the result of predictListing for it.
+	lastPath  string
+	predicted listedSegment
+	// playlist is the newest version, or nil if that exceeds maxStoredPlaylistLength.
+	playlist *upload
 	// useTime is when the last segment left the catalog.
 	useTime time.Time
 }
@@ -62,6 +67,13 @@ func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segment
 	if p.updateTime = now; end >= p.end {
 		p.end, p.nextSequence, p.listsOneSegment = end, last.sequence+1, segmentCount == 1 && !last.isLast
 		p.isOpaque, p.isEnded = last.isOpaque, last.isLast
+	}
+}
+
+func (p *playlistClock) recordNewestVersion(playlist upload, segments []listedSegment) {
+	p.lastPath, p.predicted, p.playlist = segments[len(segments)-1].path, predictListing(segments), nil
+	if p.predicted.start = p.end; len(playlist.body) <= maxStoredPlaylistLength {
+		p.playlist = &playlist
 	}
 }
 
@@ -91,6 +103,9 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 		if missingCount == 0 && (!beginsStream || clock.listsOneSegment) || !beginsStream && missingCount >= -maxListedSegments && missingCount <= maxListedSegments+outageCount {
 			return clock, clock.end + time.Duration(missingCount)*last.usualDuration - first.start, false
 		}
+	}
+	if clock != nil {
+		clock.playlist = nil
 	}
 	if beginsStream {
 		c.recordRestart(clock)
@@ -146,7 +161,7 @@ func (c *catalog) followOpaquePeers(listed listing) (hasOpaquePeer bool) {
 		(slices.ContainsFunc(tracks.listAudioTracks(), lacksClock) || slices.ContainsFunc(tracks.Variants, func(v variant) bool { return lacksClock(v.Track) }))
 	for track, other := range c.clocks {
 		isSameProcess := other.beginTime.Sub(clock.beginTime).Abs() < listed.duration*3/4 || !other.updateTime.Before(clock.beginTime) ||
-			clock.missedCount > 0 && !clock.isRestart
+			!clock.isRestart && (clock.missedCount > 0 || !other.isRestart && clock.beginTime.Sub(other.beginTime) < listed.duration)
 		if isSameProcess && tracks.hasVariant(track) && other.hasTimestamps {
 			reference = other
 		}

@@ -3,8 +3,6 @@ package ingest
 import (
 	"errors"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
 // publisherTakeoverDelay is how much longer than another encoder another publisher can need to take over.
@@ -34,12 +32,6 @@ func (c *channel) recordEndList(file upload, parsed mediaPlaylist, isOutdated bo
 	c.endedTracks[file.path], c.catalog.hasUnsavedState = file.arrivalTime, true
 	evictOldest(c.endedTracks, 2*maxTrackCount, func(arrivalTime time.Time) time.Time { return arrivalTime })
 	return nil
-}
-
-// recordHeader has the state saved whenever a stream begins, changes or ends, so that the next process can end it.
-func (c *channel) recordHeader(submission *publisher.Submission) {
-	c.catalog.hasUnsavedState = c.catalog.hasUnsavedState || submission.Discontinuity || submission.IsEnd || c.isEnded
-	c.isEnded = submission.IsEnd
 }
 
 // findEndListTime returns when a rendition on air last had EXT-X-ENDLIST.

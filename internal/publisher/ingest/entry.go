@@ -96,6 +96,10 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 		}
 		submission.Discontinuity = submission.Discontinuity || pending.getTags(listed.Track).isDiscontinuity
 		current, rendition := a.encodings[listed.Track], &submission.Renditions[index]
+		if current.container == 0 && pending.isDowntime() && a.lastHeader != nil && len(a.lastHeader.Renditions) == len(tracks.Variants) {
+			saved := a.lastHeader.Renditions[index]
+			current.Codecs, current.Width, current.Height, current.frameRate = saved.Codecs, saved.Width, saved.Height, saved.FrameRate
+		}
 		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, cmp.Or(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
 		rendition.Width, rendition.Height = cmp.Or(current.Width, listed.Width), cmp.Or(current.Height, listed.Height)
 		rendition.AudioGroup, rendition.Attributes = listed.AudioGroup, listed.Attributes
@@ -275,8 +279,8 @@ func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, 
 // releaseClips frees the media of a slot without gaps.
 func releaseClips(submitted *slot) {
 	if !slices.Contains(submitted.submission.isFilled, false) {
-		for track := range submitted.parts {
-			submitted.parts[track] = trackPart{}
+		for track, part := range submitted.parts {
+			submitted.parts[track] = trackPart{sequence: part.sequence}
 		}
 	}
 }

@@ -26,17 +26,6 @@ var knownIssues = map[string]struct {
 	"single-long-encrypted-segment": {"v", "|p0 p1 long q0 q1", func(t *testing.T) []timedUpload {
 		return scheduleBroadcast(t, slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32)), testTrack{name: "v", isEncrypted: true})
 	}},
-	"unlisted-waiting-segment": {"v", "|p0 |p1", func(t *testing.T) []timedUpload {
-		return append(scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "v"})[:4], timedUpload{offset: 2 * roundDuration, path: "crash"})
-	}},
-	"audio-restored-after-splice": {"a", "|p0 p1 |p2 |x0", func(t *testing.T) []timedUpload {
-		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 34), cutPeriod("x", 0, 16)), testTrack{name: "a"}, testTrack{name: "v", delay: tick})
-		return append(uploads, timedUpload{offset: 34 * tick, path: "crash"})
-	}},
-	"downtime-without-gaps": {"v", "|p0 p1 - - |p4", func(t *testing.T) []timedUpload {
-		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 80), testTrack{name: "v"})
-		return slices.Replace(uploads, 5, 9, timedUpload{offset: 3 * roundDuration, path: "restart"})
-	}},
 }
 
 func TestKnownIssues(t *testing.T) {

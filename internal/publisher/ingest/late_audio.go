@@ -12,10 +12,11 @@ import (
 // those gaps, so a late file can only take the place of one, and only if the track has no other file there.
 type fileGaps struct {
 	// owner is slot, or the newest slot at the time of a remainder. The gaps expire with it.
-	slot, owner *slot
-	path        string
-	trackIndex  int
-	track       media.Track
+	slot, owner   *slot
+	path          string
+	trackIndex    int
+	track         media.Track
+	firstSequence uint64
 	// lateFiles is parallel to the track's Files. It is nil if they cannot be filled.
 	lateFiles []trackPart
 	// deadline is when they are submitted, or zero before the first has arrived.
@@ -29,7 +30,7 @@ func (a *assembler) postponeOvertakers(source *slot) (withheldTracks []string) {
 	for track, files := range source.files {
 		end := a.getFileCursor(source, track).end
 		index := slices.IndexFunc(files, func(file trackPart) bool {
-			followsHole := file.followsMissingFile() && file.start-end > minAudioSpan
+			followsHole := file.followsMissingFile() && file.start-end > audioEndTolerance
 			end = max(end, file.getEnd())
 			return followsHole
 		})
@@ -74,6 +75,7 @@ func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publ
 			continue
 		}
 		added := &fileGaps{slot: source, owner: owner, path: tracks.Alternates[index].Path, trackIndex: index, track: track}
+		added.firstSequence = a.fileCursors[added.path].nextSequence - uint64(len(track.Files))
 		if submission.Segments[len(submission.Renditions)+index] == nil {
 			added.lateFiles = make([]trackPart, len(track.Files))
 		} else if slices.Contains(withheldTracks, added.path) {
@@ -95,8 +97,8 @@ func (a *assembler) fillAudioGaps(now time.Time, whole trackPart) []trackPart {
 
 // takeLateAudio reports whether viewers have been given a gap for the time of file, which no later entry may then list again.
 func (a *assembler) takeLateAudio(now time.Time, file trackPart) (hasGap bool) {
-	// Multiplexed audio has no playlist, and a fragment of a few frames is within the tolerance of one.
-	if a.embedsAudio || file.duration <= minAudioSpan {
+	// Multiplexed audio has no playlist.
+	if a.embedsAudio {
 		return false
 	}
 	// An encrypted file cannot be split, so one that outlasts the gaps follows them.
@@ -107,7 +109,9 @@ func (a *assembler) takeLateAudio(now time.Time, file trackPart) (hasGap bool) {
 	for _, gaps := range a.fileGaps {
 		offset := file.start + file.duration/2 - gaps.slot.start
 		index := slices.IndexFunc(gaps.track.Files, func(gap media.File) bool {
-			return gap.Length == 0 && offset >= gap.StartOffset && offset < gap.StartOffset+gap.Duration
+			// A fragment of a few frames is within the tolerance of a playlist, and must not occupy the gap of a whole file.
+			isFragment := file.duration <= minAudioSpan && gap.Duration > file.duration+audioEndTolerance
+			return gap.Length == 0 && !isFragment && offset >= gap.StartOffset && offset < gap.StartOffset+gap.Duration
 		})
 		if gaps.path != file.track || gaps.slot.period != file.period || index < 0 {
 			continue
@@ -116,16 +120,20 @@ func (a *assembler) takeLateAudio(now time.Time, file trackPart) (hasGap bool) {
 		cursor := a.fileCursors[file.track]
 		cursor.hasLateFile, cursor.uploadInterval = true, file.uploadInterval
 		a.fileCursors[file.track] = cursor
-		if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
-			a.aligner.hasLostAudio = true
-			continue
-		}
-		gaps.lateFiles[index], gaps.deadline = file, now
-		if slices.ContainsFunc(gaps.lateFiles, func(late trackPart) bool { return late.clip == nil }) {
-			gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
-		}
+		a.fillFileGap(now, gaps, index, file)
 	}
 	return hasGap
+}
+
+func (a *assembler) fillFileGap(now time.Time, gaps *fileGaps, index int, file trackPart) {
+	if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
+		a.aligner.hasLostAudio = true
+		return
+	}
+	gaps.lateFiles[index], gaps.deadline = file, now
+	if slices.ContainsFunc(gaps.lateFiles, func(late trackPart) bool { return late.clip == nil }) {
+		gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
+	}
 }
 
 // submitLateAudio submits the late files that are due at now.

@@ -84,7 +84,7 @@ func TestRestoredFileMatchesNoListingOfALaterEncoder(t *testing.T) {
 		later := testTrack{name: "v", delay: 4 * roundDuration}.scheduleUploads(t, cutPeriod("q", 0, 64))
 		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"})[:6],
 			[]timedUpload{{offset: 3*roundDuration + tick, path: "crash"}}, delayUpload(later, "v/2.seg", tick))
-		source.checkLabels("|p0 p1 |q0 q1 q2 q3", "v")
+		source.checkLabels("|p0 p1 |p2 |q0 q1 q2 q3", "v")
 	})
 }
 

@@ -43,6 +43,9 @@ func (c *catalog) getListingExpiry(listed listing) time.Time {
 		return listed.updateTime
 	case clock != c.clocks[listed.track]:
 		return listed.updateTime.Add(reorderWindow)
+	case clock.isEnded && !clock.hasRepeatedStart && listed.sequence < clock.expectedSequence && listed.updateTime.Sub(clock.useTime) <= maxRetryDelay:
+		// A repeated playlist must not let a file that is too late start the ended stream again.
+		return clock.useTime.Add(max(maxLateness, 2*listed.duration))
 	case listed.sequence >= clock.expectedSequence && clock.useTime.After(listed.updateTime):
 		// The encoder lists its files in advance, and is still sending them.
 		return clock.useTime.Add(maxLateness + listed.duration)
@@ -90,17 +93,26 @@ func (c *catalog) findNextListing(track string) (duration time.Duration, isEnded
 
 // listSkipped returns the consecutive listings before listed that follow the last file of its playlist.
 func (c *catalog) listSkipped(listed listing) (skipped []listedSegment) {
-	expected := listed.clock.expectedSequence
+	saved := c.savedProgress[listed.track]
+	expected := max(listed.clock.expectedSequence, saved.getNextSequence())
+	if saved.Timeline != nil {
+		expected = max(expected, saved.Timeline.NextSequence)
+	}
 	if expected == 0 && !listed.clock.hasFirstVersion || listed.sequence <= expected {
 		return nil
 	}
+	return c.listPredecessors(listed, expected)
+}
+
+// listPredecessors returns the consecutive listings before listed, from minSequence on.
+func (c *catalog) listPredecessors(listed listing, minSequence uint64) (skipped []listedSegment) {
 	earlier := make(map[uint64]listedSegment)
 	for _, other := range c.listings {
 		if other.clock == listed.clock {
 			earlier[other.sequence] = other.listedSegment
 		}
 	}
-	for sequence := listed.sequence - 1; sequence >= expected && earlier[sequence].path != ""; sequence-- {
+	for sequence := listed.sequence - 1; sequence >= minSequence && earlier[sequence].path != ""; sequence-- {
 		skipped = append(skipped, earlier[sequence])
 	}
 	slices.Reverse(skipped)
@@ -108,7 +120,8 @@ func (c *catalog) listSkipped(listed listing) (skipped []listedSegment) {
 }
 
 // addListings records the segments of a track's playlist. isOutdated means that a later or equal version has arrived before.
-func (c *catalog) addListings(track string, segments []listedSegment, updateTime time.Time) (isOutdated bool) {
+func (c *catalog) addListings(playlist upload, segments []listedSegment) (isOutdated bool) {
+	track, updateTime := playlist.path, playlist.arrivalTime
 	if len(segments) == 0 {
 		return false
 	}
@@ -133,8 +146,7 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 			if known.clock != clock || known.sequence != segment.sequence {
 				known.digest = media.Digest{}
 			}
-			c.listings[segment.path] = listing{segment, track, clock, updateTime, isUsed, known.digest}
-			evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
+			c.addListing(listing{segment, track, clock, updateTime, isUsed, known.digest})
 		}
 		for _, line := range ownTags {
 			if strings.HasPrefix(line, dateRangeTag) {
@@ -144,5 +156,14 @@ func (c *catalog) addListings(track string, segments []listedSegment, updateTime
 	}
 	last.start, last.isOpaque = last.start+startOffset, last.isOpaque || wasOpaque
 	clock.recordVersion(updateTime, last, len(segments))
+	if last.sequence+1 == clock.nextSequence {
+		clock.recordNewestVersion(playlist, segments)
+	}
+	c.restoreOffset(track, clock)
 	return isOutdated
+}
+
+func (c *catalog) addListing(added listing) {
+	c.listings[added.path] = added
+	evictOldest(c.listings, maxTrackCount*maxListedSegments, func(l listing) time.Time { return l.updateTime })
 }

@@ -11,6 +11,9 @@ type passedTrack struct {
 	period, spliceCount int
 	end, duration       time.Duration
 	arrivalTime         time.Time
+	// spliceStart and spliceTime are the timestamp and the time of the last listed discontinuity. endTime is that of end.
+	spliceStart         time.Duration
+	spliceTime, endTime time.Time
 	// spans holds the times of the last audio uploads in period.
 	spans []span
 	// missed holds the last segments that later ones have passed.
@@ -35,7 +38,9 @@ type splice struct {
 
 // isAfterFile reports whether file is from before s. Players would take its timestamps for those after it.
 func (s splice) isAfterFile(file trackPart) bool {
-	return file.period == s.period && file.spliceCount < s.count && file.start+file.duration/2 < s.start
+	// The counts of two tracks differ if the publisher has started between their marks.
+	isEarlier := file.spliceCount < s.count || s.count > 0 && !file.isOpaque && file.getEnd() < s.start-minAudioSpan
+	return file.period == s.period && isEarlier && file.start+file.duration/2 < s.start
 }
 
 // listSkipped returns the listings between the segment with sequence and s. ok is false unless the playlist has had them all.
@@ -72,9 +77,35 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 	case part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() && !s.hasForwardSplice():
 		// The publisher has started at a splice, which other tracks may not have reached.
 		part.period = 1
-	case len(segment.skipped) > 0 && segment.skipped[0].beginsPlaylist && !s.isLead(segment):
-		placeSkipped(part, segment.skipped, 0, part.period)
+	case s.hasSpliceAheadOfLead(segment):
+		part.period = s.passed[s.leadTrack].period + 1
 	}
+	// The first files of a stream can still arrive.
+	if skipped := segment.skipped; !isKnown && len(skipped) > 0 && skipped[0].beginsPlaylist {
+		placeSkipped(part, skipped, 0, part.period)
+	} else if !isKnown && part.isDiscontinuity && !segment.listing.beginsPlaylist {
+		part.spliceCount++
+	}
+}
+
+// locateSplice returns the timestamp and the time of the last discontinuity that the playlist lists up to s.
+func (s *parsedSegment) locateSplice() (start time.Duration, spliceTime time.Time) {
+	return s.part.start - s.listing.spliceAge, s.clock.originTime.Add(s.listing.start - s.listing.spliceAge)
+}
+
+// hasSpliceAheadOfLead reports whether segment follows a step back in timestamps that the lead track has yet to reach.
+func (s *switcher) hasSpliceAheadOfLead(segment *parsedSegment) bool {
+	lead, hasLead := s.passed[s.leadTrack]
+	if !hasLead || !segment.listing.hasSplice || segment.listing.beginsPlaylist || segment.part.isOpaque || segment.part.start >= lead.end-minAudioSpan {
+		return false
+	}
+	start, spliceTime := segment.locateSplice()
+	// Advertisements begin with equal timestamps, and the tracks' sequence numbers can have drifted apart, so either counts.
+	hasLaterSequence := segment.listing.spliceSequence-lead.sequence-1 < maxAudioDelaySegments
+	if lead.spliceTime.IsZero() {
+		return hasLaterSequence || segment.part.getEnd() < lead.end-s.assembler.aligner.getMaxLateness()
+	}
+	return spliceTime.Sub(lead.spliceTime) > lead.endTime.Sub(lead.spliceTime)/2 && (hasLaterSequence || (start-lead.spliceStart).Abs() > segment.part.duration)
 }
 
 // hasForwardSplice reports whether a track has passed a marked discontinuity within the first period.
@@ -100,14 +131,17 @@ func (s *switcher) continueTrack(segment *parsedSegment, last passedTrack) {
 	tolerance := min(minAudioSpan, max(last.duration/2, audioEndTolerance))
 	// Listed durations can be rounded, so they alone do not show a step back within their own span.
 	goesBack := part.start < last.end-tolerance && (len(skipped) == 0 || part.start < last.end-last.duration/2)
-	markCount := countMarks(append(slices.Clip(skipped), segment.listing))
+	markCount, skipsPeriod := countMarks(append(slices.Clip(skipped), segment.listing)), false
 	switch {
+	case isMarked && markCount > 1 && isBehind && s.hasSpliceAheadOfLead(segment):
+		// The track has skipped a period, and is the first to reach the next.
+		part.period, skipsPeriod = s.passed[s.leadTrack].period+1, true
 	case isMarked && markCount > 1 && isBehind && (!goesBack || last.period+1 < s.period):
 		// Other tracks have had a period that this one has skipped.
 		part.period = min(s.period, last.period+markCount)
 	case goesBack && (isMarked || isBehind && (sequence > last.sequence || segment.listing.isDiscontinuity)):
 		part.period++
-	case isBehind && isMarked && s.period == 1 && !s.assembler.aligner.hasPeriod(0),
+	case isBehind && isMarked && s.period == 1 && (!s.assembler.aligner.hasPeriod(0) || isNear(part.start, s.periodStart, part.duration)),
 		isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
 		// The track follows the splice at which the publisher has started, or has missed a whole period.
 		part.period = s.period
@@ -117,8 +151,8 @@ func (s *switcher) continueTrack(segment *parsedSegment, last passedTrack) {
 		skipped, part.hasSkippedTimes = scaleDurations(skipped, part.start-last.end)
 	}
 	placeSkipped(part, skipped, s.passed[segment.track].end, last.period)
-	if markCount > 1 && !goesBack && part.period == s.period && part.period == last.period+1 {
-		placeSkippedPeriod(part, last.spliceCount+1, s.periodStart)
+	if (skipsPeriod || markCount > 1 && !goesBack && part.period == s.period) && s.period == last.period+1 {
+		placeSkippedPeriod(part, last.spliceCount+1, s.period, s.periodStart)
 	}
 }
 
@@ -131,11 +165,11 @@ func countMarks(segments []listedSegment) (count int) {
 	return count
 }
 
-// placeSkippedPeriod gives the skipped segments with spliceCount the period of part, which another track has begun at start.
-func placeSkippedPeriod(part *trackPart, spliceCount int, start time.Duration) {
+// placeSkippedPeriod gives the skipped segments with spliceCount a period that another track has begun at start.
+func placeSkippedPeriod(part *trackPart, spliceCount, period int, start time.Duration) {
 	for index := range part.skipped {
 		if skipped := &part.skipped[index]; skipped.spliceCount == spliceCount {
-			skipped.period, skipped.start, start = part.period, start, start+skipped.duration
+			skipped.period, skipped.start, start = period, start, start+skipped.duration
 		}
 	}
 }
@@ -217,6 +251,9 @@ func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 	part, last := &segment.part, s.passed[segment.track]
 	if part.period > s.period {
 		s.period, s.periodTime, s.periodSequence, s.periodStart = part.period, now, segment.listing.sequence, part.start
+		if index := slices.IndexFunc(part.skipped, func(skipped trackPart) bool { return skipped.period == part.period }); index >= 0 {
+			s.periodStart = part.skipped[index].start
+		}
 	}
 	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
 		s.assembler.burstTime = now
@@ -232,6 +269,9 @@ func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 	}
 	if segment.run.isOnAir {
 		last.sequence, last.period, last.spliceCount, last.end, last.duration = segment.listing.sequence, part.period, part.spliceCount, part.getEnd(), part.duration
+		if last.endTime = segment.clock.originTime.Add(segment.listing.start + part.duration); segment.listing.hasSplice {
+			last.spliceStart, last.spliceTime = segment.locateSplice()
+		}
 		// Audio before the first video may have to follow an opaque one.
 		if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment.parsedSegment)) {
 			segment.clock.offset, segment.clock.isExact, segment.clock.hasTimestamps = part.start-segment.listing.start, true, true
@@ -258,7 +298,7 @@ func (a *aligner) isNearEnd(part trackPart) bool {
 
 // reserveSlots gives each skipped segment of next a slot with its duration and tags, which it can still fill. Tags that find no slot move to next.
 func (a *aligner) reserveSlots(now time.Time, next *trackPart) {
-	if len(next.skipped) == 0 || len(a.slots) == 0 {
+	if len(next.skipped) == 0 || len(a.slots) == 0 && (!next.followsDowntime || !next.hasSkippedTimes) {
 		return
 	}
 	hasTimes := next.hasSkippedTimes || slices.ContainsFunc(next.skipped, func(skipped trackPart) bool { return skipped.isSplice })

@@ -75,6 +75,10 @@ type listedSegment struct {
 	keySet, initKeySet keySet
 	// beginsPlaylist means that the playlist has listed no segment before it.
 	beginsPlaylist bool
+	// hasSplice means that this or an earlier segment of the version, which has spliceSequence, has a discontinuity. spliceAge is the time since.
+	hasSplice      bool
+	spliceSequence uint64
+	spliceAge      time.Duration
 	segmentTags
 }
 
@@ -95,7 +99,7 @@ type segmentTags struct {
 	isOpaque bool
 	// hasFailedUpload is the result of catalog.hasFailedUpload.
 	hasFailedUpload bool
-	// restoredTime is when the previous process has received the file, or zero.
+	// restoredTime is the arrival of a file that the previous process has received, or that no playlist has listed. Otherwise it is zero.
 	restoredTime time.Time
 }
 
@@ -148,7 +152,7 @@ func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
 			return mediaPlaylist{}, fmt.Errorf("segment %q must be a whole file", path.Base(line))
 		default:
 			if next.path = resolvePath(file.path, line); next.isDiscontinuity {
-				durations = nil
+				durations, next.hasSplice, next.spliceSequence, next.spliceAge = nil, true, next.sequence, 0
 			}
 			if len(durations) > 0 {
 				next.usualDuration = slices.Sorted(slices.Values(durations))[(len(durations)-1)/2]
@@ -212,6 +216,7 @@ func parseDate(value string) time.Time {
 func (s *listedSegment) newSuccessor() listedSegment {
 	return listedSegment{
 		initPath: s.initPath, sequence: s.sequence + 1, start: s.start + s.duration, keySet: s.keySet, initKeySet: s.initKeySet,
+		hasSplice: s.hasSplice, spliceSequence: s.spliceSequence, spliceAge: s.spliceAge + s.duration,
 		segmentTags: segmentTags{programTime: advanceTime(s.programTime, s.duration), isOpaque: s.isOpaque},
 	}
 }

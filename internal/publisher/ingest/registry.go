@@ -58,9 +58,23 @@ func (r *registry) acquireChannel(name string) (*registeredChannel, error) {
 	return r.channels[name], nil
 }
 
-// resumeEndingChannels lets the streams end whose end delay a shutdown has interrupted.
-func (r *registry) resumeEndingChannels() {
-	for _, name := range listEndingChannels(r.options.StateDirectory) {
+// resumeWaitingChannels saves the restored uploads whose encoders do not return within maxLateness to complete their entries.
+func (r *registry) resumeWaitingChannels() (stop func()) {
+	names, done := listWaitingChannels(r.options.StateDirectory), make(chan struct{})
+	timer := time.AfterFunc(maxLateness, func() {
+		defer close(done)
+		r.resumeChannels(names)
+	})
+	return func() {
+		if !timer.Stop() {
+			<-done
+		}
+	}
+}
+
+// resumeChannels opens channels that have work left although no upload may follow.
+func (r *registry) resumeChannels(names []string) {
+	for _, name := range names {
 		if resumed, err := r.acquireChannel(name); err == nil {
 			r.releaseChannel(resumed)
 		}

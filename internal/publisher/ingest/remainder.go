@@ -50,13 +50,13 @@ func (a *assembler) isLeftover(remainder, next *slot, file trackPart) bool {
 func (a *assembler) awaitsAudio(remainder, next *slot, track string) bool {
 	cursor := a.getFileCursor(remainder, track)
 	switch {
+	case next != nil && len(next.files[track]) > 0:
+		return next.isMarked && next.files[track][0].followsMissingFile() && remainder.start-cursor.end > audioEndTolerance
 	case remainder.start-cursor.end <= minAudioSpan:
 		return false
 	case next == nil:
 		_, isEnded := a.catalog.findNextListing(track)
 		return a.lastSlot.isLast && !isEnded
-	case len(next.files[track]) > 0:
-		return next.isMarked && next.files[track][0].followsMissingFile()
 	default:
 		return next.isMarked
 	}
@@ -67,7 +67,8 @@ func (a *assembler) hasLeftoverCue(remainder, next *slot) bool {
 	for track, queue := range a.textQueues {
 		if next != nil && !next.isOpaque && a.activeLadder.hasTrack(track) && slices.ContainsFunc(queue.cues, func(cue queuedCue) bool {
 			// A track that has not reached the splice may have no mark for it.
-			isRecent := cue.spliceCount == queue.videoSpliceCount && cue.End > remainder.start-maxLateness && cue.Start > next.getEnd()+next.duration
+			isTooEarly := next.isMarked && cue.End > next.start && next.creationTime.Sub(cue.arrivalTime) > next.duration/2
+			isRecent := cue.spliceCount == queue.videoSpliceCount && cue.End > remainder.start-maxLateness && (isTooEarly || cue.Start > next.getEnd()+next.duration)
 			return !cue.isSent && cue.Start < remainder.start && (isRecent || queue.isFromEarlierPeriod(cue, next))
 		}) {
 			return true

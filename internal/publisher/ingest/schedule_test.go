@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -190,13 +191,13 @@ func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 			e.channel.timer.Stop()
 			e.channel.mutex.Unlock()
 		case "disk failure":
-			testutil.RequireSuccess(e.t, os.Rename(directory, directory+".failed"))
+			testutil.RequireSuccess(e.t, errors.Join(os.Rename(directory, directory+".failed"), os.WriteFile(directory, nil, 0o600)))
 			hasFailedDisk = true
 		case "disk repair":
-			testutil.RequireSuccess(e.t, os.Rename(directory+".failed", directory))
+			testutil.RequireSuccess(e.t, errors.Join(os.Remove(directory), os.Rename(directory+".failed", directory)))
 			hasFailedDisk = false
 		default:
-			if err := e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now()}); !hasFailedDisk || !errors.Is(err, os.ErrNotExist) {
+			if err := e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now()}); !hasFailedDisk || !errors.Is(err, syscall.ENOTDIR) {
 				testutil.RequireSuccess(e.t, err)
 			}
 		}

@@ -24,6 +24,7 @@ type parsedSegment struct {
 func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSegment, error) {
 	parsed := &parsedSegment{trackSegment: segment, part: trackPart{
 		track: segment.track, source: &segment.upload, digest: segment.digest, uploadLength: len(segment.body),
+		sequence: segment.listing.sequence,
 	}}
 	var clip *remux.Clip
 	var err error

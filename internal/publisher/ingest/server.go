@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"net"
@@ -97,8 +98,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	metrics := telemetry.NewRegistry()
 	s := &server{options: options, reporter: newReporter(options.Logger, metrics)}
 	s.channels = newRegistry(&s.options, s.reporter)
-	s.channels.resumeEndingChannels()
+	s.channels.resumeChannels(listEndingChannels(options.StateDirectory))
 	defer s.channels.closeChannels()
+	defer s.channels.resumeWaitingChannels()()
 	httpServer := &http.Server{
 		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: connlimit.AttachConnection,
@@ -218,8 +220,8 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 	body, release, err := readBody(reader, target.uploadMemory)
 	defer release()
 	if err == nil {
-		defer target.syncWaitingUpload(body)
-		return http.StatusBadRequest, target.addUpload(upload{path, body, time.Now()})
+		defer target.syncWaitingUpload(path, body)
+		return http.StatusBadRequest, target.addUpload(upload{path, body, time.Now(), identifySender(request)})
 	}
 	target.abortUpload(path)
 	switch {
@@ -230,6 +232,13 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 	default:
 		return http.StatusBadRequest, err
 	}
+}
+
+// identifySender hashes what differs between encoders that use the same file names. Ports differ between one encoder's uploads.
+func identifySender(request *http.Request) uint32 {
+	host, _, _ := net.SplitHostPort(request.RemoteAddr) // The host is empty for a listener that is not TCP.
+	userName, _, _ := request.BasicAuth()
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, host, userName, request.UserAgent()))
 }
 
 func serveOptions(writer http.ResponseWriter, _ *http.Request) {

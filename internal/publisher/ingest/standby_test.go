@@ -129,3 +129,36 @@ func TestRestartsOfABackupEvictNoPlaylistOnAir(t *testing.T) {
 		source.checkLabels(joinNames(segments), "v")
 	})
 }
+
+func TestEncodersWithEqualNamesAndTimestampsAreToldApartBySender(t *testing.T) {
+	runScheduled(t, "late segment on air", func(t *testing.T, source *encoder) {
+		go func() {
+			startTime := time.Now()
+			for _, next := range (testTrack{name: "v", width: 160, delay: 4 * tick}).scheduleUploads(t, cutPeriod("q", 0, 96)) {
+				time.Sleep(max(time.Microsecond, time.Until(startTime.Add(next.offset))))
+				if err := source.channel.addUpload(upload{next.path, next.body, time.Now(), 2}); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", width: 160}), "v/2.seg", 7*tick))
+		time.Sleep(roundDuration)
+		source.checkLabels("|p0 p1 p2 p3 |q3 q4 q5", "v")
+	})
+}
+
+func TestTakeoverNearASpliceLosesNoSegment(t *testing.T) {
+	segments := splicePeriods(cutPeriod("p", 8000, 64), cutPeriod("x", 0, 32), cutPeriod("y", 0, 32), cutPeriod("q", 8400, 64))
+	for lastIndex := 1; lastIndex < 10; lastIndex++ {
+		runScheduled(t, segments[lastIndex].name, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, segments[:lastIndex+1], testTrack{name: "v"}, testTrack{name: "a"}),
+				scheduleBroadcast(t, segments, testTrack{name: "v", directory: "backup/", delay: 3 * tick}, testTrack{name: "a", directory: "backup/", delay: 3 * tick}))
+			expected := strings.ReplaceAll(joinNames(slices.Concat(segments[:lastIndex+1], segments[lastIndex:])), "|", "")
+			for _, track := range []string{"v", "a"} {
+				if labels := strings.ReplaceAll(source.formatLabels(track), "|", ""); labels != expected {
+					t.Errorf("track %s is %q, expected %q", track, labels, expected)
+				}
+			}
+		})
+	}
+}

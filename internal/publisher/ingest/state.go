@@ -27,7 +27,7 @@ const (
 	statePaddingLength = 32 << 10
 )
 
-// channelState is what an encoder sends only once, and so must survive a restart of this process.
+// channelState is what must survive a restart of this process: what an encoder sends only once, and how far its tracks are submitted.
 type channelState struct {
 	Version int `json:"version"`
 	// Ladder is the only ladder of a version 1 file. Ladders has one for each multivariant playlist.
@@ -45,6 +45,9 @@ type channelState struct {
 	IsEnded      bool                  `json:"ended,omitempty"`
 	EmbedsAudio  bool                  `json:"embeds_audio,omitempty"`
 	InfersLadder bool                  `json:"infers_ladder,omitempty"`
+	// Progress and OpenEntries let the next process continue the timeline.
+	Progress    map[string]trackProgress `json:"progress,omitempty"`
+	OpenEntries []savedEntry             `json:"open_entries,omitempty"`
 	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
@@ -66,6 +69,7 @@ func (c *channel) saveState() error {
 	state := channelState{
 		Version: stateVersion, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
 		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
+		Progress: c.encodeProgress(), OpenEntries: c.assembler.listSavedEntries(time.Now()),
 	}
 	for path, declared := range c.catalog.multivariants {
 		state.Ladders[path], state.RestartCounts[path] = declared.ladder, declared.restartCount
@@ -133,6 +137,7 @@ func (c *channel) loadState() error {
 		c.catalog.multivariants[path] = multivariant{ladder: migrateLadder(declared), restartCount: state.RestartCounts[path]}
 	}
 	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
+	c.catalog.savedProgress, c.assembler.savedEntries = state.Progress, state.OpenEntries
 	c.catalog.wasOpaque, c.switcher.isLeadOpaque = state.IsOpaque, state.IsOpaque
 	if c.isEnded = state.IsEnded; state.LastEntry == nil {
 		return nil

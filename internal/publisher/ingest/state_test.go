@@ -24,7 +24,7 @@ func TestEncodersPlaylistReplacesLadderOfVersion1State(t *testing.T) {
 	openChannel := func() *channel {
 		return newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
 	}
-	testutil.RequireSuccess(t, openChannel().addUpload(upload{"master.m3u8", []byte(twoVariants), time.Now()}))
+	testutil.RequireSuccess(t, openChannel().addUpload(upload{"master.m3u8", []byte(twoVariants), time.Now(), 0}))
 	if paths := slices.Sorted(maps.Keys(openChannel().catalog.multivariants)); !slices.Equal(paths, []string{"master.m3u8"}) {
 		t.Errorf("after a restart the multivariant playlists are %q, expected only the encoder's", paths)
 	}

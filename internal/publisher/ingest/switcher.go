@@ -1,12 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
@@ -18,37 +17,6 @@ const (
 	// reorderWindow is how long a segment can overtake its predecessor.
 	reorderWindow = time.Second
 )
-
-// run is consecutive segments of one track from one encoder process. Redundant
-// encoders may use the same file names, so only timestamps tell their uploads apart.
-type run struct {
-	track           string
-	isOnAir, isLead bool
-	// wasOnAir lets a delayed segment of an encoder that has been replaced still fill its gap.
-	wasOnAir      bool
-	end, duration time.Duration
-	sequence      uint64
-	period        int
-	clock         *playlistClock
-	digest        media.Digest
-	// recentUploads holds its last segments. isRetry means that all have repeated segments on air.
-	recentUploads []uploadID
-	isRetry       bool
-	counters      remux.Counters
-	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
-	continuityCount           int
-	creationTime, arrivalTime time.Time
-	// initSection is kept from the first segment, because another encoder can overwrite the file at initPath.
-	initPath, initKeys string
-	initSection        []byte
-	beginsPlaylist     bool
-}
-
-type uploadID struct {
-	sequence uint64
-	end      time.Duration
-	digest   media.Digest
-}
 
 type span struct{ start, end time.Duration }
 
@@ -94,6 +62,8 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	case err != nil:
 		s.assembler.recordError(segment.path, err)
 		return
+	case parsed.text == nil && segment.hasSavedProgress && s.assembler.fillSavedGap(now, parsed):
+		return
 	case source != nil && parsed.text == nil && source.digest == parsed.part.digest && !parsed.isMarkedSuccessor(source.sequence):
 		// Only a repeat of the previous upload is a duplicate: an encoder that restarts on a file repeats its bytes exactly.
 		return
@@ -107,6 +77,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	}
 	s.assembler.aligner.removeOldSlots(now)
 	s.catalog.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.catalog.hasUnsavedState
+	s.resumeTrack(now, parsed)
 	s.assignPeriod(now, parsed, source)
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	isRetry := s.isRetry(parsed, source)
@@ -234,63 +205,19 @@ func (s *switcher) chooseTimeSource(segment *parsedSegment) {
 
 // findContinuedRun returns nil if parsed continues no run.
 func (s *switcher) findContinuedRun(parsed *parsedSegment) *run {
-	// Encoders that started together have the same timestamps. Their continuity counters decide, and else the one on air wins.
 	var match *run
 	for _, candidate := range s.runs[parsed.track] {
 		// A late or repeated segment of one advertisement can have the timestamps that the next one needs.
-		if candidate.isOnAir && (s.findMissed(parsed) != nil || candidate.hasUpload(parsed)) {
+		if (candidate.isOnAir || candidate.isRetry) && s.findMissed(parsed) != nil || candidate.isOnAir && candidate.hasUpload(parsed) {
 			continue
 		}
 		if candidate.isContinuedBy(parsed) || candidate.isContinuedWithOwnInit(parsed) {
-			if match == nil || candidate.isOnAir && (candidate.hasCountersOf(parsed.body) || !match.hasCountersOf(parsed.body)) ||
-				candidate.hasCountersOf(parsed.body) && !match.hasCountersOf(parsed.body) {
+			if match == nil || candidate.rankMatch(parsed) > match.rankMatch(parsed) {
 				match = candidate
 			}
 		}
 	}
 	return match
-}
-
-// isContinuedWithOwnInit is isContinuedBy for a segment whose times are from the edit list or time scale of another encoder's section.
-func (r *run) isContinuedWithOwnInit(segment *parsedSegment) bool {
-	if r.initSection == nil || r.initPath != segment.listing.initPath || !r.isPlaylistContinuedBy(segment.listing) {
-		return false
-	}
-	own := segment.reparseWithInit(r.initSection)
-	return own != nil && r.isContinuedBy(own)
-}
-
-// isResumedBy reports whether the playlist lists exactly the media that is missing between r and segment.
-func (r *run) isResumedBy(segment *parsedSegment) bool {
-	skipped, ok := segment.listSkipped(r.sequence)
-	return ok && len(skipped) > 0 && isNear(r.end+segment.listing.start-skipped[0].start, segment.part.start, segment.part.duration)
-}
-
-// isPlaylistContinuedBy allows for an encoder whose playlists never list more than one segment.
-func (r *run) isPlaylistContinuedBy(listed listedSegment) bool {
-	return listed.sequence == r.sequence+1 && (!listed.beginsPlaylist || r.beginsPlaylist)
-}
-
-// isContinuedBy goes by timestamps. An opaque segment has only those of its playlistClock, which can be corrected.
-func (r *run) isContinuedBy(segment *parsedSegment) bool {
-	if segment.part.isOpaque {
-		// A restarted encoder can continue the numbers, but it begins a playlistClock.
-		return segment.isMarkedSuccessor(r.sequence) || segment.listing.sequence == r.sequence+1 && (segment.clock == r.clock || !segment.listing.beginsPlaylist && isNear(r.end, segment.part.start, r.duration))
-	}
-	return segment.isMarkedSuccessor(r.sequence) ||
-		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
-}
-
-func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
-
-func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
-	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
-	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
-	r.initKeys, r.beginsPlaylist, r.clock = segment.listing.initKeys, segment.listing.beginsPlaylist, segment.clock
-	r.recentUploads = append(r.recentUploads[max(0, len(r.recentUploads)+1-maxListedSegments):], uploadID{r.sequence, r.end, r.digest})
-	if r.continuityCount++; !r.counters.Advance(segment.body) {
-		r.continuityCount = 0
-	}
 }
 
 func (s *switcher) addRun(now time.Time, track string) *run {
@@ -326,6 +253,8 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 	case s.hasOtherMultivariant(segment):
 		return false
 	case source != nil && source.isOnAir, source == nil && current != nil && current.isResumedBy(segment):
+		return true
+	case part.followsDowntime && part.period > timeline.period:
 		return true
 	case segment.isLate:
 		return !s.isLead(segment) || timeline.findSlot(part) != nil
@@ -419,7 +348,7 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 		s.recordPassed(now, segment)
 	}
 	if s.isLead(segment.parsedSegment) {
-		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, segment.arrivalTime, nil
+		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, cmp.Or(segment.part.restoredTime, segment.arrivalTime), nil
 	} else if segment.text == nil && (s.leadTrack == "" || segment.part.start+segment.part.duration/2 > s.assembler.aligner.getEnd()) {
 		s.earlyAudio = append(s.earlyAudio[max(0, len(s.earlyAudio)+1-maxTrackCount):], segment)
 	}
@@ -520,10 +449,21 @@ func (s *switcher) takeOver(now time.Time) {
 		if segment.text != nil && isBackup && !trimStandbyText(segment.parsedSegment, first.parsedSegment) {
 			continue
 		}
-		if segment.text != nil || segment.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan) && !s.repeatsAudio(segment.part) {
+		if segment.text != nil || segment.outlastsStartOf(first.parsedSegment) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
 		}
 	}
+}
+
+// outlastsStartOf reports whether s has media from the start of first on. Across a splice, only their playlists relate them.
+func (s *parsedSegment) outlastsStartOf(first *parsedSegment) bool {
+	isAfterSplice := func(later, earlier *parsedSegment) bool {
+		_, spliceTime := later.locateSplice()
+		_, earlierSpliceTime := earlier.locateSplice()
+		isSameSplice := earlier.listing.hasSplice && (later.listing.spliceSequence == earlier.listing.spliceSequence || spliceTime.Before(earlierSpliceTime))
+		return later.listing.hasSplice && !isSameSplice && spliceTime.After(earlier.clock.originTime.Add(earlier.listing.start+earlier.listing.duration/2))
+	}
+	return isAfterSplice(s, first) || !isAfterSplice(first, s) && s.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan)
 }
 
 // markCommonOutage adds gaps for the time in which the uploads of both encoders have failed. Their timestamps are not comparable.

@@ -46,6 +46,29 @@ type queuedCue struct {
 	isSent      bool
 }
 
+// newTextQueue accounts for the video that has left before first, which is the track's first upload in this process.
+func (a *assembler) newTextQueue(now time.Time, first *parsedSegment) *textQueue {
+	queue, listings := &textQueue{}, append(slices.Clip(first.skipped), first.listing)
+	if saved := a.catalog.findSavedPosition(a.getLadder()); saved != nil {
+		for _, listed := range listings {
+			age := saved.Time.Sub(first.clock.originTime.Add(listed.start))
+			if listed.isDiscontinuity && (age > listed.duration*5/4 || saved.IsMarked && age > listed.duration/8) {
+				queue.videoSpliceCount++
+			}
+			if listed.sequence == first.listing.sequence && age > listed.duration/4 {
+				queue.uploadCredit, queue.slotTime = -1, now
+			}
+		}
+	}
+	// A restored or skipped upload is older than the first slots.
+	for _, submitted := range a.aligner.slots {
+		if submitted.submission != nil && submitted.isMarked && submitted.creationTime.After(first.clock.originTime.Add(listings[0].start+listings[0].duration/4)) {
+			queue.videoSpliceCount++
+		}
+	}
+	return queue
+}
+
 // getSpan returns the cue's times for a comparison with those of video. The timestamps of
 // opaque video are unknown, so a cue then counts as shown throughout its uploads.
 func (c queuedCue) getSpan(isOpaque bool) span {
@@ -104,7 +127,7 @@ func (q *textQueue) recordUpload(segment *parsedSegment) {
 	}
 	for _, listed := range append(slices.Clip(segment.skipped), segment.listing) {
 		if q.tags = append(q.tags[max(0, len(q.tags)-maxPendingCount):], listed.tags...); listed.isDiscontinuity {
-			q.spliceCount++
+			q.spliceCount, q.mismatchCount = q.spliceCount+1, 0
 		}
 	}
 }

@@ -17,6 +17,9 @@ func (s *switcher) addText(now time.Time, segment *parsedSegment) {
 	} else {
 		source = s.addRun(now, segment.track)
 	}
+	if isOnAir && source.hasUpload(segment) {
+		return
+	}
 	if source.recordSegment(now, segment); isOnAir {
 		s.passSegment(now, heldSegment{segment, source})
 	} else {

@@ -2,12 +2,15 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/disk"
@@ -17,11 +20,14 @@ import (
 // That file holds the path, a newline and the body. Its name has the arrival time and the content's checksum.
 const waitingNameFormat = "%020d-%08x"
 
+// maxStoredPlaylistLength bounds a playlist that is stored beside its waiting segments. They wait for the next version of a longer one.
+const maxStoredPlaylistLength = 512 << 10
+
 func (c *channel) getWaitingDirectory() string {
 	return filepath.Join(c.options.StateDirectory, c.name+".waiting")
 }
 
-// listWaitingUploads returns the segments of which no part has been submitted. An element can be nil or a repeat.
+// listWaitingUploads returns the segments of which no part has been submitted, from the pending ones on, and then their playlists. An element can be a repeat.
 func (c *channel) listWaitingUploads() (files []*upload) {
 	for index := range c.catalog.pending {
 		files = append(files, &c.catalog.pending[index])
@@ -29,10 +35,25 @@ func (c *channel) listWaitingUploads() (files []*upload) {
 	// A standby encoder's segments repeat those on air.
 	if !c.switcher.hasStandby() {
 		for _, held := range c.switcher.held {
-			files = append(files, &held.upload)
+			if !held.run.isRetry {
+				files = append(files, &held.upload)
+			}
 		}
 	}
-	return append(files, c.assembler.listWaitingUploads()...)
+	isNil := func(file *upload) bool { return file == nil }
+	files = slices.DeleteFunc(append(files, c.assembler.listWaitingUploads()...), isNil)
+	for _, file := range files {
+		files = append(files, c.catalog.findPlaylist(file.path))
+	}
+	return slices.DeleteFunc(files, isNil)
+}
+
+// findPlaylist returns the newest version of the playlist that lists path or is about to, or nil.
+func (c *catalog) findPlaylist(path string) *upload {
+	if clock := cmp.Or(c.clocks[c.findPredictingTrack(path)], c.listings[path].clock); clock != nil {
+		return clock.playlist
+	}
+	return nil
 }
 
 func (a *assembler) listWaitingUploads() (files []*upload) {
@@ -67,7 +88,7 @@ func (a *assembler) listWaitingUploads() (files []*upload) {
 func (c *channel) storeWaitingUploads() (err error) {
 	stored := make(map[*byte]string)
 	for _, file := range c.listWaitingUploads() {
-		if file == nil || stored[&file.body[0]] != "" {
+		if stored[&file.body[0]] != "" {
 			continue
 		}
 		path := c.waitingPaths[&file.body[0]]
@@ -83,37 +104,78 @@ func (c *channel) storeWaitingUploads() (err error) {
 		stored[&file.body[0]] = path
 	}
 	for key, path := range c.waitingPaths {
-		if stored[key] == "" {
-			err = errors.Join(err, os.RemoveAll(path))
+		if stored[key] != "" {
+			continue
+		}
+		if removeErr := os.RemoveAll(path); removeErr != nil {
+			err, stored[key] = errors.Join(err, removeErr), path
 		}
 	}
 	c.waitingPaths = stored
 	return err
 }
 
-// syncWaitingUpload makes an upload durable if it still waits. Other uploads proceed meanwhile.
-func (c *channel) syncWaitingUpload(body []byte) {
-	if len(body) == 0 {
-		return
-	}
+// syncWaitingUpload makes an upload and its playlist durable if it still waits. Other uploads proceed meanwhile.
+func (c *channel) syncWaitingUpload(uploadPath string, body []byte) {
+	var paths []string
 	c.mutex.Lock()
-	path := c.waitingPaths[&body[0]]
-	c.mutex.Unlock()
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), disk.SyncDirectory(c.getWaitingDirectory()), disk.SyncDirectory(c.options.StateDirectory))
+	for _, file := range []*upload{{body: body}, c.catalog.findPlaylist(uploadPath)} {
+		if file != nil && len(file.body) > 0 && c.waitingPaths[&file.body[0]] != "" {
+			paths = append(paths, c.waitingPaths[&file.body[0]])
+		}
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	c.mutex.Unlock()
+	var errs []error
+	for _, path := range paths {
+		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			errs = append(errs, file.Sync(), file.Close())
+		} else if !errors.Is(err, os.ErrNotExist) {
+			errs = append(errs, err)
+		}
+	}
+	if len(errs) > 0 {
+		errs = append(errs, disk.SyncDirectory(c.getWaitingDirectory()), disk.SyncDirectory(c.options.StateDirectory))
+	}
+	if err := errors.Join(errs...); err != nil {
 		c.reporter.reportError(c.name, err)
 	}
 }
 
-// restoreWaitingUploads gives the catalog the segments that the previous process has left. The encoder's next playlists list them again.
+// listWaitingChannels returns the channels for which the previous process has left uploads.
+func listWaitingChannels(directory string) (names []string) {
+	paths, _ := fs.Glob(os.DirFS(directory), "*.waiting/*") // The pattern is valid.
+	for _, path := range paths {
+		names = append(names, strings.TrimSuffix(filepath.Dir(path), ".waiting"))
+	}
+	return slices.Compact(names)
+}
+
+// restorePlaylist lists the segments of a stored playlist. Its clock counts from the original arrival, and its timeouts from now.
+func (c *channel) restorePlaylist(playlist upload) error {
+	parsed, err := parseMediaPlaylist(playlist)
+	// A failed disk keeps files that are long submitted.
+	if count := len(parsed.segments); count == 0 || parsed.segments[count-1].sequence+1 < c.catalog.savedProgress[playlist.path].getNextSequence() {
+		return err
+	}
+	c.addListings(playlist, parsed.segments)
+	for path, listed := range c.catalog.listings {
+		// The other files have been submitted, and a restarted encoder can use their paths again.
+		if _, isRestored := c.catalog.restoredTimes[path]; isRestored {
+			listed.updateTime = time.Now()
+		}
+		listed.isUsed, listed.clock.beginTime, listed.clock.hasFirstVersion = true, time.Now(), false
+		c.catalog.listings[path] = listed
+	}
+	return err
+}
+
+// restoreWaitingUploads gives the catalog the segments and playlists that the previous process has left.
 func (c *channel) restoreWaitingUploads() error {
 	if err := os.MkdirAll(c.getWaitingDirectory(), 0o700); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(c.getWaitingDirectory())
+	var playlists []upload
 	for _, entry := range entries {
 		var arrivalNanos int64
 		var checksum uint32
@@ -125,8 +187,16 @@ func (c *channel) restoreWaitingUploads() error {
 			err = errors.Join(err, fmt.Errorf("%s: the waiting segment is damaged, and is discarded", path), readErr, os.RemoveAll(path))
 			continue
 		}
-		c.catalog.addSegment(upload{string(uploadPath), body, time.Now()})
-		c.waitingPaths[&body[0]], c.catalog.restoredTimes[string(uploadPath)] = path, time.Unix(0, arrivalNanos)
+		file := upload{path: string(uploadPath), body: body, arrivalTime: time.Unix(0, arrivalNanos)}
+		if c.waitingPaths[&body[0]] = path; classifyFile(file) == kindPlaylist {
+			playlists = append(playlists, file)
+			continue
+		}
+		c.catalog.addSegment(upload{path: file.path, body: body, arrivalTime: time.Now()})
+		c.catalog.restoredTimes[file.path] = file.arrivalTime
+	}
+	for _, playlist := range playlists {
+		err = errors.Join(err, c.restorePlaylist(playlist))
 	}
 	return err
 }

@@ -1,0 +1,176 @@
+package ingest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// trackProgress is how far a process has submitted a track, so that the next one can continue it.
+type trackProgress struct {
+	// Time is when the last file left the catalog. Digests has the last files that no longer wait, by sequence number.
+	Time    time.Time               `json:"time"`
+	Digests map[uint64]media.Digest `json:"digests,omitempty"`
+	// Timeline is nil unless the track is audio or video on air.
+	Timeline *timelinePosition `json:"timeline,omitempty"`
+	// Clock is nil unless the track's playlistClock is exact, and places its files.
+	Clock *clockPosition `json:"clock,omitempty"`
+}
+
+func (p trackProgress) getNextSequence() (next uint64) {
+	for sequence := range p.Digests {
+		next = max(next, sequence+1)
+	}
+	return next
+}
+
+// timelinePosition is where the last entry leaves a track: a sequence number, a media time, and the entry's time of arrival.
+type timelinePosition struct {
+	NextSequence uint64        `json:"next_sequence"`
+	End          time.Duration `json:"end"`
+	Time         time.Time     `json:"time"`
+	// IsMarked is that of the entry's slot.
+	IsMarked bool `json:"marked,omitempty"`
+}
+
+// clockPosition is the end of the newest listed segment.
+type clockPosition struct {
+	Path string        `json:"path"`
+	End  time.Duration `json:"end"`
+	Time time.Time     `json:"time"`
+}
+
+// encodeProgress returns the progress of each track. That of the previous process remains until this one has its own.
+func (c *channel) encodeProgress() map[string]trackProgress {
+	tracks, isWaiting := make(map[string]trackProgress), make(map[string]bool)
+	for track, saved := range c.catalog.savedProgress {
+		if shift := c.catalog.savedClockShift; shift != nil && saved.Clock != nil {
+			saved.Clock = &clockPosition{saved.Clock.Path, saved.Clock.End + *shift, saved.Clock.Time}
+		} else if len(c.catalog.clocks) > 0 {
+			saved.Clock = nil
+		}
+		if time.Since(saved.Time) <= maxOutage {
+			tracks[track] = saved
+		}
+	}
+	// A pending file has no digest yet, unless it is a repeat.
+	for _, file := range c.listWaitingUploads()[len(c.catalog.pending):] {
+		isWaiting[file.path] = true
+	}
+	for track, clock := range c.catalog.clocks {
+		if clock.expectedSequence == 0 {
+			continue
+		}
+		progress := trackProgress{Time: clock.useTime, Digests: make(map[uint64]media.Digest), Timeline: tracks[track].Timeline}
+		if maps.Copy(progress.Digests, tracks[track].Digests); (clock.isOpaque || c.switcher.isLeadOpaque) && clock.isExact {
+			progress.Clock = &clockPosition{clock.lastPath, clock.end + clock.offset, clock.originTime.Add(clock.end)}
+		}
+		for path, listed := range c.catalog.listings {
+			if listed.clock == clock && listed.digest != (media.Digest{}) && !isWaiting[path] {
+				progress.Digests[listed.sequence] = listed.digest
+			}
+		}
+		maps.DeleteFunc(progress.Digests, func(sequence uint64, _ media.Digest) bool { return sequence+maxListedSegments < clock.expectedSequence })
+		tracks[track] = progress
+	}
+	for track, progress := range tracks {
+		if !c.assembler.activeLadder.isEmpty() {
+			progress.Timeline = c.assembler.findTimelinePosition(track)
+			tracks[track] = progress
+		}
+	}
+	return tracks
+}
+
+func (a *assembler) findTimelinePosition(track string) *timelinePosition {
+	last, cursor := a.lastSlot, a.fileCursors[track]
+	if last == nil {
+		return nil
+	}
+	if sequence, ok := a.inferSequence(last, track); ok && a.activeLadder.hasVariant(track) {
+		cursor = fileCursor{nextSequence: sequence + 1, end: last.getEnd()}
+	}
+	if cursor.nextSequence == 0 {
+		return nil
+	}
+	return &timelinePosition{cursor.nextSequence, cursor.end, last.creationTime.Add(-last.restoredAge), last.isMarked}
+}
+
+// inferSequence returns the sequence number of a rendition's file for target, from the nearest slot that has one.
+func (a *assembler) inferSequence(target *slot, track string) (sequence uint64, ok bool) {
+	targetIndex := slices.Index(a.aligner.slots, target)
+	for index, other := range a.aligner.slots {
+		if part, hasPart := other.parts[track]; hasPart && targetIndex >= 0 && (!ok || index <= targetIndex) {
+			sequence, ok = part.sequence+uint64(targetIndex-index), true
+		}
+	}
+	if saved := a.catalog.savedProgress[track].Timeline; !ok && saved != nil && a.entryCount <= len(a.aligner.slots) {
+		return saved.NextSequence + uint64(targetIndex), targetIndex >= 0
+	}
+	return sequence, ok
+}
+
+// continueProgress returns what the previous process has saved of the playlist of listed. It forgets that if the playlist has begun anew.
+func (c *catalog) continueProgress(listed listing) trackProgress {
+	_, isRestored := c.restoredTimes[listed.path]
+	if listed.clock.isRestart || listed.beginsPlaylist && !isRestored || listed.clock.nextSequence < c.savedProgress[listed.track].getNextSequence() {
+		delete(c.savedProgress, listed.track)
+	}
+	return c.savedProgress[listed.track]
+}
+
+// restoreOffset makes the new clock of track exact if it lists the segment whose time the previous process has saved.
+func (c *catalog) restoreOffset(track string, clock *playlistClock) {
+	saved := c.savedProgress[track].Clock
+	if saved == nil || clock.isRestart || clock.expectedSequence > 0 {
+		return
+	}
+	listed := c.listings[saved.Path]
+	// A restarted encoder reaches the same path later.
+	if end := listed.start + listed.duration; listed.clock == clock && clock.originTime.Add(end).Sub(saved.Time).Abs() <= 2*listed.duration {
+		// The first such clock keeps its offset, which other tracks may have followed already.
+		if c.savedClockShift == nil {
+			c.savedClockShift = new(end + clock.offset - saved.End)
+		}
+		clock.offset, clock.isExact = saved.End+*c.savedClockShift-end, true
+	}
+}
+
+// findSavedPosition returns the end of the previous process's last entry of tracks, or nil.
+func (c *catalog) findSavedPosition(tracks ladder) *timelinePosition {
+	for _, listed := range tracks.Variants {
+		if position := c.savedProgress[listed.Track].Timeline; position != nil {
+			return position
+		}
+	}
+	return nil
+}
+
+// resumeTimeline prepares for first, this process's first slot, what the previous process's last entry has deferred.
+func (a *assembler) resumeTimeline(first *slot, tracks ladder) {
+	position := a.catalog.findSavedPosition(tracks)
+	if position == nil || a.lastHeader == nil {
+		return
+	}
+	last := &slot{start: position.End, targetDuration: first.targetDuration, epoch: first.epoch, creationTime: position.Time, isOpaque: first.isOpaque}
+	if first.isOpaque {
+		last.start = first.start
+	} else if first.isMarked && first.period == 0 && first.start-position.End >= first.targetDuration/2 {
+		first.lastSplice = splice{0, 1, first.start}
+		a.aligner.lastSplice = cmp.Or(a.aligner.lastSplice, first.lastSplice)
+	}
+	if a.container = a.lastHeader.Container; first.isMarked && (first.period == 1 || first.lastSplice.count > 0) {
+		last.epoch--
+		a.lastEpoch, a.lastSlot, a.activeLadder = last.epoch, last, tracks
+	} else {
+		last.start = first.start
+	}
+	for _, track := range tracks.listAudioTracks() {
+		if saved := a.catalog.savedProgress[track].Timeline; saved != nil {
+			a.fileCursors[track] = fileCursor{epoch: last.epoch, end: last.start + min(0, saved.End-position.End), nextSequence: saved.NextSequence}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// addDowntime stops the publisher with fault at start, and removes the uploads until end.
+func addDowntime(uploads []timedUpload, fault string, start, end time.Duration) []timedUpload {
+	return append(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > start && next.offset < end }), timedUpload{offset: start, path: fault})
+}
+
+// runRestarts runs test for a clean restart and a crash, with clear and encrypted media.
+func runRestarts(t *testing.T, test func(t *testing.T, source *encoder, fault string, isEncrypted bool)) {
+	for _, fault := range []string{"restart", "crash"} {
+		for _, isEncrypted := range []bool{false, true} {
+			runScheduled(t, fmt.Sprint(fault, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) { test(t, source, fault, isEncrypted) })
+		}
+	}
+}
+
+func TestSegmentsSkippedDuringDowntimeBecomeGaps(t *testing.T) {
+	for _, skippedCount := range []int{1, 2, 9} {
+		runRestarts(t, func(t *testing.T, source *encoder, fault string, isEncrypted bool) {
+			segments := cutPeriod("p", 0, (3+skippedCount)*segmentTicks)
+			segments[1+skippedCount].tags = "#EXT-X-CUE-IN\n"
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: isEncrypted}, testTrack{name: "a", isEncrypted: isEncrypted})
+			source.pushUploads(addDowntime(uploads, fault, 2*roundDuration+tick, time.Duration(3+skippedCount)*roundDuration))
+			if source.checkLabels(fmt.Sprint("|p0 p1 |", strings.Repeat("- ", skippedCount), "p", 2+skippedCount), "v", "a"); t.Failed() {
+				return
+			}
+			if gap := source.sink.listSubmissions()[1+skippedCount]; gap.Tags != "#EXT-X-CUE-IN\n" || gap.Duration != roundDuration || gap.HoldDuration < roundDuration-tick {
+				t.Errorf("the last gap has the tags %q, the duration %v and the age %v, expected those of its segment", gap.Tags, gap.Duration, gap.HoldDuration)
+			}
+		})
+	}
+}
+
+func TestEncoderThatRestartsDuringDowntimeGetsNoGaps(t *testing.T) {
+	runRestarts(t, func(t *testing.T, source *encoder, fault string, isEncrypted bool) {
+		// The second process repeats the bytes of the first.
+		later := testTrack{name: "v", delay: 5 * roundDuration, isEncrypted: isEncrypted}.scheduleUploads(t, cutPeriod("p", 0, 64))
+		source.pushUploads(addDowntime(append(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", isEncrypted: isEncrypted}), later...), fault, 5*roundDuration, 7*roundDuration))
+		source.checkLabels("|p0 p1 p2 p3 |p1 p2 p3", "v")
+	})
+}
+
+func TestLateAndRepeatedFilesKeepTheirEntriesThroughARestart(t *testing.T) {
+	runRestarts(t, func(t *testing.T, source *encoder, fault string, isEncrypted bool) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 112),
+			testTrack{name: "low", isEncrypted: isEncrypted}, testTrack{name: "high", delay: 10 * tick, isEncrypted: isEncrypted}, testTrack{name: "a", isEncrypted: isEncrypted})
+		retry := uploads[7]
+		retry.offset = 74 * tick
+		source.pushUploads(delayUpload(delayUpload(uploads, "low/2.seg", 40*tick), "a/2.seg", 40*tick), []timedUpload{{offset: 73 * tick, path: fault}, retry})
+		source.checkLabels("|p0 p1 p2 p3 |p4 p5 p6", "low", "high")
+		source.checkAudioFiles(cutPeriod("p", 0, 112))
+	})
+}
+
+func TestLaggingEncryptedRenditionKeepsItsEntriesThroughARestart(t *testing.T) {
+	runRestarts(t, func(t *testing.T, source *encoder, fault string, isEncrypted bool) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "low", isEncrypted: isEncrypted}, testTrack{name: "high", delay: roundDuration, isEncrypted: isEncrypted})
+		source.pushUploads(uploads, []timedUpload{{offset: 8*roundDuration + 8*tick, path: fault}})
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |p8 p9 p10 p11", "low", "high")
+	})
+}
+
+func TestAudioSurvivesARestartNearASplice(t *testing.T) {
+	runScheduled(t, "restored fragment", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 34), cutPeriod("x", 0, 16)), testTrack{name: "a"}, testTrack{name: "v", delay: tick}),
+			[]timedUpload{{offset: 34 * tick, path: "crash"}})
+		source.checkLabels("|p0 p1 |p2 |x0", "v", "a")
+	})
+	for name, startTicks := range map[string][2]int{"backward": {8000, 0}, "forward": {0, 8000}, "equal timestamps": {0, 0}} {
+		runScheduled(t, "missed audio, "+name, func(t *testing.T, source *encoder) {
+			segments := splicePeriods(cutPeriod("o", 4000, 32), cutPeriod("p", startTicks[0], 32), cutPeriod("x", startTicks[1], 48))
+			source.pushUploads(addDowntime(scheduleBroadcast(t, segments, testTrack{name: "a"}, testTrack{name: "v", delay: 8 * tick}), "restart", 62*tick, 66*tick))
+			source.checkLabels("|o0 o1 |p0 |- |x0 x1 x2", "a")
+		})
+		runScheduled(t, "new spool, "+name, func(t *testing.T, source *encoder) {
+			segments := splicePeriods(cutPeriod("p", startTicks[0], 64), cutPeriod("x", startTicks[1], 48))
+			source.pushUploads(addDowntime(scheduleBroadcast(t, segments, testTrack{name: "a"}, testTrack{name: "v", delay: 18 * tick}), "restart", tick, 78*tick))
+			source.checkLabels("|- |x0 x1 x2", "a")
+		})
+	}
+}
+
+func TestWaitingSegmentIsSavedIfItsEncoderCrashes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hasPublisherCrash, hasNextEncoder bool
+		expected                          string
+	}{
+		"alone": {false, false, "|p0 p1"}, "with the publisher": {true, false, "|p0 |p1"},
+		"and restarts": {false, true, "|p0 p1 |q0 q1"}, "and both restart": {true, true, "|p0 |p1 |q0 q1"},
+	} {
+		for _, width := range []int{0, 160} {
+			runScheduled(t, fmt.Sprint(name, ", width ", width), func(t *testing.T, source *encoder) {
+				uploads := scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "v", width: width})
+				if uploads = uploads[:len(uploads)-1]; testCase.hasPublisherCrash {
+					uploads = append(uploads, timedUpload{offset: 2 * roundDuration, path: "crash"})
+				}
+				if testCase.hasNextEncoder {
+					uploads = append(uploads, testTrack{name: "v", width: 2 * width, delay: 3 * roundDuration}.scheduleUploads(t, cutPeriod("q", 0, 32))...)
+				}
+				source.pushUploads(uploads)
+				time.Sleep(maxLateness)
+				if source.checkLabels(testCase.expected, "v"); !t.Failed() && source.sink.listSubmissions()[1].Renditions[0].Width != width {
+					t.Error("p1 has the initialization section of the next encoder")
+				}
+			})
+		}
+	}
+	runScheduled(t, "listed and encrypted", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEncrypted: true}, testTrack{name: "a", delay: 2 * tick, isEncrypted: true})
+		source.pushUploads(addDowntime(uploads, "crash", 49*tick, time.Hour))
+		source.checkLabels("|p0 p1 |p2", "v")
+	})
+}
