@@ -214,13 +214,14 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
 			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
-			ProgramTime: event.ProgramTime,
+			ProgramTime: event.ProgramTime, Program: Program{Tags: event.SkippedTags},
 		}
 	case viewer.EventPart:
 		return Part{
 			Sequence: event.Sequence, Data: bytes.Clone(event.Data), Offset: event.Offset, SegmentLength: event.Length,
 			Container: convertContainer(event.Container), InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
+			Program: Program{Tags: event.SkippedTags},
 		}
 	case viewer.EventEnd:
 		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted}

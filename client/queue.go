@@ -5,6 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 const (
@@ -115,8 +118,13 @@ func (q *eventQueue) findFirstSequence() uint64 {
 func (q *eventQueue) skipOldEvents() {
 	var notices, untilEnd []Event
 	var total, sinceEnd Skip
+	var tags []string
 	for q.segmentCount > keptSegmentCount || len(q.events) > maxEventCount/2 || total.Last != 0 && q.findFirstSequence() == total.Last {
 		event, _ := q.popEvent()
+		if segment, isSegment := event.(Segment); isSegment {
+			header, _, _ := bundle.Split(segment.Data) // A malformed bundle has no tags.
+			tags = slices.Concat(tags, segment.Tags, splitLines(header.Tags))
+		}
 		switch event.(type) {
 		case End:
 			untilEnd, sinceEnd = append(total.listEvents(), event), Skip{}
@@ -129,9 +137,27 @@ func (q *eventQueue) skipOldEvents() {
 			notices = append(notices, event)
 		}
 	}
+	q.prependTags(tags[max(0, len(tags)-viewer.MaxSkippedTagCount):])
 	q.events = slices.Concat(notices, untilEnd, sinceEnd.listEvents(), q.events)
 	q.hasOverflowed, q.jumpSequence = true, total.Last+1
 	q.dropRepeatedNotices()
+}
+
+// prependTags adds tags to the oldest segment, and to its first part.
+func (q *eventQueue) prependTags(tags []string) {
+	for index, event := range q.events {
+		switch event := event.(type) {
+		case Part:
+			if event.Offset == 0 {
+				event.Tags = slices.Concat(tags, event.Tags)
+				q.events[index] = event
+			}
+		case Segment:
+			event.Tags = slices.Concat(tags, event.Tags)
+			q.events[index] = event
+			return
+		}
+	}
 }
 
 // dropRepeatedNotices keeps the last notice of each type.

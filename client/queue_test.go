@@ -1,10 +1,16 @@
 package client
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestQueueIsBoundedAndAccountsForEverySequenceNumber(t *testing.T) {
@@ -85,5 +91,24 @@ func TestSlowReadersJumpEndsAtThePlayhead(t *testing.T) {
 		if jump, _ := queue.readEvent(now); jump != expected {
 			t.Errorf("got %+v after %d unread segments, expected %+v", jump, newestSequence, expected)
 		}
+	}
+}
+
+func TestSlowReaderGetsTheTagsOfSkippedSegments(t *testing.T) {
+	var queue eventQueue
+	var expected, actual []string
+	for sequence := uint64(1); sequence <= 10; sequence++ {
+		expected = append(expected, fmt.Sprint("#CUE:", sequence))
+		entry := media.Entry{Renditions: []media.Rendition{{Length: 5}}, Program: media.Program{Tags: expected[sequence-1] + "\n"}}
+		data, _, err := bundle.Build(&entry, 0, "", func(int) ([]byte, error) { return []byte("video"), nil })
+		testutil.RequireSuccess(t, err)
+		queue.pushEvent(Segment{Sequence: sequence, Data: data}, false)
+	}
+	for event, hasEvent := queue.popEvent(); hasEvent; event, hasEvent = queue.popEvent() {
+		segment, _ := new(unpacker).unpackEvent(event).(Segment)
+		actual = append(actual, segment.Tags...)
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("got the tags %q, expected %q", actual, expected)
 	}
 }

@@ -85,8 +85,8 @@ type Program struct {
 	// Keys has one element for each key format, and is empty if the segment is clear.
 	// InitKeys is empty unless the initialization section is encrypted too.
 	Keys, InitKeys []Key
-	// Tags holds the lines that precede the segment in the encoder's media playlist, such as
-	// advertisement cues. Declarations holds those of its multivariant playlist, such as session data.
+	// Tags holds the lines that precede the segment in the encoder's media playlist, such as advertisement cues, after
+	// those of earlier segments that were skipped. Declarations holds those of its multivariant playlist, such as session data.
 	Tags, Declarations []string
 }
 
@@ -136,6 +136,7 @@ func (u *unpacker) unpackPart(part Part) Event {
 	u.logError(part.Sequence, err)
 	if held := u.heldPart; held != nil && part.Offset > 0 {
 		part.PlayAt, part.StartOffset, part.Speed, part.Stall = held.PlayAt.Add(part.Stall), held.StartOffset, held.Speed, held.Stall+part.Stall
+		part.Tags = held.Tags
 	}
 	u.heldPart = nil
 	if len(unpacked.Data) == 0 {
@@ -146,7 +147,7 @@ func (u *unpacker) unpackPart(part Part) Event {
 	if unpacked.Offset > 0 {
 		header.Tags, header.Declarations = "", ""
 	}
-	part.Program = convertHeader(&header, part.Duration, unpacked.IsMultiplexed)
+	part.Program = convertHeader(&header, part.Tags, part.Duration, unpacked.IsMultiplexed)
 	return part
 }
 
@@ -158,7 +159,7 @@ func (u *unpacker) unpackSegment(segment Segment) Segment {
 	if unpacked.IsMultiplexed {
 		segment.Digest = sha256.Sum256(unpacked.Data)
 	}
-	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.Duration, unpacked.IsMultiplexed)
+	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.Tags, segment.Duration, unpacked.IsMultiplexed)
 	return segment
 }
 
@@ -168,10 +169,11 @@ func (u *unpacker) logError(sequence uint64, err error) {
 	}
 }
 
-func convertHeader(header *bundle.Header, duration time.Duration, isMultiplexed bool) Program {
+func convertHeader(header *bundle.Header, skippedTags []string, duration time.Duration, isMultiplexed bool) Program {
 	program := Program{
 		Codecs: header.Rendition.Codecs, Attributes: header.Rendition.Attributes, IsEncrypted: header.IsEncrypted,
-		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: splitLines(header.Tags), Declarations: splitLines(header.Declarations),
+		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: slices.Concat(skippedTags, splitLines(header.Tags)),
+		Declarations: splitLines(header.Declarations),
 	}
 	for _, track := range header.Tracks {
 		program.Tracks = append(program.Tracks, Track{

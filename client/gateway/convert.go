@@ -12,11 +12,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
-// needsConversion reports whether the player is VLC or uses libavformat, as ffmpeg, mpv and many set-top
+// needsConversion reports whether the player is VLC or uses GStreamer or libavformat, as ffmpeg, mpv and many set-top
 // boxes do. It ignores every initialization section but the first, so a rendition change would corrupt its picture.
 func needsConversion(request *http.Request) bool {
 	agent := request.UserAgent()
-	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/")
+	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/") || strings.Contains(agent, "GStreamer")
 }
 
 // converter makes the segments of one playback into pieces of one MPEG-TS stream, or into fragments for one initialization section.

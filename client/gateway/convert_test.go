@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
@@ -47,5 +48,23 @@ func TestAudioPlaylistContinuesWithEmbeddedAudio(t *testing.T) {
 	audio := testutil.RequireValue(remux.ParseMPEGTS(data, 0))
 	if audio.HasVideo() || audio.GetDuration() < time.Second {
 		t.Errorf("the audio file has %s of %q, expected 1 s of audio alone", audio.GetDuration(), audio.Describe().Codecs)
+	}
+}
+
+func TestPlayersWithOneInitializationSectionGetOneEncryptedRendition(t *testing.T) {
+	for agent, expectedStreamCount := range map[string]int{"Lavf/59.27.100": 2, "GStreamer souphttpsrc 1.22.0 libsoup/3.2.2": 2, "ExoPlayer": 1} {
+		t.Run(agent, func(t *testing.T) {
+			segment := newSegment(7)
+			segment.Container, segment.InitLength, segment.IsEncrypted = client.ContainerFMP4, 2, true
+			f := startFixture(t, client.Options{}, []any{segment}, []any{segment})
+			request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, f.GetURL(), nil))
+			request.Close, request.Header["User-Agent"] = true, []string{agent}
+			if status, body := testutil.SendRequest(http.DefaultClient, request); status != http.StatusOK || len(f.streams) != expectedStreamCount {
+				t.Fatalf("got status %d and %q from %d streams, expected 200 from %d", status, body, len(f.streams), expectedStreamCount)
+			}
+			if <-f.streams; len(f.streams) > 0 && (<-f.streams).options.MaxBitrate != 1 {
+				t.Error("the second stream is not limited to the lowest rendition")
+			}
+		})
 	}
 }

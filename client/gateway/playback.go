@@ -26,6 +26,11 @@ const (
 
 var errReplaced = errors.New("a newer request for the multivariant playlist has replaced this playback")
 
+// lowestRenditionLimit is a MaxBitrate that admits only the lowest rendition.
+const lowestRenditionLimit = 1
+
+var errNeedsOneRendition = errors.New("the player cannot follow a change of rendition")
+
 var errFormatChanged = errors.New("request the multivariant playlist again")
 
 // selection is what the URL of the multivariant playlist asks for.
@@ -146,6 +151,11 @@ func isDenial(err error) bool {
 // playStream calls receiveEvents, and discards a token that steering denies. If that was a stored token, it repeats the join with a new one.
 func (p *playback) playStream(ctx context.Context, options client.Options) error {
 	err := p.receiveEvents(ctx, options)
+	if errors.Is(err, errNeedsOneRendition) {
+		options.MaxBitrate = lowestRenditionLimit
+		p.updateState(ctx, func() { options.Token, p.stream = p.gateway.options.Stream.Token, nil })
+		err = p.receiveEvents(ctx, options)
+	}
 	canRetry := false
 	if isDenial(err) && options.RefreshToken != nil {
 		p.updateState(ctx, func() {
@@ -187,6 +197,9 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if err := p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()); err != nil {
+			return err
+		}
 		p.gateway.options.HandleEvent(event)
 		// A waiting player starts a segment as soon as it is listed, and would then never have a buffer.
 		if segment, isSegment := event.(client.Segment); isSegment {
@@ -206,6 +219,18 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedCounts[localhls.MediaPlaylistName] < maxUnfetchedCount })
 			})
 		}
+	}
+}
+
+// checkRenditionLimit returns an error for encrypted fMP4, which cannot be converted, if its rendition can change for a player that needs conversion.
+func (p *playback) checkRenditionLimit(event client.Event, maxBitrate int64, isFirst bool) error {
+	switch segment, _ := event.(client.Segment); {
+	case !p.needsConversion || !segment.IsEncrypted || segment.InitLength == 0 || maxBitrate == lowestRenditionLimit:
+		return nil
+	case isFirst:
+		return errNeedsOneRendition
+	default:
+		return fmt.Errorf("the channel is now encrypted fMP4: %w", errFormatChanged)
 	}
 }
 

@@ -118,6 +118,8 @@ type Event struct {
 	InitLength    int
 	Discontinuity uint32
 	ProgramTime   time.Time
+	// SkippedTags holds the encoder's tags of earlier gaps and skipped segments, in an EventSegment and its first EventPart.
+	SkippedTags []string
 
 	Err error
 }

@@ -32,7 +32,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 	feedback := &memory.feedback
 	*feedback = wire.Feedback{
 		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose, Renewal: options.renewal,
-		HasCorruptPart: s.hasCorruptPart, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
+		HasCorruptPart: s.hasCorruptPart, NeedsTags: len(v.playhead.tags.missing) > 0, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
 		Playback: v.recorder.takeReport(min(now, v.playhead.pauseTime), v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
 	}
 	feedback.Arrivals.ReadsMarks = v.config.ReadsMarks

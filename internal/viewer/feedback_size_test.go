@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer/receiver"
 )
@@ -29,5 +30,18 @@ func TestLongestFeedbackFitsADatagram(t *testing.T) {
 	feedback.Cookie, feedback.Transfers, feedback.Renewal = nil, [wire.TransferSlotCount]wire.TransferReport{}, make([]byte, math.MaxUint8)
 	if length := len(sealer.Seal(nil, 1, &feedback)); length > wire.MaxDatagramSize {
 		t.Errorf("the longest Feedback with a renewal has %d bytes, expected at most %d", length, wire.MaxDatagramSize)
+	}
+}
+
+func TestLongestAnnouncementIsNoLongerThanASymbol(t *testing.T) {
+	const longDuration = 365 * 24 * time.Hour
+	announcement := wire.Announcement{
+		Status:   wire.Status{NewestSequence: 1 << 40, NewestEnd: longDuration, NewestAge: longDuration, TargetDuration: time.Minute, NextSend: time.Minute, Link: wire.Link{Rate: 1e12}},
+		Sequence: 1 << 40, Start: longDuration, Duration: time.Minute, Length: 1 << 24, InitLength: 1 << 24, Bitrate: 1e12, Discontinuity: math.MaxUint32, ProgramTime: 1 << 48,
+		HasTags: true, Tags: wire.TagList(make([]byte, wire.MaxTagListLength)),
+	}
+	sealer := wire.NewSealer([16]byte{}, 1)
+	if length := len(sealer.Seal(nil, 1, &announcement)); length > wire.SymbolOverhead+fec.MaxSymbolSize {
+		t.Errorf("the longest Announcement has %d bytes, expected at most %d", length, wire.SymbolOverhead+fec.MaxSymbolSize)
 	}
 }

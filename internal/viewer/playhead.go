@@ -44,6 +44,7 @@ type playhead struct {
 	handler interface{ HandleEvent(event Event) }
 	config  *Config
 	live    livePoint
+	tags    skippedTags
 
 	// nextSequence is the oldest segment that is neither wholly delivered nor skipped, or 0 while unknown.
 	nextSequence uint64
@@ -199,6 +200,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 	event.Kind, event.Data, event.Digest = EventSegment, data, segment.Digest
 	if segment.Length == 0 {
 		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
+		p.tags.addTags(segment.Tags, sequenceRange{segment.Sequence, segment.Sequence})
 	}
 	if now < p.getJumpTime() {
 		p.skipReason = SkipLate
@@ -335,5 +337,6 @@ func (p *playhead) emitEvent(now time.Duration, event Event) {
 	if event.Kind != EventJump && event.Kind != EventPart && event.Kind != EventRenditionChange {
 		p.lastEventTime = now
 	}
+	p.tags.handleEvent(&event)
 	p.handler.HandleEvent(event)
 }

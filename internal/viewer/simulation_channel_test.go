@@ -28,6 +28,8 @@ type testTimeline struct {
 	renditionCount int
 	// codecs is keyed by the index of the rendition.
 	codecs map[int]string
+	// getTags, if set, returns the tags of an entry.
+	getTags func(sequence uint64) string
 
 	// holdDurations is keyed by sequence number.
 	holdDurations map[uint64]time.Duration
@@ -93,6 +95,9 @@ func (l *testTimeline) appendSegment(sequence uint64) {
 	if sequence > 1 {
 		previous = l.segments[sequence-2]
 		entry.Start = previous.Start + previous.Duration
+	}
+	if l.getTags != nil {
+		entry.Tags = l.getTags(sequence)
 	}
 	if l.getDurations != nil {
 		entry.Duration, entry.TargetDuration = l.getDurations(sequence)

@@ -133,6 +133,7 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	if p.nextSequence == 0 {
 		p.nextSequence = announcement.Sequence
 	}
+	p.tags.handleAnnouncement(announcement)
 	if isNew {
 		p.passStaleStart(now, announcement)
 	}

@@ -47,23 +47,21 @@ export class CueQueue {
    * Keeps the tags of a playlist, whose segments can leave it before the picture reaches them.
    * @param {TaggedFragment[]} fragments
    * @param {(index: number) => number | undefined} getSequence
-   * @param {() => Promise<TaggedFragment[]> | undefined} [fetchHistory] Lists the segments that no playlist has had, by the origin's numbers.
+   * @param {() => Promise<TaggedFragment[]> | undefined} [fetchHistory] Lists the segments between the previous playlist and this one, by the origin's numbers.
    */
   addFragments(fragments, getSequence, fetchHistory) {
-    const sequences = fragments.map(({ sn }) => Number(getSequence(Number(sn))));
-    const [previous, last] = [this.#listedSequence, sequences[sequences.length - 1]];
+    const [previous, first, last] = [this.#listedSequence, ...[0, fragments.length - 1].map((index) => Number(getSequence(Number(fragments[index]?.sn))))];
     if (!(last > this.#engineSequence)) {
       return;
     }
-    fragments.forEach((fragment, index) => this.#addSegment(sequences[index], fragment));
+    fragments.forEach((fragment) => this.#addSegment(Number(getSequence(Number(fragment.sn))), fragment));
     [this.#listedSequence, this.#engineSequence] = [Math.max(previous, last), last];
-    const hasOmission = sequences.filter((sequence) => sequence > previous).length < last - previous;
-    const history = this.#lastSequence !== undefined && hasOmission ? fetchHistory?.() : undefined;
+    const history = this.#lastSequence !== undefined && first > previous + 1 ? fetchHistory?.() : undefined;
     if (history) {
       this.#historyRequestCount++;
       history.catch(() => []).then((listed) => {
-        for (const { sn, tagList, programDateTime } of listed.filter(({ sn }) => previous < Number(sn) && Number(sn) < last && !sequences.includes(Number(sn)))) {
-          this.#addSegment(Number(sn), { sn, tagList, programDateTime, start: fragments[sequences.findIndex((sequence) => sequence > Number(sn))].start });
+        for (const { sn, tagList, programDateTime } of listed.filter(({ sn }) => previous < Number(sn) && Number(sn) < first)) {
+          this.#addSegment(Number(sn), { sn, tagList, programDateTime, start: fragments[0].start });
         }
         this.#historyRequestCount--;
       });

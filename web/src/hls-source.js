@@ -98,7 +98,7 @@ export class HLSSource {
       const position = getPosition();
       const replayTime = timeline && position && !this.#isLive ? locatePosition(timeline, position) : undefined;
       this.#condition = this.#findObstacle(timeline, followsEnd ? replayTime : undefined, hasLibrary);
-      if (timeline && this.#isLive && position?.sequence === timeline.fragments.slice(-1)[0].sn && findPlayableStart(timeline, locatePosition(timeline, position)).time < locatePosition(timeline, position)) {
+      if (timeline?.live && (this.#isLive || isRetry) && position?.sequence === timeline.fragments.slice(-1)[0].sn && findPlayableStart(timeline, locatePosition(timeline, position)).time < locatePosition(timeline, position)) {
         this.#condition ??= "late"; // The previous picture has shown all of the newest segment.
       }
       if (this.#condition) {

@@ -76,7 +76,7 @@ export class Player extends EventTarget {
       keyConfig: buildKeyConfig(options), cues: new CueQueue(dispatchEvent), seeks: new SeekLimiter(),
       // A jump before the first frame only chooses the start position.
       reportNotice: (notice) => void ((notice.kind === "jump" && this.#context.isLive && !this.#hasPlayed && video.played.length === 0) || dispatchEvent("notice", notice)),
-      handleRewind: () => this.#request || this.seekBehindLive(Math.max(0, this.getStatus().behindLiveSeconds ?? 0)),
+      handleRewind: () => this.#handleRewind(),
     };
     this.#transportChoice = new TransportChoice(options);
     this.#request = replaySeconds > 0 ? { position: { offsetSeconds: -replaySeconds }, behindLiveSeconds: replaySeconds } : {};
@@ -410,6 +410,14 @@ export class Player extends EventTarget {
       this.#context.reportNotice({ kind: "skip", first: sequence, last: sequence });
     }
     (this.#pending.hls ?? this.#shown?.playback)?.handleFailure(new Error("the picture is frozen"));
+  }
+
+  /** Starts a replay at the element's position, unless the viewer has already asked for another. */
+  #handleRewind() {
+    if (!this.#request || this.#request.followsEnd || this.#getCondition() === "ended") {
+      this.#request = undefined;
+      this.seekBehindLive(Math.max(0, this.#getBehindLiveSeconds() ?? 0));
+    }
   }
 
   /** The channel may have started again during a pause, which a playlist that has ended does not show. */

@@ -283,17 +283,18 @@ export class EdgeRoute {
   }
 
   /**
-   * Tells a hung edge from a late stream or a slow link: after each silenceLimitMs of silence it requests a playlist without blocking.
+   * Tells a hung edge from a late stream or a slow link: after each silenceLimitMs, if the edge is silent, it requests a playlist without blocking.
    * @param {Edge} edge
    * @param {number} silenceLimitMs
    * @param {AbortSignal} signal
    */
   async #waitUntilHung(edge, silenceLimitMs, signal) {
-    for (let silenceStartTime = performance.now(); ; silenceStartTime = this.#answerTime) {
-      await waitForRetry(silenceStartTime + silenceLimitMs - performance.now(), signal);
-      if (this.#answerTime > silenceStartTime) {
-        continue;
+    for (let dueTime = performance.now() + silenceLimitMs; ; dueTime = performance.now() + silenceLimitMs) {
+      // The bytes of another request show that the edge works, but do not restart the wait for this response.
+      for (let delayMs; (delayMs = Math.max(dueTime, this.#answerTime + SEGMENT_SILENCE_MS) - performance.now()) > 0; ) {
+        await waitForRetry(Math.ceil(delayMs), signal);
       }
+      const silenceStartTime = this.#answerTime;
       const probe = deriveController(signal, Math.min(Math.max(2 * this.#connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
       const url = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(url, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);

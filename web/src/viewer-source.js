@@ -170,7 +170,7 @@ export class ViewerSource extends EventTarget {
   }
 
   /**
-   * The viewer receives nothing of a segment that it skips, so the tags come over HLS.
+   * The viewer has no tags from before its own window, so they come over HLS.
    * @type {NonNullable<Source["fetchHistory"]>}
    */
   async fetchHistory(signal) {

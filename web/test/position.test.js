@@ -141,3 +141,15 @@ test("a series of seeks starts few sources, and ends at the last position", asyn
   const { sequence } = await waitForEngine();
   assert.ok(Math.abs(sequence - (100 + (26 - 60) / 2)) <= 2, `segment ${sequence}`);
 });
+
+test("a seek backwards on the element starts a replay after the stream has ended", async (t) => {
+  const { deployment, video, clock, startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
+  const player = startPlayer();
+  const { hls } = await waitForEngine();
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100 });
+  Object.assign(video, { currentTime: (await loadPlaylist(hls)).edge, ended: true });
+  await clock.tickAsync(3000);
+  Object.assign(video, { currentTime: video.currentTime - 9, ended: false, seeking: true }).dispatchEvent(new Event("seeking"));
+  assert.equal(player.getStatus().isLive, false);
+  assert.equal((await waitForEngine()).sequence, 96);
+});

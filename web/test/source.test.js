@@ -165,3 +165,16 @@ test("a live source waits for the next segment instead of repeating the newest",
   await waitForResult(downloaded);
   assert.equal(time, timeline.fragments.find(({ sn }) => sn === 101).start);
 });
+
+test("a slow segment does not postpone the discovery of a silent region", async (t) => {
+  const { deployment, clock, readFile, fetchSegment, waitForResult } = await openSource(t);
+  const nextSegment = fetchSegment();
+  await clock.tickAsync(800);
+  await waitForResult(readFile("100.ts"));
+  const [faultTime, { fetch }] = [performance.now(), globalThis];
+  deployment.faults = { e1: "hung", e2: "hung", s1: "hung", s2: "hung" };
+  // Each request to the other region needs a retransmission.
+  globalThis.fetch = (url, init) => new Promise((resolve) => setTimeout(resolve, 400)).then(() => fetch(url, init));
+  await waitForResult(nextSegment);
+  assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
+});

@@ -62,11 +62,11 @@ test("HLS plays a stream whose lowest rendition the browser cannot decode", asyn
   assert.deepEqual([player.getStatus().state, player.getStatus().transport, workers.length], ["playing", "hls", 2]);
 });
 
-test("the tags of segments that the viewer skips raise cues", async (t) => {
+test("the tags of segments that no playlist of the viewer has listed raise cues", async (t) => {
   const { deployment, video, clock, workers, instances, events } = await startViewer(t);
   deployment.getTags = (sequence) => (sequence === 101 ? "#EXT-X-CUE-IN\n" : "");
   const [hls, fragments] = [instances[0], [0, 1].map((sn) => ({ sn, start: 2 * sn, duration: 2, end: 2 * sn + 2, tagList: [] }))];
-  const listFragments = (count) => hls.emit(Hls.Events.LEVEL_UPDATED, "", { details: (hls.latestLevelDetails = { fragments: fragments.slice(0, count), edge: 2 * count }) });
+  const listFragments = (count) => hls.emit(Hls.Events.LEVEL_UPDATED, "", { details: (hls.latestLevelDetails = { fragments: fragments.slice(count - 1, count), edge: 2 * count }) });
   listFragments(1);
   hls.emit(Hls.Events.FRAG_CHANGED, "", { frag: fragments[0] });
   await clock.tickAsync(6000);

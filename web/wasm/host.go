@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"syscall/js"
 	"time"
 
@@ -142,6 +143,7 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 		h.window = localhls.NewWindow(localhls.LiveListedCount)
 	}
 	h.skipUpTo(event.Sequence - 1)
+	header.Tags = strings.Join(append(event.SkippedTags, header.Tags), "\n")
 	h.nextSequence = event.Sequence + 1
 	entry := h.window.AddSegment(localhls.Segment{
 		Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,

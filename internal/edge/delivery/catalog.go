@@ -6,6 +6,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // meanLengthMemory is the number of segments over which a rendition's size is averaged.
@@ -45,11 +46,16 @@ type Segment struct {
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
 	lengths       [media.MaxRenditionCount]int
+	// earlierTags holds the newest tags of the entries before this one.
+	earlierTags wire.TagList
 }
 
 // NewSegment wraps entry. previous is the newest known Segment before it, or nil.
 func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *Segment) *Segment {
 	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime}
+	if previous != nil {
+		segment.earlierTags = previous.earlierTags.AddTags(previous.Sequence, previous.Tags)
+	}
 	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.
 	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration
 	for index := range entry.Renditions {

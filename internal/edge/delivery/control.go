@@ -119,6 +119,11 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	}
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
+		if t.encoding == nil && t.segment.Tags != "" {
+			announcement.HasTags, announcement.Tags = true, t.segment.earlierTags.AddTags(t.sequence, t.segment.Tags)
+		} else if s.needsTags {
+			announcement.HasTags, announcement.Tags = true, t.segment.earlierTags
+		}
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))

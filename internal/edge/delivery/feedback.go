@@ -61,6 +61,10 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		s.controller.ForgetHeavyLoss()
 	}
 	e.applyPosition(now, s, feedback)
+	hasSkipped := feedback.NeedsTags && !s.needsTags
+	if s.needsTags = feedback.NeedsTags; hasSkipped && newest.earlierTags != "" {
+		e.repeatAnnouncements(now, s)
+	}
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
 			e.restorePlayingRendition(now, s, t)

@@ -111,8 +111,8 @@ type session struct {
 	phase          sessionPhase
 	hadCorruptPart bool
 	// isConfirmed is set by the first feedback.
-	isConfirmed                                                                  bool
-	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs bool
+	isConfirmed                                                                             bool
+	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs, needsTags bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

@@ -2,14 +2,16 @@ package remux
 
 import (
 	"slices"
+	"time"
 )
 
-// WithHeader returns WebVTT whose cues have the same times under the timestamp map of header. A cue from before that map's origin starts there.
-func (t *Text) WithHeader(header []byte) *Text {
-	converted := &Text{Container: t.Container, Header: header, Cues: slices.Clone(t.Cues)}
-	shift := convertTicks(subtractTimestamps(findLocalOrigin(t.Header), findLocalOrigin(header)), mpegTSTimeScale)
-	for index, cue := range t.Cues {
-		converted.Cues[index].Payload, converted.Cues[index].Offset = cue.FormatPayload(cue.Offset-shift), cue.Offset-shift
+// WithHeader returns WebVTT whose cues are later by delay, under the timestamp map of header. A cue from before that map's origin starts there.
+func (t *Text) WithHeader(header []byte, delay time.Duration) *Text {
+	converted := &Text{Container: t.Container, Header: header}
+	origin := findLocalOrigin(t.Header) + convertToTicks(delay, mpegTSTimeScale)
+	shift := convertTicks(subtractTimestamps(origin, findLocalOrigin(header)), mpegTSTimeScale)
+	for _, cue := range t.Cues {
+		converted.Cues = append(converted.Cues, Cue{cue.Start + delay, cue.End + delay, cue.FormatPayload(cue.Offset - shift), cue.Offset - shift + delay})
 	}
 	return converted
 }

@@ -26,13 +26,19 @@ type description struct {
 type describer struct {
 	tracks                      string
 	declarations, missingTracks []string
+	// partTags are those of the segment that has begun in parts.
+	partTags []string
 }
 
 // describeEvent returns the lines for event. A segment's follow those of its tags.
 func (d *describer) describeEvent(event client.Event) (lines []description) {
 	switch event := event.(type) {
 	case client.Part:
+		d.partTags = append(d.partTags, event.Tags...)
 		return nil
+	case client.Skip:
+		lines, d.partTags = describeTags(event.First, d.partTags), nil
+		return append(lines, describeNotice(event))
 	case client.Segment:
 		if tracks := describeTracks(event.Tracks); tracks.text != d.tracks {
 			lines, d.tracks = append(lines, tracks), tracks.text
@@ -40,13 +46,18 @@ func (d *describer) describeEvent(event client.Event) (lines []description) {
 		if !slices.Equal(event.Declarations, d.declarations) {
 			event.Tags, d.declarations = slices.Concat(event.Declarations, event.Tags), event.Declarations
 		}
-		for _, tag := range event.Tags {
-			lines = append(lines, description{"tag", strings.Map(replaceControl, tag), fields{"sequence": event.Sequence, "tag": tag}})
-		}
-		return append(lines, describeSegment(&event))
+		d.partTags = nil
+		return append(slices.Concat(lines, describeTags(event.Sequence, event.Tags)), describeSegment(&event))
 	default:
 		return []description{describeNotice(event)}
 	}
+}
+
+func describeTags(sequence uint64, tags []string) (lines []description) {
+	for _, tag := range tags {
+		lines = append(lines, description{"tag", strings.Map(replaceControl, tag), fields{"sequence": sequence, "tag": tag}})
+	}
+	return lines
 }
 
 // describeMissingTracks returns a line when the channel has come to lack requested tracks.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/asticode/go-astits"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/operations/watch/mediastream"
 )
@@ -25,6 +27,9 @@ type recorder struct {
 	unwritten    []byte
 	// lastText is the previous subtitle segment, whose cues the next one can repeat.
 	lastText *remux.Text
+	// cueDelay continues the times of the cues across the discontinuities up to lastSegment, as those of the recorded picture continue.
+	cueDelay    time.Duration
+	lastSegment *client.Segment
 }
 
 func newRecorder(settings *Settings) *recorder {
@@ -60,6 +65,7 @@ func (r *recorder) writePart(part *client.Part) error {
 }
 
 func (r *recorder) writeSegment(segment *client.Segment) error {
+	r.updateCueDelay(segment)
 	if err := r.writeSubtitles(segment.Tracks); err != nil || r.settings.Media == nil || segment.Sequence == r.partSequence {
 		return err
 	}
@@ -74,6 +80,19 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 		return errSeparateAudio
 	}
 	return r.writer.WriteMedia(segment.Data, segment.InitLength, segment.Discontinuity)
+}
+
+// updateCueDelay leaves the delay unchanged at a segment whose timestamps are encrypted.
+func (r *recorder) updateCueDelay(segment *client.Segment) {
+	previous := r.lastSegment
+	if r.lastSegment = segment; r.settings.Subtitles == nil || previous == nil || previous.Discontinuity == segment.Discontinuity {
+		return
+	}
+	before, beforeErr := remux.ParseSegment(media.ParseContainer(string(previous.Container)), previous.Data, previous.InitLength, 0)
+	after, afterErr := remux.ParseSegment(media.ParseContainer(string(segment.Container)), segment.Data, segment.InitLength, 0)
+	if beforeErr == nil && afterErr == nil {
+		r.cueDelay += before.GetStart() + before.GetDuration() - after.GetStart()
+	}
 }
 
 // writeSubtitles continues one file with the selected track: the first header, and each cue once.
@@ -93,7 +112,7 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	if r.lastText == nil {
 		output, r.lastText = string(text.Header), &remux.Text{}
 	} else if track.Container == client.ContainerWebVTT {
-		text = text.WithHeader(r.lastText.Header)
+		text = text.WithHeader(r.lastText.Header, r.cueDelay)
 	}
 	for _, cue := range text.Cues {
 		if !slices.ContainsFunc(r.lastText.Cues, cue.IsRepeatOf) {

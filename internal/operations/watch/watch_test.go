@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 type fakeStream struct {
@@ -134,5 +137,44 @@ func TestAudioThatIsNotMultiplexedFailsTheRecording(t *testing.T) {
 	segment.Tracks = []client.Track{{Kind: client.TrackAudio, IsSelected: true, Data: []byte("audio")}}
 	if err := newRecorder(&Settings{Media: io.Discard}).writeSegment(&segment); !errors.Is(err, errSeparateAudio) {
 		t.Errorf("got the error %v, expected %v", err, errSeparateAudio)
+	}
+}
+
+// recordRestart returns the subtitles of three segments of 2 s with the given bytes, each from a new encoder.
+func recordRestart(t *testing.T, data []byte) string {
+	var output strings.Builder
+	recorder := newRecorder(&Settings{Subtitles: &output})
+	for index := range uint32(3) {
+		segment := client.Segment{Sequence: uint64(index + 1), Data: data, Container: client.ContainerMPEGTS, Discontinuity: index, Duration: 2 * time.Second}
+		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n00:00.500 --> 00:01.000\ngoal")}}
+		testutil.RequireSuccess(t, recorder.writeSegment(&segment))
+	}
+	return output.String()
+}
+
+func TestSubtitlesContinueAfterAnEncoderRestart(t *testing.T) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
+	}
+	checkTimes := func(data []byte) error {
+		const expected = "00:00:02.500 --> 00:00:03.000\ngoal\n\n00:00:04.500 --> 00:00:05.000\ngoal\n\n"
+		if actual := recordRestart(t, data); !strings.HasSuffix(actual, expected) {
+			return fmt.Errorf("got %q, expected the suffix %q", actual, expected)
+		}
+		return nil
+	}
+	encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -f mpegts -")...)
+	testutil.RequireSuccess(t, checkTimes(testutil.RequireValue(encoder.Output())))
+	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", func() error { return checkTimes([]byte("ciphertext")) })
+}
+
+func TestTagsOfAPartlyDeliveredSegmentArePrintedOnce(t *testing.T) {
+	var output strings.Builder
+	settings, program := Settings{Events: &output}, client.Program{Tags: []string{"#EXT-X-CUE-IN"}}
+	for _, event := range []client.Event{client.Part{Program: program}, client.Segment{Program: program}, client.Skip{}, client.Part{Program: program}, client.Skip{}} {
+		testutil.RequireSuccess(t, settings.PrintEvent(0, event))
+	}
+	if strings.Count(output.String(), "CUE-IN") != 2 {
+		t.Errorf("got %q, expected the tag once for each of two segments", &output)
 	}
 }

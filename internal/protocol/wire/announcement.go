@@ -76,7 +76,7 @@ type Announcement struct {
 	Start    time.Duration
 	Duration time.Duration
 	// Length is the segment size in bytes. 0 announces a gap, which has no
-	// symbols and none of the fields after EndsStream.
+	// symbols and none of the fields from Rendition to TimelineTag.
 	Length int
 	// Expired marks a gap caused by the end of the replay window.
 	// EndsStream marks the gap with which an encoder ends the channel.
@@ -97,17 +97,21 @@ type Announcement struct {
 	Tag SegmentTag
 	// TimelineTag identifies the timeline in which Sequence names this segment. It is absent if it is 0.
 	TimelineTag uint32
+
+	// Tags is present if HasTags is set, also for a gap. It has the encoder's tags that the viewer cannot get from a segment's bytes.
+	HasTags bool
+	Tags    TagList
 }
 
 func (*Announcement) getType() Type { return TypeAnnouncement }
 
 func (a *Announcement) appendFields(buffer []byte) []byte {
-	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream))
+	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream, a.HasTags))
 	buffer = binary.AppendUvarint(buffer, a.Sequence)
 	buffer = AppendDuration(AppendDuration(buffer, a.Start), a.Duration)
 	buffer = binary.AppendUvarint(buffer, uint64(a.Length))
 	if a.Length == 0 {
-		return buffer
+		return append(buffer, a.Tags...)
 	}
 	buffer = append(buffer, a.Rendition, byte(a.Container))
 	for _, value := range [...]uint64{uint64(a.Bitrate), uint64(a.Discontinuity), uint64(a.InitLength), uint64(a.ProgramTime)} {
@@ -118,10 +122,10 @@ func (a *Announcement) appendFields(buffer []byte) []byte {
 		buffer = append(buffer, a.PartDigests[index][:]...)
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(a.Tag))
-	if a.TimelineTag == 0 {
+	if a.TimelineTag == 0 && !a.HasTags {
 		return buffer
 	}
-	return binary.BigEndian.AppendUint32(buffer, a.TimelineTag)
+	return append(binary.BigEndian.AppendUint32(buffer, a.TimelineTag), a.Tags...)
 }
 
 func (a *Announcement) parseFields(plaintext []byte) error {
@@ -129,12 +133,12 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	*a = Announcement{}
 	a.Status.readFields(&reader)
 	a.Transfer = TransferID(reader.ReadUint8())
-	reader.readFlags(&a.Expired, &a.EndsStream)
+	reader.readFlags(&a.Expired, &a.EndsStream, &a.HasTags)
 	a.Sequence = reader.ReadUvarint(math.MaxInt64)
 	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
 	a.Length = int(reader.ReadUvarint(media.MaxBundleLength))
 	if a.Length == 0 {
-		return reader.Err()
+		return a.readTags(&reader)
 	}
 	a.Rendition, a.Container = reader.ReadUint8(), media.Container(reader.ReadUint8())
 	a.Bitrate = int64(reader.ReadUvarint(math.MaxInt64))
@@ -149,6 +153,13 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	a.Tag = SegmentTag(reader.ReadUint32())
 	if len(reader.remaining) >= binary.Size(uint32(0)) {
 		a.TimelineTag = reader.ReadUint32()
+	}
+	return a.readTags(&reader)
+}
+
+func (a *Announcement) readTags(reader *Reader) error {
+	if a.HasTags {
+		a.Tags = TagList(reader.ReadRemaining())
 	}
 	return reader.Err()
 }

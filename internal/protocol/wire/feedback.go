@@ -14,6 +14,8 @@ type Feedback struct {
 	// Probe asks for an immediate Status. Close ends the session.
 	// HasCorruptPart says that a part has just failed its digest.
 	Probe, Close, HasCorruptPart bool
+	// NeedsTags asks for Announcement.Tags, because the viewer has skipped segments.
+	NeedsTags bool
 	Position
 	Arrivals Arrivals
 	Playback PlaybackReport
@@ -49,7 +51,7 @@ func (*Feedback) getType() Type { return TypeFeedback }
 
 func (f *Feedback) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, f.EdgeNoncePrefix)
-	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart))
+	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart, f.NeedsTags))
 	buffer = f.Position.appendFields(buffer)
 	buffer = f.Playback.Append(f.Arrivals.appendFields(buffer))
 	for _, report := range f.Transfers {
@@ -61,7 +63,7 @@ func (f *Feedback) appendFields(buffer []byte) []byte {
 func (f *Feedback) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	f.EdgeNoncePrefix, f.Cookie = reader.ReadUint64(), reader.ReadPrefixed()
-	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart)
+	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart, &f.NeedsTags)
 	f.readFields(&reader)
 	f.Arrivals.readFields(&reader)
 	f.Playback.Read(&reader)

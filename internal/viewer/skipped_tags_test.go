@@ -1,0 +1,71 @@
+package viewer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// checkSkippedTags compares the SkippedTags of all segments with the tags of the entries of which no part was delivered.
+func (s *simulation) checkSkippedTags() error {
+	var expected, actual, partTags []string
+	var partSequence uint64
+	for _, event := range s.events {
+		switch {
+		case event.Kind == EventPart && event.Offset == 0:
+			partSequence, partTags, actual = event.Sequence, event.SkippedTags, append(actual, event.SkippedTags...)
+		case event.Kind == EventSkip:
+			for sequence := max(event.Sequence, partSequence+1); sequence <= event.LastSequence; sequence++ {
+				expected = append(expected, strings.Fields(s.getTags(sequence))...)
+			}
+		case event.Kind == EventSegment && event.Sequence == partSequence:
+			if !slices.Equal(event.SkippedTags, partTags) {
+				return fmt.Errorf("segment %d has the skipped tags %q, expected its first part's %q", event.Sequence, event.SkippedTags, partTags)
+			}
+		case event.Kind == EventSegment:
+			actual = append(actual, event.SkippedTags...)
+		}
+	}
+	if len(expected) == 0 || !slices.Equal(actual, expected) {
+		return fmt.Errorf("got the skipped tags %.40q, expected %.40q and at least one", actual, expected)
+	}
+	return nil
+}
+
+func TestTagsOfSkippedSegmentsComeWithALaterOne(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(10) {
+			s := create(seed)
+			s.setLink(createLinkClass(20e6, 40*millisecond, 0.05))
+			s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%d\n", sequence) }
+			s.isGap = func(sequence uint64) bool { return sequence%10 == 3 || sequence%10 == 4 }
+			s.start()
+			s.runFor(12*second + s.drawDuration(20*second))
+			s.suspendFor(time.Minute)
+			s.runFor(12 * second)
+			s.filterDownstream = func(datagram []byte) bool { return !testutil.RequireValue(wire.ParseHeader(datagram)).Type.IsSymbol() }
+			s.runFor(12 * second)
+			s.filterDownstream, s.isGap = func([]byte) bool { return true }, func(uint64) bool { return false }
+			s.runFor(20 * second)
+			if err := s.checkSkippedTags(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	})
+}
+
+func TestLongTagOfAGapIsDelivered(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.getTags = func(uint64) string { return "#CUE:" + strings.Repeat("0", wire.MaxTagListLength) + "\n" }
+	s.isGap = func(sequence uint64) bool { return sequence == 53 }
+	s.start()
+	s.runFor(20 * second)
+	testutil.ExpectFailure(t, "long-tags-of-skipped-segments", s.checkSkippedTags)
+}
