@@ -24,7 +24,7 @@ type prefixState struct {
 	observation             Observation
 	// The prefix counts until expiryTime, and as congested until congestionEndTime.
 	expiryTime, congestionEndTime int
-	cleanCount                    int
+	activationTime, cleanCount    int
 	// sharedCongestionEndTime is prefixMemoryLength after the prefix was last congested together with the whole edge.
 	sharedCongestionEndTime int
 }
@@ -86,7 +86,8 @@ func (l *Ledger) accountIdleChange(s *Session) {
 
 // activatePrefix counts a prefix that had no part in the current cut, and undoes one that rests on few prefixes.
 func (l *Ledger) activatePrefix(state *prefixState) {
-	state.expiryTime = l.prefixes.observationCount + prefixMemoryLength
+	state.activationTime = l.prefixes.observationCount
+	state.expiryTime = state.activationTime + prefixMemoryLength
 	if l.uncutCapacity > 0 {
 		l.prefixes.undoneCutCount++
 		state.cleanCount = dissentLength // The cut returns only with its agreement.
@@ -98,9 +99,11 @@ func (t *prefixTable) hasSharedCongestion(state *prefixState) bool {
 }
 
 // mayBeSpared reports whether state has had no part in the congestion, although it has had a transfer since its start or may still get one.
+// A prefix that came later does not count, because a surge always has many of those.
 func (t *prefixTable) mayBeSpared(state *prefixState) bool {
 	verdictTime := state.expiryTime - prefixMemoryLength
-	return !t.hasSharedCongestion(state) && (verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength)
+	return state.activationTime < t.congestionStartTime && !t.hasSharedCongestion(state) &&
+		(verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength)
 }
 
 // comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.

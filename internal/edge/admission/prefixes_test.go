@@ -61,3 +61,12 @@ func TestPrefixesWithoutATransferDisputeNewCongestionForASegmentInterval(t *test
 		}
 	}
 }
+
+func TestPrefixesOfASurgeDoNotDisputeLastingCongestion(t *testing.T) {
+	ledger := NewLedger(configuredCapacity, 100)
+	sessions := openInPrefixes(ledger, 10)
+	observeCongestion(ledger, 0, sessions)
+	if openInPrefixes(ledger, 13); observeCongestion(ledger, ObservationInterval, sessions).isDisputed {
+		t.Error("three prefixes that joined during the congestion disputed it")
+	}
+}

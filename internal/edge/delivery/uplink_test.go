@@ -192,3 +192,32 @@ func TestViewersThatWaitForANarrowedUplinkKeepTheirTransport(t *testing.T) {
 		}
 	}, 1, 2, 3, 4, 5, 6)
 }
+
+// Enqueue implements packetQueue for a host that drops packets while it is paused.
+func (p pauseSchedule) Enqueue(now time.Duration, _ int) (time.Duration, bool) {
+	return now, p.getResumeTime(now) == now
+}
+
+func checkPausesWithLoss(t *testing.T, prefixCount int, seedCount uint64) error {
+	for seed := range seedCount {
+		s := newSimulation(t, configuredUplink, 1000, smallLadder...)
+		s.random, s.prefixCount = netem.NewRandom(seed, 1), prefixCount
+		viewers := s.addViewers(60, 2*time.Second, broadbandLinks)
+		s.runUntil(8 * time.Second)
+		pauses := s.drawPauses()
+		for _, viewer := range viewers {
+			viewer.sharedLink = pauses
+		}
+		if estimates := s.recordCuts(34 * time.Second); len(estimates) > 0 {
+			return fmt.Errorf("seed %d: the capacity was cut to %.3g, expected no cut", seed, estimates)
+		}
+	}
+	return nil
+}
+
+func TestPausesWithLossLeaveTheCapacityOfAHealthyUplink(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	testutil.RequireSuccess(t, checkPausesWithLoss(t, 60, uint64(*uplinkSeedCount)))
+	testutil.ExpectFailure(t, "host-pauses-cut-capacity", func() error { return checkPausesWithLoss(t, 1, 100) })
+}
