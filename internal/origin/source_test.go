@@ -1,10 +1,18 @@
 package origin
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -25,5 +33,32 @@ func TestReplicaWithoutQuorumListsGapOnlyAsUnconfirmed(t *testing.T) {
 	}
 	if entries, err := remaining.ListUnconfirmedEntries(t.Context(), "final", 1, 1); len(entries) != 1 {
 		t.Errorf("ListUnconfirmedEntries returned %v and the error %v, expected 1 entry", entries, err)
+	}
+}
+
+func TestSegmentOfAFreedChannelIsExpired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(settings *config.OriginSettings) { settings.Retention = time.Second })
+	m, client := c.members[0], c.deployment.NewClient(pki.RolePublisher)
+	for first := 0; first <= feed.MaxChannelCount; first += upload.MaxEntryCount {
+		var entries []upload.Entry
+		for index := range upload.MaxEntryCount {
+			entries = append(entries, upload.Entry{
+				Channel: fmt.Sprint("channel-", first+index), Sequence: uint64(1 + first/feed.MaxChannelCount),
+				Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 1}},
+			})
+		}
+		manifest := testutil.RequireValue(upload.EncodeManifest(entries))
+		testutil.WaitUntil(t, "the channels are saved", func() bool {
+			response, err := client.Post("https://"+m.address+upload.EntriesPath, "", bytes.NewReader(manifest))
+			testutil.RequireSuccess(t, err)
+			defer response.Body.Close()
+			var result upload.Result
+			return json.NewDecoder(response.Body).Decode(&result) == nil && result.Outcome == upload.Saved
+		})
+	}
+	request := feed.NewSegmentRequest(&media.Entry{Channel: "channel-0", Sequence: 1, Renditions: []media.Rendition{{Bitrate: 1, Length: 1}}}, 0, feed.Replay)
+	if _, err := m.feed.FetchSegment(t.Context(), request, func(feed.Progress) {}); !errors.Is(err, media.ErrExpired) {
+		t.Errorf("FetchSegment returned the error %v, expected ErrExpired", err)
 	}
 }

@@ -84,10 +84,11 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 	defer hasReturned.Store(true)
 	slowTimer := time.AfterFunc(slowTransferTime, func() {
 		if !hasReturned.Load() {
-			f.relay.recordSlowTransfer(upstream, f.request.Priority)
+			f.relay.recordSlowTransfer(upstream, f.request)
 		}
 	})
 	defer slowTimer.Stop()
+	startTime := time.Now()
 	segment, err := upstream.fetchSegment(ctx, f.request, func(progress feed.Progress) {
 		if progress.IsWaiting {
 			slowTimer.Reset(slowTransferTime)
@@ -98,6 +99,9 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 		onProgress()
 	})
 	f.relay.metrics.countAttempt(len(segment), err)
+	if f.request.Priority == Live {
+		upstream.wasFast.Store(err == nil && time.Since(startTime) < slowTransferTime/2)
+	}
 	if err == nil {
 		f.relay.startUpcoming(upstream, f.request)
 	} else if errors.Is(err, feed.ErrOverloaded) && f.request.Priority == Live {

@@ -40,7 +40,7 @@ const (
 	standbyHoldTime = 30 * time.Second
 )
 
-// searchPolicy visits each upstream once. A hung one delays the next by one progress interval.
+// searchPolicy visits each upstream once. A hung one delays the next by one progress interval, unless its stream is silent too.
 var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 0, 2 * time.Second, false}
 
 // follower keeps one timeline stream open to the best of its candidates.
@@ -53,12 +53,18 @@ type follower struct {
 	// The backoff of searches lasts across streams, because each move costs a connection.
 	searchInterval time.Duration
 	nextSearchTime time.Time
+	// failedSearchTime is the start of the last search if it found no upstream, or else zero.
+	failedSearchTime time.Time
+	// hasSearchedEarly limits a fault to one search before nextSearchTime, because an overloaded stream falls silent again and again.
+	hasSearchedEarly bool
 }
 
 // streamWatch tells when a stream is stale. Each update postpones its timer, so a healthy stream causes no extra wake-up.
 type streamWatch struct {
 	staleTime atomic.Pointer[time.Time]
 	timer     *time.Timer
+	// updateTime is that of the last update, confirmed or not, or nil.
+	updateTime atomic.Pointer[time.Time]
 }
 
 func (w *streamWatch) setStaleTime(staleTime time.Time) {
@@ -131,7 +137,9 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	})
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
 	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
-		current.updateTime.Store(new(time.Now()))
+		now := time.Now()
+		current.updateTime.Store(&now)
+		watch.updateTime.Store(&now)
 		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
 			return err
 		}
@@ -163,7 +171,7 @@ func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch
 		case <-ctx.Done():
 			return
 		}
-		for wait.SleepUntil(ctx, f.nextSearchTime) == nil && watch.isStale() {
+		for f.waitForSearch(ctx, watch) == nil && watch.isStale() {
 			if f.searchUpstreams(ctx, watch) {
 				return
 			}
@@ -171,12 +179,26 @@ func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch
 	}
 }
 
+// waitForSearch ends the backoff early if the stream has fallen silent since a search failed, which is a new fault.
+func (f *follower) waitForSearch(ctx context.Context, watch *streamWatch) (err error) {
+	for err == nil && time.Now().Before(f.nextSearchTime) {
+		updateTime := watch.updateTime.Load()
+		if updateTime != nil && !f.hasSearchedEarly && !f.failedSearchTime.IsZero() && f.failedSearchTime.Sub(*updateTime) < feed.StaleAge && time.Since(*updateTime) > feed.StaleAge {
+			f.hasSearchedEarly = true
+			break
+		}
+		err = wait.Sleep(ctx, min(time.Until(f.nextSearchTime), feed.ProgressInterval))
+	}
+	return ctx.Err()
+}
+
 // searchUpstreams reports whether it found a healthy upstream while the stream stayed stale.
 func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool {
 	if time.Since(f.nextSearchTime) > searchResetTimeout {
-		f.searchInterval = 0
+		f.searchInterval, f.hasSearchedEarly = 0, false
 	}
 	candidates := f.listCandidates()
+	f.failedSearchTime = time.Now()
 	// Health checks are shared and keep their connections, so they need no budget.
 	healthy, err := runHedged(ctx, candidates, searchPolicy, rate.NewLimiter(rate.Inf, 0), func(ctx context.Context, upstream *upstream, _ func()) (*upstream, error) {
 		select {
@@ -193,7 +215,7 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 	}
 	maxInterval := maxSearchInterval
 	if isFound {
-		maxInterval = maxMoveInterval
+		maxInterval, f.failedSearchTime = maxMoveInterval, time.Time{}
 	}
 	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxInterval)
 	f.nextSearchTime = time.Now().Add(f.searchInterval/2 + rand.N(f.searchInterval/2))

@@ -144,8 +144,11 @@ func (h *hedgedRequest[T]) computeNextAttemptTime() time.Time {
 	if len(h.running) == 0 {
 		return readyTime
 	}
-	roundTrip := h.running[len(h.running)-1].getRoundTrip()
-	offset := time.Duration(h.progressOffset.Load()) + h.policy.silenceTimeout + roundTrip
+	newest, silenceTimeout := h.running[len(h.running)-1], h.policy.silenceTimeout
+	if h.policy == searchPolicy && newest.hasMissedHeartbeat() {
+		silenceTimeout = searchDelay
+	}
+	offset := time.Duration(h.progressOffset.Load()) + silenceTimeout + newest.getRoundTrip()
 	if len(h.running) == 1 {
 		offset = min(offset, max(h.policy.slowTimeout, min(h.running[0].getExpectedDuration(), h.policy.maxSlowTimeout)))
 	}
@@ -156,9 +159,9 @@ func (h *hedgedRequest[T]) computeNextAttemptTime() time.Time {
 }
 
 // isAttemptAllowed charges the budget for a hedge, except for the move from a
-// suspect upstream to one that is not: one hung shield can hold any number of fetches.
+// faulty upstream to a working one: one hung or slow shield can hold any number of fetches.
 func (h *hedgedRequest[T]) isAttemptAllowed() bool {
-	return len(h.running) == 0 || len(h.running) == 1 && h.running[0].isSuspect() && !h.queue[0].upstream.isSuspect() || h.budget.Allow()
+	return len(h.running) == 0 || len(h.running) == 1 && h.running[0].isWorseThan(h.queue[0].upstream) || h.budget.Allow()
 }
 
 func (h *hedgedRequest[T]) recordProgress() { h.progressOffset.Store(int64(time.Since(h.startTime))) }

@@ -116,6 +116,7 @@ func (r *Relay) Run(ctx context.Context) {
 				upstream.startHealthCheck()
 			}
 		}
+		r.probeSlowUpstreams(ctx, &group)
 		r.liveSegments.RemoveExpired()
 		r.replaySegments.RemoveExpired()
 		r.lookups.RemoveExpired()

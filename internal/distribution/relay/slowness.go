@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -73,14 +75,39 @@ func (r *Relay) HasUpstreamChange(now time.Time) bool {
 
 // recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer
 // while the timeline is stale, because an upstream that has lost the origin waits without saying so.
-func (r *Relay) recordSlowTransfer(upstream *upstream, priority feed.Priority) {
+func (r *Relay) recordSlowTransfer(upstream *upstream, request feed.SegmentRequest) {
 	now := time.Now()
-	if priority != Live || r.GetStatus().IsStale(now) {
+	if request.Priority != Live || r.GetStatus().IsStale(now) {
 		return
 	}
 	upstream.mutex.Lock()
 	defer upstream.mutex.Unlock()
-	upstream.slowTime = now
+	upstream.slowTime, upstream.slowRequest = now, &request
+}
+
+// probeSlowUpstreams repeats each slow transfer before it is forgotten. An edge whose viewers have left fetches only small segments, which pass a slow link.
+func (r *Relay) probeSlowUpstreams(ctx context.Context, group *sync.WaitGroup) {
+	hasRecentTransfer := slices.ContainsFunc(r.getUpstreams(), func(u *upstream) bool { return time.Since(u.getSlowTime()) < slowTransferMemory/2 })
+	if r.options.StreamFromAll || hasRecentTransfer || r.overdueLiveCount.Load() > 0 || !r.HasSlowFetches(time.Now()) {
+		return
+	}
+	for _, upstream := range r.getUpstreams() {
+		if request := upstream.takeSlowRequest(); request != nil {
+			request.Edge, request.AbandonedEdge, request.IsHedge = "", "", true
+			group.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, livePolicy.timeout)
+				defer cancel()
+				_, _ = segmentFetch{r, *request, nil}.runAttempt(ctx, upstream, func() {}) // Only its duration matters.
+			})
+		}
+	}
+}
+
+func (u *upstream) takeSlowRequest() (request *feed.SegmentRequest) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	request, u.slowRequest = u.slowRequest, nil
+	return request
 }
 
 func (u *upstream) getSlowTime() time.Time {

@@ -63,6 +63,8 @@ type upstream struct {
 	// lifetime is the Relay's. healthChecks keeps one check in flight, however many callers wait for it.
 	lifetime     context.Context
 	healthChecks singleflight.Group
+	// wasFast says that the last live fetch succeeded within half of slowTransferTime.
+	wasFast atomic.Bool
 	// prefersRanges is from the last health check that succeeded.
 	prefersRanges atomic.Bool
 	rangeSlots    rangeSlots
@@ -79,6 +81,8 @@ type upstream struct {
 	roundTrip time.Duration
 	// slowTime is when a live transfer last reached slowTransferTime.
 	slowTime time.Time
+	// slowRequest is that transfer's request until probeSlowUpstreams repeats it.
+	slowRequest *feed.SegmentRequest
 	// expectedDuration is that of a live fetch that finished before its hedge, at lostHedgeTime.
 	expectedDuration time.Duration
 	lostHedgeTime    time.Time
@@ -155,6 +159,20 @@ func (u *upstream) isSuspect() bool {
 	return u.suspect
 }
 
+// isWorseThan reports whether only u is suspect, or only u has recently been slow and overtaken. A slow upstream passes its health checks.
+func (u *upstream) isWorseThan(other *upstream) bool {
+	u.mutex.Lock()
+	isSuspect, wasOvertaken := u.suspect, time.Since(u.overtakeTime) < overtakeMemory
+	u.mutex.Unlock()
+	return !other.isSuspect() && (isSuspect || wasOvertaken && other.Tier == u.Tier && other.wasFast.Load() && time.Since(other.getSlowTime()) >= slowTransferMemory)
+}
+
+// hasMissedHeartbeat reports whether the timeline stream of u has just fallen silent.
+func (u *upstream) hasMissedHeartbeat() bool {
+	updateTime := u.updateTime.Load()
+	return updateTime != nil && time.Since(*updateTime) > feed.HeartbeatInterval && time.Since(*updateTime) < 2*feed.StaleAge
+}
+
 func (u *upstream) getRoundTrip() time.Duration {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -190,8 +208,8 @@ func (u *upstream) markSuspect(cause error) {
 	if !u.suspect {
 		u.changeTime = time.Now()
 		u.logger.Warn("upstream is suspect", "error", cause)
-		if u.isReplica && errors.Is(cause, errOvertaken) {
-			if time.Since(u.overtakeTime) < overtakeMemory {
+		if errors.Is(cause, errOvertaken) {
+			if u.isReplica && time.Since(u.overtakeTime) < overtakeMemory {
 				u.minRecoveryTime = u.changeTime.Add(slowReplicaTimeout)
 			}
 			u.overtakeTime = u.changeTime

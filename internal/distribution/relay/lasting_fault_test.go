@@ -1,8 +1,6 @@
 package relay_test
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // measureStaleTime returns how long edge needs to get a heartbeat that is sent from now on.
@@ -23,29 +20,27 @@ func measureStaleTime(edge *relay.Relay) time.Duration {
 }
 
 func TestEdgeReachesAnotherRegionSoonAfterAnOriginOutage(t *testing.T) {
-	var longestTime time.Duration
 	// The search interval has jitter, so not every outage ends early in one.
-	for outage := 10 * time.Second; outage < time.Minute && longestTime < 2*time.Second; outage += time.Second {
-		synctest.Test(t, func(t *testing.T) {
-			f, edge := startRegion(t)
-			f.stopHeartbeats()
-			time.Sleep(outage)
-			f.setLinks([]string{"edge"}, nearShields, blocked)
-			f.startHeartbeats()
-			longestTime = max(longestTime, measureStaleTime(edge))
+	for outage := 10 * time.Second; outage < time.Minute; outage += time.Second {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, edge := startRegion(t)
+				f.stopHeartbeats()
+				time.Sleep(outage)
+				f.setLinks([]string{"edge"}, nearShields, blocked)
+				f.startHeartbeats()
+				if staleTime := measureStaleTime(edge); staleTime >= 2*time.Second {
+					t.Errorf("the edge needed %v to reach a working shield, expected less than 2s", staleTime)
+				}
+			})
 		})
 	}
-	testutil.ExpectFailure(t, "shield-search-backs-off", func() error {
-		if longestTime >= 2*time.Second {
-			return fmt.Errorf("the edge needed %v to reach a working shield, expected less than 2s", longestTime)
-		}
-		return nil
-	})
 }
 
 func TestTimelineStaysCurrentWhileARegionsShieldsHang(t *testing.T) {
 	var maxAge time.Duration
-	// The heartbeat age stays below the limit in about a quarter of the attempts.
+	// The order in which the two streams search differs between attempts.
 	for attempt := 0; attempt < 50 && maxAge < loadreport.IsolationAge; attempt++ {
 		synctest.Test(t, func(t *testing.T) {
 			f, edge := startRegion(t)
@@ -58,12 +53,9 @@ func TestTimelineStaysCurrentWhileARegionsShieldsHang(t *testing.T) {
 			}
 		})
 	}
-	testutil.ExpectFailure(t, "hung-shields-isolate-edge", func() error {
-		if maxAge >= loadreport.IsolationAge {
-			return fmt.Errorf("the heartbeat age reached %v, and viewers leave at %v", maxAge, loadreport.IsolationAge)
-		}
-		return nil
-	})
+	if maxAge >= loadreport.IsolationAge {
+		t.Errorf("the heartbeat age reached %v, and viewers leave at %v", maxAge, loadreport.IsolationAge)
+	}
 }
 
 func TestEdgeWithoutViewersStillDetectsItsSlowLink(t *testing.T) {
@@ -78,11 +70,23 @@ func TestEdgeWithoutViewersStillDetectsItsSlowLink(t *testing.T) {
 			edge.PrefetchSegment(f.appendEntries(1)[0], 0)
 			time.Sleep(feedtest.SegmentDuration)
 		}
-		testutil.ExpectFailure(t, "slow-edge-returns-too-early", func() error {
-			if !edge.HasSlowFetches(time.Now()) {
-				return errors.New("HasSlowFetches is false after 14 s, although the link is still slow")
+		if !edge.HasSlowFetches(time.Now()) {
+			t.Error("HasSlowFetches is false after 14 s, although the link is still slow")
+		}
+	})
+}
+
+func TestShieldThatStaysSlowDoesNotExhaustTheHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		index := len(bitrates) - 1
+		f.network.SetLink("edge", nearShields[relay.ComputeSegmentKey(channel, index)%uint64(len(nearShields))], slowLink)
+		for range 40 {
+			entry := f.appendEntries(1)[0]
+			if err := f.fetchAndCompare(edge, entry, index, relay.Live); err != nil || time.Since(entry.SavedAt) > time.Second {
+				t.Fatalf("segment %d took %v with the error %v, expected at most 1s", entry.Sequence, time.Since(entry.SavedAt), err)
 			}
-			return nil
-		})
+			time.Sleep(1500 * time.Millisecond)
+		}
 	})
 }
