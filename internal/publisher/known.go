@@ -18,9 +18,10 @@ const maxRestartDuration = time.Minute
 // knownState is the file knownName/CHANNEL.
 type knownState struct {
 	upload.ChannelStatus
-	// Lag and SubmitTime are those of the newest record, which they outlive.
+	// Lag and the times are those of the newest record, which they outlive.
 	Lag        time.Duration `json:"lag,omitempty"`
 	SubmitTime time.Time     `json:"submit_time,omitzero"`
+	SourceTime time.Time     `json:"source_time,omitzero"`
 	lagComparison
 }
 
@@ -28,12 +29,17 @@ type knownState struct {
 func (q *channelQueue) timeRecord(stored *record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.lastRecord == nil && !stored.Entry.BeginsEncoder && stored.SubmitTime.Sub(q.known.SubmitTime).Abs() < maxRestartDuration {
+	previous := q.lastRecord
+	switch {
+	case previous != nil || stored.Entry.BeginsEncoder || q.known.SubmitTime.After(stored.SubmitTime):
+	case stored.resumesSource && !q.known.SourceTime.IsZero():
+		previous = &record{SubmitTime: q.known.SubmitTime, SourceTime: q.known.SourceTime, Lag: discardJitter(q.known.Lag, stored)}
+	case stored.SubmitTime.Sub(q.known.SubmitTime) < maxRestartDuration:
 		stored.Lag = discardJitter(q.known.Lag, stored)
 	}
-	assignSourceTime(q.lastRecord, stored)
-	if q.known.Lag, q.known.SubmitTime = stored.Lag, stored.SubmitTime; stored.Entry.IsEnd {
-		q.known.Lag = 0
+	assignSourceTime(previous, stored)
+	if q.known.Lag, q.known.SubmitTime, q.known.SourceTime = stored.Lag, stored.SubmitTime, stored.SourceTime; stored.Entry.IsEnd {
+		q.known.Lag, q.known.SourceTime = 0, time.Time{}
 	}
 }
 

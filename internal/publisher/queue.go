@@ -57,6 +57,8 @@ type channelQueue struct {
 
 	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
 	numbering numbering
+	// firstNewIndex is that of this process's first submission, until its number is checked. It is 0 if the spool held no records.
+	firstNewIndex uint64
 	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
 	refusal  upload.Outcome
 	progress channelProgress
@@ -101,6 +103,7 @@ func (p *Publisher) loadChannel(name string) error {
 		p.spoolLength += stored.fileLength
 		queue.enqueueRecord(stored)
 	}
+	queue.firstNewIndex = queue.lastIndex + 1
 	for _, serial := range damagedSerials {
 		queue.lastSerial = max(queue.lastSerial, serial)
 		queue.removeFile(serial)
@@ -264,7 +267,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 		// A late record goes first in its batch, where an outdated numbering is detected.
 		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			next.Entry.IsLate || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
+			next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()

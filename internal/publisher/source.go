@@ -19,6 +19,9 @@ const (
 // maxPeriodLength bounds the segments after which the intervals of an uneven source repeat.
 const maxPeriodLength = 16
 
+// durationTolerance is one frame, by which two encoders can differ on a segment.
+const durationTolerance = 45 * time.Millisecond
+
 // maxTakeoverDelay is the time that a takeover needs beyond 1.5 target durations.
 const maxTakeoverDelay = 1500 * time.Millisecond
 
@@ -29,6 +32,7 @@ func assignSourceTime(previous, next *record) {
 		return
 	}
 	delay := max(0, next.SubmitTime.Sub(previous.SourceTime)-next.Entry.Duration)
+	next.IsShort = next.Entry.Duration < previous.Entry.Duration-2*durationTolerance
 	// No lease outlasts such a silence.
 	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > max(next.Entry.Duration, next.Entry.TargetDuration)*3/2+maxTakeoverDelay
 	switch {

@@ -49,10 +49,12 @@ type record struct {
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
-	// SubmitTime is when the source had the segments. assignSourceTime sets the other three.
+	// SubmitTime is when the source had the segments. assignSourceTime sets the other four.
 	SubmitTime time.Time `json:"submit_time,omitzero"`
 	SourceTime time.Time `json:"source_time,omitzero"`
 	IsInBurst  bool      `json:"in_burst,omitempty"`
+	// IsShort says that the segment is clearly shorter than its predecessor, as the last of a stream is.
+	IsShort bool `json:"short,omitempty"`
 	// Lag is how far the encoder has fallen behind its source without a pause.
 	Lag time.Duration `json:"lag,omitempty"`
 	// UnspooledCount counts the queued records without a file that directly precede the record.
@@ -61,8 +63,9 @@ type record struct {
 	RemovedIndex uint64 `json:"removed_index,omitempty"`
 
 	// serial names the record's file, if it has one.
-	serial     uint64
-	fileLength int64
+	serial        uint64
+	fileLength    int64
+	resumesSource bool
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.

@@ -25,6 +25,16 @@ type channelProgress struct {
 	pollTime     time.Time
 	// minCommitTime is the start of the last poll that did not show lastSequence, or zero.
 	minCommitTime time.Time
+	// maxSourceTime is the earliest upper bound of that entry's source time that a poll has given, or zero.
+	maxSourceTime time.Time
+}
+
+// limitSourceTime returns the source time of the newest entry. A replica that has restarted may understate its age.
+func (p *channelProgress) limitSourceTime(requestTime time.Time, age time.Duration) time.Time {
+	if bound := time.Now().Add(-age); p.maxSourceTime.IsZero() || bound.Before(p.maxSourceTime) {
+		p.maxSourceTime = bound
+	}
+	return selectEarliest(requestTime.Add(-age), p.maxSourceTime)
 }
 
 func (p *channelProgress) recordPoll(startTime time.Time, lastSequence uint64) {
@@ -32,6 +42,9 @@ func (p *channelProgress) recordPoll(startTime time.Time, lastSequence uint64) {
 		p.minCommitTime = p.pollTime
 	} else if lastSequence < p.lastSequence {
 		p.minCommitTime = time.Time{}
+	}
+	if lastSequence != p.lastSequence {
+		p.maxSourceTime = time.Time{}
 	}
 	p.lastSequence, p.pollTime = lastSequence, startTime
 }
@@ -117,14 +130,14 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 	canUpload = lease == nil || q.getKnownStatus().LastSequence > reply.LastSequence
 	switch {
 	case lease != nil:
-		coveredTime = reply.requestTime.Add(-lease.SourceAge)
+		coveredTime = q.progress.limitSourceTime(reply.requestTime, lease.SourceAge)
 		unverifiedLag = q.compareLag(coveredTime, reply.End, records[0].Entry.TargetDuration)
 	case q.refusal == upload.ChannelBusy:
 		coveredTime, lease = q.progress.minCommitTime, &upload.Lease{Remaining: upload.MaxDuration}
 	default:
 		return true, nil
 	}
-	if coveredCount := countCoveredRecords(records, coveredTime, unverifiedLag, lease.HasEnded); coveredCount > 0 {
+	if coveredCount := countCoveredRecords(records, coveredTime, unverifiedLag, lease); coveredCount > 0 {
 		for _, covered := range records[:coveredCount] {
 			q.discardRecord(covered, reasonCovered)
 		}
@@ -145,21 +158,29 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 }
 
 // countCoveredRecords returns the length of the prefix of records whose content another publisher has saved.
-func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag time.Duration, hasEnded bool) int {
+func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag time.Duration, lease *upload.Lease) (count int) {
 	for index, stored := range records {
 		next := findFirstTimely(records[index+1:])
-		isLastSegment := next == nil || next.Entry.IsEnd
-		switch excess := getLatestSourceTime(stored, next, unverifiedLag).Sub(coveredTime); {
+		excess, target := getLatestSourceTime(stored, next, unverifiedLag).Sub(coveredTime), stored.Entry.TargetDuration
+		isLastSegment := !stored.Entry.IsLate && !stored.Entry.IsEnd && (next == nil || next.Entry.IsEnd)
+		switch {
 		case stored.IsPinned:
-			return index
-		case stored.Entry.IsLate, excess <= 0, hasEnded && stored.Entry.IsEnd:
-		// The one segment that a takeover repeats must not start an ended stream again.
-		case hasEnded && isLastSegment && !stored.Entry.Discontinuity && excess < stored.Entry.TargetDuration:
-		default:
-			return index
+			return count
+		case stored.Entry.IsLate, excess <= 0, lease.HasEnded && stored.Entry.IsEnd:
+			if count == index {
+				count++
+			}
+		// No burst follows the last segment of a stream, so only its cadence shows that it is old.
+		case lease.HasEnded && isLastSegment && excess >= target && stored.SourceTime.Sub(coveredTime).Abs() < target:
+			count = index + 1
+		case stored.Entry.Discontinuity || excess >= target:
+			return count
+		// The one segment that a takeover repeats must not start an ended stream again. A short one is known by its duration.
+		case isLastSegment && (lease.HasEnded || lease.Remaining == 0 && stored.IsShort && (stored.Entry.Duration-lease.Duration).Abs() <= durationTolerance):
+			count = index + 1
 		}
 	}
-	return len(records)
+	return count
 }
 
 // findFirstTimely returns the first record that is not late, or nil.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -363,4 +364,76 @@ func TestSlowSourceClockIsNoLag(t *testing.T) {
 		}
 		previous = next
 	}
+}
+
+func TestBacklogThatAnEncoderRetriesAfterARestartIsCovered(t *testing.T) {
+	for _, backlog := range [][]string{{"a1", "a2", "a3"}, {"a1"}} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			a.submitLabels("a0")
+			a.stop()
+			saved := []string{"b1", "b2", "b3"}[:len(backlog)]
+			b.submitLabels(append(saved, "end")...)
+			a = a.restartAfter(time.Minute)
+			first := newLiveSubmission(backlog[0])
+			first.ResumesSource = true
+			testutil.RequireValue(a.Submit(origin.Context(), first))
+			a.submitBurst(backlog[1:]...)
+			origin.requireLabels("a0 " + strings.Join(saved, " ") + " end")
+		})
+	}
+}
+
+func TestShortLastSegmentIsNotRepeated(t *testing.T) {
+	submitStream := func(p *simulatedPublisher, name string) {
+		p.submitLabels(name+"0", name+"1")
+		p.submitBurst(name + "2")
+		last := newLiveSubmission(name + "3")
+		last.Duration = 400 * time.Millisecond
+		time.Sleep(last.Duration)
+		testutil.RequireValue(p.Submit(p.link.Context(), last))
+		time.Sleep(12 * time.Second)
+		p.submitLabels("end")
+	}
+	for _, isCut := range []bool{false, true} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			b.setLinkCut(isCut)
+			go submitStream(a, "a")
+			time.Sleep(800 * time.Millisecond)
+			submitStream(b, "b")
+			b.setLinkCut(false)
+			origin.requireLabels("a0 a1 a2 a3 end")
+		})
+	}
+}
+
+func TestOlderCopyOfTheSpoolLosesNoNewSegment(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		a.setLinkCut(true)
+		a.submitLabels("a1")
+		directory := origin.TempDir()
+		testutil.RequireSuccess(origin, os.CopyFS(directory, os.DirFS(a.options.SpoolDirectory)))
+		a.setLinkCut(false)
+		a.submitLabels("a2", "a3")
+		a.stop()
+		origin.startPublisher(directory, 0).submitBurst("a4", "", "a6")
+		origin.requireLabels("a0 a1 a2 a3 a4 gap a6")
+	})
+}
+
+func TestStandbyIgnoresASaveTimeThatAdvances(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		b.submitBurst("b1")
+		b.setLinkCut(true)
+		time.Sleep(segmentDuration)
+		b.submitLabels("b2", "b3")
+		// The replica that answers has restarted, and never hears the clock of the one that has saved a0.
+		origin.runLocked(func() {
+			channel := origin.state.Channels["match"]
+			channel.LastUpload.SavedUnixNanos, channel.SaveClocks[0] = getReplicaTime(3).UnixNano(), origin.state.Clock
+		})
+		b.setLinkCut(false)
+		origin.requireLabels("a0 b1 b2 b3")
+	})
 }

@@ -17,6 +17,8 @@ type Submission struct {
 	Container      media.Container
 	// Discontinuity marks a timestamp or encoding change since the previous submission.
 	Discontinuity bool
+	// ResumesSource says that the encoder is that of the previous process, and may be retrying what that one has missed.
+	ResumesSource bool `json:"-"`
 	// HoldDuration is how long the source held the complete segments, which is no part of its cadence.
 	HoldDuration time.Duration
 	// Renditions is in ascending order of Bitrate. The publisher computes Length and Digest.
@@ -50,7 +52,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
-	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration)}, nil
+	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), resumesSource: s.ResumesSource}, nil
 }
 
 func markGap(rendition *media.Rendition) {

@@ -32,6 +32,12 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
 	oldest := batch[0]
+	// An older copy of the spool would give new submissions the numbers that were saved since.
+	if oldest.Index == q.firstNewIndex && !oldest.IsPinned {
+		if q.firstNewIndex = 0; q.getSavedIndex() >= oldest.Index {
+			q.clearNumbering()
+		}
+	}
 	isNumbered := oldest.IsPinned || q.numbering.hasIndex(oldest.Index)
 	if !isNumbered && oldest.Entry.IsLate {
 		q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")

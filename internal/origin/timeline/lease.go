@@ -39,8 +39,14 @@ func (s *State) GetLease(name string, getTime func(replicaID uint64) time.Time) 
 	if count := len(channel.SaveClocks); count > 0 {
 		saveAge = max(saveAge, s.Clock-channel.SaveClocks[count-1])
 	}
-	return &upload.Lease{
+	lease := &upload.Lease{
 		PublisherID: channel.PublisherID, Remaining: max(0, channel.LeaseEnd-s.Clock), HasEnded: last.IsEnd,
 		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge,
 	}
+	for _, entry := range channel.ListEntries(channel.LastSequence-1, 2) {
+		if !entry.IsEnd {
+			lease.Duration = entry.Duration
+		}
+	}
+	return lease
 }

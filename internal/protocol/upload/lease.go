@@ -23,6 +23,8 @@ type Lease struct {
 	SourceUnixNanos int64 `json:"source_unix_nanos,string"`
 	// SourceAge is the entry's Source.Age plus the time since its proposal.
 	SourceAge time.Duration `json:"source_age"`
+	// Duration is that of the entry, or of its predecessor if it ends a stream. It is 0 if that has expired.
+	Duration time.Duration `json:"duration,omitempty"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
 }
