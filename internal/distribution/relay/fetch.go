@@ -88,6 +88,7 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 		}
 	})
 	defer slowTimer.Stop()
+	upstream.cancelProbe(f.request)
 	startTime := time.Now()
 	segment, err := upstream.fetchSegment(ctx, f.request, func(progress feed.Progress) {
 		if progress.IsWaiting {

@@ -138,7 +138,8 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
 	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
 		now := time.Now()
-		current.updateTime.Store(&now)
+		previousTime := current.updateTime.Swap(&now)
+		current.wasPunctual.Store(previousTime != nil && now.Sub(*previousTime) < feed.HeartbeatInterval+feed.ProgressInterval)
 		watch.updateTime.Store(&now)
 		if err := f.relay.applyUpdate(update, isFirst && update.TimelineID != known.TimelineID); err != nil {
 			return err

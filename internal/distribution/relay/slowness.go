@@ -87,8 +87,7 @@ func (r *Relay) recordSlowTransfer(upstream *upstream, request feed.SegmentReque
 
 // probeSlowUpstreams repeats each slow transfer before it is forgotten. An edge whose viewers have left fetches only small segments, which pass a slow link.
 func (r *Relay) probeSlowUpstreams(ctx context.Context, group *sync.WaitGroup) {
-	hasRecentTransfer := slices.ContainsFunc(r.getUpstreams(), func(u *upstream) bool { return time.Since(u.getSlowTime()) < slowTransferMemory/2 })
-	if r.options.StreamFromAll || hasRecentTransfer || r.overdueLiveCount.Load() > 0 || !r.HasSlowFetches(time.Now()) {
+	if r.options.StreamFromAll || r.overdueLiveCount.Load() > 0 || !r.HasSlowFetches(time.Now()) {
 		return
 	}
 	for _, upstream := range r.getUpstreams() {
@@ -103,10 +102,21 @@ func (r *Relay) probeSlowUpstreams(ctx context.Context, group *sync.WaitGroup) {
 	}
 }
 
+// cancelProbe lets an ordinary transfer replace the probe, if its length is comparable.
+func (u *upstream) cancelProbe(request feed.SegmentRequest) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.slowRequest != nil && request.Priority == Live && request.Length >= u.slowRequest.Length*3/4 {
+		u.slowRequest = nil
+	}
+}
+
 func (u *upstream) takeSlowRequest() (request *feed.SegmentRequest) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	request, u.slowRequest = u.slowRequest, nil
+	if time.Since(u.slowTime) >= slowTransferMemory/2 {
+		request, u.slowRequest = u.slowRequest, nil
+	}
 	return request
 }
 

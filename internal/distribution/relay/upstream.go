@@ -57,6 +57,8 @@ type upstream struct {
 	retryTime atomic.Pointer[time.Time]
 	// updateTime is when the upstream last sent a timeline update or heartbeat, or nil.
 	updateTime atomic.Pointer[time.Time]
+	// wasPunctual says that the last update followed its predecessor in time.
+	wasPunctual atomic.Bool
 	Upstream
 	client *feed.Client
 	logger *slog.Logger
@@ -167,10 +169,10 @@ func (u *upstream) isWorseThan(other *upstream) bool {
 	return !other.isSuspect() && (isSuspect || wasOvertaken && other.Tier == u.Tier && other.wasFast.Load() && time.Since(other.getSlowTime()) >= slowTransferMemory)
 }
 
-// hasMissedHeartbeat reports whether the timeline stream of u has just fallen silent.
+// hasMissedHeartbeat reports whether the timeline stream of u has just fallen silent. An overloaded one is late every time.
 func (u *upstream) hasMissedHeartbeat() bool {
 	updateTime := u.updateTime.Load()
-	return updateTime != nil && time.Since(*updateTime) > feed.HeartbeatInterval && time.Since(*updateTime) < 2*feed.StaleAge
+	return u.wasPunctual.Load() && time.Since(*updateTime) > feed.HeartbeatInterval && time.Since(*updateTime) < 2*feed.StaleAge
 }
 
 func (u *upstream) getRoundTrip() time.Duration {
