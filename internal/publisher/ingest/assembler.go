@@ -102,7 +102,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 		a.burstTime = now
 	}
 	queue.recordUpload(segment)
-	if !queue.addText(now, segment.text) {
+	if !queue.addText(cmp.Or(segment.listing.restoredTime, now), segment.text) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}
 	a.textQueues[segment.track] = queue
@@ -181,7 +181,8 @@ func (a *assembler) getPromotionTime() (time.Time, bool) {
 		return time.Time{}, false
 	}
 	oldest := a.aligner.audioQueue[0]
-	expectsVideo := a.aligner.hasRecentVideo(oldest.arrivalTime) || a.getLadder().hasAudioTrack(oldest.track)
+	expectsVideo := a.aligner.hasRecentVideo(oldest.arrivalTime) || a.getLadder().hasAudioTrack(oldest.track) ||
+		!oldest.restoredTime.IsZero() && a.lastHeader != nil && a.lastHeader.Renditions[0].AudioGroup != ""
 	return oldest.arrivalTime.Add(videoTimeout), !expectsVideo
 }
 
@@ -277,6 +278,8 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		a.submitSlot(pending, tracks, max(holdDuration, pending.restoredAge, pending.measureRestoredAge(now)))
 		if a.lastSlot = pending; pending.isLast && a.aligner.findNextSlot(pending) == nil {
 			a.submitRemainders(now, nil)
+			// A later call would take the playlists of a restarted encoder for this one's.
+			pending.isLast = false
 		}
 		a.aligner.distributeAudio(now, a.getPartDuration())
 	}

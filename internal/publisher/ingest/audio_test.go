@@ -161,3 +161,16 @@ func TestEachAdvertisementKeepsItsOwnAudio(t *testing.T) {
 		}
 	}
 }
+
+func TestDeclaredHighEfficiencyAACIsKept(t *testing.T) {
+	for declared, expected := range map[string]string{"mp4a.40.5": "mp4a.40.5", "mp4a.40.29": "mp4a.40.29", "ac-3": "mp4a.40.2"} {
+		runScheduled(t, declared, func(t *testing.T, source *encoder) {
+			uploads := scheduleBroadcast(t, cutPeriod("p", 0, 16), testTrack{name: "v"}, testTrack{name: "a"})
+			uploads[0].body = bytes.Replace(uploads[0].body, []byte("BANDWIDTH"), []byte(`CODECS="avc1.64001f,`+declared+`",BANDWIDTH`), 1)
+			source.pushUploads(uploads)
+			if codecs := source.sink.listSubmissions()[0].Tracks[0].Codecs; codecs != expected {
+				t.Errorf("the audio track has the format %q, expected %q", codecs, expected)
+			}
+		})
+	}
+}

@@ -57,3 +57,22 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 	segment.skipped, part.followsDowntime = skipped, true
 	s.passed[segment.track] = passedTrack{sequence: missed.NextSequence - 1, end: end, duration: part.duration}
 }
+
+// discardRestoredTracks removes restored audio and cues that wait for their video, if segment shows that their encoder has restarted instead.
+func (s *switcher) discardRestoredTracks(now time.Time, segment *parsedSegment) {
+	listed := segment.listing
+	if !listed.restoredTime.IsZero() {
+		s.restoredTime = listed.restoredTime
+		return
+	}
+	isNewProcess := segment.clock.beginsStream && !segment.hasSavedProgress && now.Sub(s.restoredTime) > listed.start+listed.duration
+	if s.restoredTime.IsZero() || !s.leadTime.IsZero() || !isNewProcess {
+		return
+	}
+	s.assembler.aligner.discardAudio(func(queuedAudio) bool { return true })
+	s.assembler.discardCues(now)
+	clear(s.assembler.textQueues)
+	clear(s.runs)
+	clear(s.passed)
+	s.restoredTime, s.earlyAudio = time.Time{}, nil
+}

@@ -103,3 +103,14 @@ func TestRetryAfterEndListIsDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioThatEndsEarlyAddsNoEntry(t *testing.T) {
+	runScheduled(t, "restarted encoder", func(t *testing.T, source *encoder) {
+		for range 2 {
+			video, audio := testTrack{name: "v", isEnded: true}, testTrack{name: "a", isEnded: true}
+			source.putFile("master.m3u8", formatMultivariant(video, audio))
+			source.pushUploads(video.scheduleUploads(t, cutPeriod("p", 0, 48)), audio.scheduleUploads(t, cutPeriod("p", 0, 40)))
+		}
+		source.checkLabels("|p0 p1 p2 |p0 p1 p2", "v", "a")
+	})
+}

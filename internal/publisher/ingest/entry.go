@@ -100,7 +100,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 			saved := a.lastHeader.Renditions[index]
 			current.Codecs, current.Width, current.Height, current.frameRate = saved.Codecs, saved.Width, saved.Height, saved.FrameRate
 		}
-		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, cmp.Or(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
+		rendition.Bitrate, rendition.Codecs, rendition.FrameRate = listed.Bitrate, mergeCodecs(current.Codecs, listed.Codecs), cmp.Or(listed.FrameRate, current.frameRate)
 		rendition.Width, rendition.Height = cmp.Or(current.Width, listed.Width), cmp.Or(current.Height, listed.Height)
 		rendition.AudioGroup, rendition.Attributes = listed.AudioGroup, listed.Attributes
 	}
@@ -199,7 +199,7 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 		}
 		track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs
 		if track.Kind == media.TrackAudio {
-			track.Codecs = cmp.Or(track.Codecs, tracks.findAudioCodec(track.Group))
+			track.Codecs = mergeCodecs(track.Codecs, tracks.findAudioCodec(track.Group))
 		}
 	case queue != nil:
 		segment, track.InitLength = queue.takeSegment(source)

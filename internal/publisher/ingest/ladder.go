@@ -124,6 +124,18 @@ func (l ladder) findAudioCodec(group string) string {
 	return ""
 }
 
+// mergeCodecs prefers the measured formats. The exception is HE-AAC, whose headers can name only its AAC-LC core.
+func mergeCodecs(measured, declared string) string {
+	const lowComplexity = "mp4a.40.2"
+	codecs, declaredCodecs := strings.Split(measured, ","), strings.Split(strings.ToLower(strings.ReplaceAll(declared, " ", "")), ",")
+	for _, highEfficiency := range []string{"mp4a.40.29", "mp4a.40.5"} {
+		if index := slices.Index(codecs, lowComplexity); index >= 0 && slices.Contains(declaredCodecs, highEfficiency) && !slices.Contains(declaredCodecs, lowComplexity) {
+			codecs[index] = highEfficiency
+		}
+	}
+	return cmp.Or(strings.Join(codecs, ","), declared)
+}
+
 // hasSameTracks reports whether two ladders differ at most in statistics and descriptions.
 func (l ladder) hasSameTracks(other ladder) bool {
 	return len(l.Variants) == len(other.Variants) && !slices.ContainsFunc(l.Variants, func(v variant) bool { return !other.hasVariant(v.Track) }) &&

@@ -119,3 +119,21 @@ func TestWaitingSegmentIsSavedIfItsEncoderCrashes(t *testing.T) {
 		source.checkLabels("|p0 p1 |p2", "v")
 	})
 }
+
+func TestRestoredAudioAndCuesAreNotMixedIntoARestartedEncoder(t *testing.T) {
+	runRestarts(t, func(t *testing.T, source *encoder, fault string, isEncrypted bool) {
+		schedule := func(prefix string, delay time.Duration) []timedUpload {
+			return scheduleBroadcast(t, cutPeriod(prefix, 0, 80), testTrack{name: "a", delay: delay, isEncrypted: isEncrypted},
+				testTrack{name: "s", delay: delay}, testTrack{name: "v", delay: delay + 4*tick, isEncrypted: isEncrypted})
+		}
+		source.pushUploads(addDowntime(schedule("p", 0), fault, 50*tick, time.Hour), schedule("q", 5*roundDuration))
+		source.checkLabels("|p0 p1 |q0 q1 q2 q3 q4", "v", "a", "s")
+	})
+}
+
+func TestShutdownWaitsForTheAudioOfASegment(t *testing.T) {
+	runScheduled(t, "audio after video", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"}, testTrack{name: "a", delay: 2 * tick}), []timedUpload{{offset: 33 * tick, path: "restart"}})
+		source.checkLabels("|p0 p1 |p2", "v", "a")
+	})
+}

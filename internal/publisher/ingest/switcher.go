@@ -44,6 +44,8 @@ type switcher struct {
 	// leadTrack and leadTime are the track and arrival of the last segment that kept the channel on air.
 	leadTrack string
 	leadTime  time.Time
+	// restoredTime is the original arrival of the last restored upload, until discardRestoredTracks has removed it.
+	restoredTime time.Time
 	// takeoverCount counts the changes to an encoder that was already running.
 	takeoverCount int
 	// resumeTime is when the publisher last continued after a pause while another encoder stood by.
@@ -71,6 +73,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	s.dropHeld(func(held heldSegment) bool {
 		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
 	})
+	s.discardRestoredTracks(now, parsed)
 	if parsed.text != nil {
 		s.addText(now, parsed)
 		return
