@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -28,6 +29,10 @@ func (c *channel) recordEndList(file upload, parsed mediaPlaylist, isOutdated bo
 			return errors.New("this spool has no record of the stream: upload its multivariant playlist before EXT-X-ENDLIST")
 		}
 		c.assembler.lastHeader = c.assembler.newLadderHeader(tracks)
+	}
+	// An operator need not know which encoder is on air. The next playlist of that one cancels the end.
+	if active := c.assembler.activeLadder; len(parsed.segments) == 0 && !active.isEmpty() && !active.hasVariant(file.path) {
+		file.path = cmp.Or(c.switcher.leadTrack, active.Variants[0].Track)
 	}
 	c.endedTracks[file.path], c.catalog.hasUnsavedState = file.arrivalTime, true
 	evictOldest(c.endedTracks, 2*maxTrackCount, func(arrivalTime time.Time) time.Time { return arrivalTime })

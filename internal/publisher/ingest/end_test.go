@@ -114,3 +114,14 @@ func TestAudioThatEndsEarlyAddsNoEntry(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 |p0 p1 p2", "v", "a")
 	})
 }
+
+func TestOperatorEndsAStreamAfterATakeover(t *testing.T) {
+	for offset, endCount := range map[time.Duration]int{6*roundDuration + 8*tick: 0, 12 * roundDuration: 1} {
+		runScheduled(t, offset, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "v"}), scheduleBroadcast(t, cutPeriod("q", 0, 128), testTrack{name: "v", directory: "backup/", delay: tick}),
+				[]timedUpload{{offset, "v/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n")}})
+			time.Sleep(2 * DefaultEndDelay)
+			source.checkEndCount(endCount)
+		})
+	}
+}
