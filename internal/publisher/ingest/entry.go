@@ -112,6 +112,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	for _, listed := range tracks.Alternates {
 		a.appendTrack(pending, tracks, listed, submission)
 	}
+	submission.ResumesSource = a.entryCount == 1 && a.catalog.findSavedPosition(tracks) != nil
 	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
 	a.lastHeader = newGapSubmission(submission)
 	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder

@@ -139,14 +139,16 @@ func (c *catalog) restoreOffset(track string, clock *playlistClock) {
 	}
 }
 
-// findSavedPosition returns the end of the previous process's last entry of tracks, or nil.
-func (c *catalog) findSavedPosition(tracks ladder) *timelinePosition {
+// findSavedPosition returns the end of the previous process's last entry of tracks, or nil if one of them has begun anew.
+func (c *catalog) findSavedPosition(tracks ladder) (position *timelinePosition) {
 	for _, listed := range tracks.Variants {
-		if position := c.savedProgress[listed.Track].Timeline; position != nil {
-			return position
+		saved, isContinued := c.savedProgress[listed.Track]
+		if !isContinued {
+			return nil
 		}
+		position = cmp.Or(position, saved.Timeline)
 	}
-	return nil
+	return position
 }
 
 // resumeTimeline prepares for first, this process's first slot, what the previous process's last entry has deferred.

@@ -32,6 +32,9 @@ func TestSegmentsSkippedDuringDowntimeBecomeGaps(t *testing.T) {
 			if source.checkLabels(fmt.Sprint("|p0 p1 |", strings.Repeat("- ", skippedCount), "p", 2+skippedCount), "v", "a"); t.Failed() {
 				return
 			}
+			if !source.sink.listSubmissions()[2].ResumesSource {
+				t.Error("the first gap does not resume its source")
+			}
 			if gap := source.sink.listSubmissions()[1+skippedCount]; gap.Tags != "#EXT-X-CUE-IN\n" || gap.Duration != roundDuration || gap.HoldDuration < roundDuration-tick {
 				t.Errorf("the last gap has the tags %q, the duration %v and the age %v, expected those of its segment", gap.Tags, gap.Duration, gap.HoldDuration)
 			}
@@ -44,7 +47,9 @@ func TestEncoderThatRestartsDuringDowntimeGetsNoGaps(t *testing.T) {
 		// The second process repeats the bytes of the first.
 		later := testTrack{name: "v", delay: 5 * roundDuration, isEncrypted: isEncrypted}.scheduleUploads(t, cutPeriod("p", 0, 64))
 		source.pushUploads(addDowntime(append(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", isEncrypted: isEncrypted}), later...), fault, 5*roundDuration, 7*roundDuration))
-		source.checkLabels("|p0 p1 p2 p3 |p1 p2 p3", "v")
+		if source.checkLabels("|p0 p1 p2 p3 |p1 p2 p3", "v"); !t.Failed() && source.sink.listSubmissions()[4].ResumesSource {
+			t.Error("the restarted encoder resumes the source")
+		}
 	})
 }
 
