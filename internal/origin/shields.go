@@ -16,7 +16,7 @@ const (
 	// shieldQueryTimeout covers a handshake and a request between continents.
 	shieldQueryTimeout = time.Second
 	// maxShieldReplyLength fits feed.MaxChannelCount channels with all their tracks.
-	maxShieldReplyLength = 8 << 20
+	maxShieldReplyLength = 64 << 20
 )
 
 // QueryShields implements replica.Host. It also asks the steering nodes, because every shield that answers may be behind them.

@@ -57,6 +57,9 @@ type channelQueue struct {
 
 	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
 	numbering numbering
+	// savedNumbering is the numbering of the acknowledged indexes up to savedIndex. Their late records need it after a takeover.
+	savedNumbering numbering
+	savedIndex     uint64
 	// firstNewIndex is that of this process's first submission, until its number is checked. It is 0 if the spool held no records.
 	firstNewIndex uint64
 	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
@@ -98,7 +101,8 @@ func (p *Publisher) loadChannel(name string) error {
 	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
 		return err
 	}
-	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.getSavedIndex())
+	queue.savedNumbering, queue.savedIndex = queue.numbering, queue.getSavedIndex()
+	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.savedIndex)
 	for _, stored := range records {
 		p.spoolLength += stored.fileLength
 		queue.enqueueRecord(stored)
@@ -267,7 +271,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 		// A late record goes first in its batch, where an outdated numbering is detected.
 		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
+			q.followsTakeover(batch[0]) || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()

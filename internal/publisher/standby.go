@@ -139,6 +139,9 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 	}
 	if coveredCount := countCoveredRecords(records, coveredTime, unverifiedLag, lease); coveredCount > 0 {
 		for _, covered := range records[:coveredCount] {
+			if q.followsTakeover(covered) {
+				break
+			}
 			q.discardRecord(covered, reasonCovered)
 		}
 		return false, nil

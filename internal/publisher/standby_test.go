@@ -437,3 +437,18 @@ func TestStandbyIgnoresASaveTimeThatAdvances(t *testing.T) {
 		origin.requireLabels("a0 b1 b2 b3")
 	})
 }
+
+func TestLateSegmentFillsItsGapAfterATakeover(t *testing.T) {
+	for _, backlog := range [][]string{nil, {"a1"}} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			index := testutil.RequireValue(a.Submit(origin.Context(), newLiveSubmission("")))
+			time.Sleep(segmentDuration)
+			a.setLinkCut(true)
+			a.submitBurst(backlog...)
+			testutil.RequireSuccess(origin, a.SubmitLate(origin.Context(), index, newLiveSubmission("a0")))
+			b.submitLabels("b1", "b2", "b3")
+			a.setLinkCut(false)
+			origin.requireLabels("gap b1 b2 b3 a0")
+		})
+	}
+}

@@ -38,12 +38,12 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 			q.clearNumbering()
 		}
 	}
-	isNumbered := oldest.IsPinned || q.numbering.hasIndex(oldest.Index)
+	isNumbered := oldest.IsPinned || q.numbering.hasIndex(oldest.Index) || q.followsTakeover(oldest)
 	if !isNumbered && oldest.Entry.IsLate {
 		q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
 		return nil
 	}
-	if !isNumbered || q.refusal != "" {
+	if !isNumbered || q.refusal != "" && !q.followsTakeover(oldest) {
 		return q.pollChannel(ctx)
 	}
 	startTime := time.Now()
@@ -59,6 +59,9 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
 		q.removeOldest()
+		if !saved.Entry.IsLate {
+			q.savedNumbering, q.savedIndex = q.numbering, saved.Index
+		}
 	}
 	if result.Outcome != upload.TooManyChannels {
 		q.refusalDelay = 0
@@ -103,10 +106,18 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 	return entries, result, err
 }
 
+// followsTakeover reports whether stored is a late record whose entry was saved under an earlier numbering.
+func (q *channelQueue) followsTakeover(stored *record) bool {
+	return stored.Entry.IsLate && !q.numbering.hasIndex(stored.Index) && q.savedNumbering.hasIndex(stored.Index) && stored.Index <= q.savedIndex
+}
+
 func (q *channelQueue) assignSequence(stored *record) {
-	sequence := stored.Index
+	sequence, current := stored.Index, q.numbering
+	if q.followsTakeover(stored) {
+		current = q.savedNumbering
+	}
 	if !stored.IsPinned {
-		sequence = q.numbering.FirstSequence + stored.Index - q.numbering.FirstIndex
+		sequence = current.FirstSequence + stored.Index - current.FirstIndex
 	}
 	if sequence != stored.Entry.Sequence {
 		stored.Entry.Sequence, stored.uploadStart = sequence, time.Time{}

@@ -299,6 +299,8 @@ type channelWindow struct {
 	revisionCount uint64
 	// dateRanges holds entries that precede records and have a date range, in ascending order.
 	dateRanges []Record
+	// discontinuities is the result of ListDiscontinuities.
+	discontinuities []uint64
 	// position is the highest position of any record.
 	position uint64
 	// streamEnds holds the latest entries that ended a stream in ascending order, even after they have left records.
@@ -329,12 +331,14 @@ func (c *channelWindow) insertRecord(record Record) bool {
 			return false
 		}
 	case index == len(c.entries):
+		c.addDiscontinuities(record.Entry)
 		c.removeRecords(max(0, len(c.records)+1-WindowLength))
 		c.records = append(c.records, c.addDueTime(record))
 	default:
 		// More than WindowLength entries were missed: the old ones are no longer contiguous.
 		c.advanceEpoch()
 		c.removeRecords(len(c.records))
+		c.discontinuities = nil
 		c.records = append(c.records, c.addDueTime(record))
 	}
 	if record.Entry.Revision == LostRevision {

@@ -21,7 +21,10 @@ func (r *Relay) getChannelEnds() upload.ShieldStatus {
 	defer r.applyMutex.Unlock()
 	status, channels := r.window.GetStatus(), make(map[string]upload.ChannelStatus)
 	for _, channel := range r.window.ListChannels() {
-		channels[channel] = upload.NewChannelStatus(status.TimelineID, r.window.ListRecent(channel), r.window.GetStreamEndSequence(channel))
+		recent := r.window.ListRecent(channel)
+		end := upload.NewChannelStatus(status.TimelineID, recent, r.window.GetStreamEndSequence(channel))
+		end.Outline = upload.NewOutline(recent[len(recent)-1], r.window.ListDiscontinuities(channel))
+		channels[channel] = end
 	}
 	return upload.ShieldStatus{Position: status.Position, Channels: channels}
 }

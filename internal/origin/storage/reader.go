@@ -45,7 +45,7 @@ func (s *Segments) OpenSegment(digest media.Digest, onDamage func()) (*SegmentRe
 
 // classifyError separates damage from failures that say nothing about the file, such as a lack of descriptors.
 func (r *SegmentReader) classifyError(err error) error {
-	if disk.IsDamaged(err) || errors.Is(err, ErrDamaged) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	if disk.IsDamaged(err) || errors.Is(err, os.ErrPermission) || errors.Is(err, ErrDamaged) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		r.onDamage()
 		return fmt.Errorf("read segment %s: %w", r.digest, ErrDamaged)
 	}

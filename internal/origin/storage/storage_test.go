@@ -180,3 +180,11 @@ func TestFileWithACorruptInodeIsReplacedUnderAnotherName(t *testing.T) {
 	testutil.RequireSuccess(t, os.Remove(corruptPath))
 	useStorage(t, options, requireReadable)
 }
+
+func TestUnreadableSegmentFileIsDamaged(t *testing.T) {
+	isReported := false
+	reader := &SegmentReader{onDamage: func() { isReported = true }}
+	if err := reader.classifyError(&os.PathError{Op: "open", Err: syscall.EACCES}); !errors.Is(err, ErrDamaged) || !isReported {
+		t.Errorf("expected a reported ErrDamaged, got %v", err)
+	}
+}

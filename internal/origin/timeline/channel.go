@@ -47,9 +47,28 @@ type Channel struct {
 	PublisherFirstSequence uint64
 	LeaseEnd               time.Duration
 	LastUpload             LastUpload
+	// EarlierPublishers holds up to maxEarlierPublisherCount predecessors. It is replaced, never modified.
+	EarlierPublishers []PublisherRange
 
 	// Omissions is that of the newest upload.
 	Omissions []string
+}
+
+const maxEarlierPublisherCount = 8
+
+// PublisherRange says that one publisher has saved the entries in [FirstSequence, NextSequence).
+type PublisherRange struct{ PublisherID, FirstSequence, NextSequence uint64 }
+
+// isOwnedBy reports whether the publisher of request has saved its sequence number.
+func (c *Channel) isOwnedBy(request *upload.Entry) bool {
+	return request.PublisherID == c.PublisherID && request.Sequence >= c.PublisherFirstSequence
+}
+
+// wasOwnedBy is isOwnedBy for a late request whose publisher has lost the channel since.
+func (c *Channel) wasOwnedBy(request *upload.Entry) bool {
+	return request.IsLate && slices.ContainsFunc(c.EarlierPublishers, func(saved PublisherRange) bool {
+		return request.PublisherID == saved.PublisherID && request.Sequence >= saved.FirstSequence && request.Sequence < saved.NextSequence
+	})
 }
 
 // GetFirstSequence returns the lowest sequence number that has not expired.
@@ -142,6 +161,10 @@ func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
 	isNewPublisher := c.LastSequence == 0 || request.PublisherID != c.PublisherID
 	if isNewPublisher {
+		if command.Version >= CommandVersion {
+			kept := c.EarlierPublishers[max(0, len(c.EarlierPublishers)+1-maxEarlierPublisherCount):]
+			c.EarlierPublishers = append(slices.Clip(kept), PublisherRange{c.PublisherID, c.PublisherFirstSequence, request.Sequence})
+		}
 		c.PublisherID, c.PublisherFirstSequence = request.PublisherID, request.Sequence
 	}
 	if c.LastSequence > 0 && (isNewPublisher || request.Discontinuity) {
@@ -182,10 +205,10 @@ func (c *Channel) mergeEntry(request *upload.Entry, command *Command, change *Ch
 	if len(added) == 0 {
 		return true
 	}
-	if request.PublisherID != c.PublisherID || request.Sequence < c.PublisherFirstSequence || saved.Revision == lostRevision {
+	if isOwner := c.isOwnedBy(request) || command.Version >= CommandVersion && c.wasOwnedBy(request); !isOwner || saved.Revision == lostRevision {
 		return false
 	}
-	if command.Version >= CommandVersion && !mergeFiles(revised, saved, request) {
+	if command.Version >= lossCommandVersion && !mergeFiles(revised, saved, request) {
 		return false
 	}
 	revised.Revision++

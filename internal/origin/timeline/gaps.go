@@ -40,6 +40,14 @@ func (l *Loss) newGap(sequence uint64) *media.Entry {
 	gap.Sequence, gap.SavedAt, gap.IsEnd = sequence, l.Known.SavedAt, sequence == l.Known.StreamEndSequence
 	gap.Start, gap.ProgramTime, gap.Duration = gap.Start+elapsed, gap.ProgramTime.Add(elapsed), l.sumDurations(gapIndex+1)-elapsed
 	gap.Discontinuity = uint32(min(int64(max(l.Previous.Discontinuity, l.Known.Discontinuity)), int64(l.Previous.Discontinuity)+gapIndex+1))
+	if outline := l.Known.Outline; outline != nil {
+		laterCount := outline.CountDiscontinuitiesAfter(sequence)
+		gap.Discontinuity = max(l.Previous.Discontinuity, min(gap.Discontinuity, l.Known.Discontinuity-min(l.Known.Discontinuity, laterCount)))
+		if gap.Discontinuity == l.Known.Discontinuity && gap.Discontinuity > l.Previous.Discontinuity {
+			gap.Container, gap.TargetDuration, gap.Renditions = outline.Container, outline.TargetDuration, outline.Renditions
+			gap.Tracks = upload.NewTrackOffsets(l.Previous.Tracks).NumberFiles(outline.Tracks)
+		}
+	}
 	for index := range gap.Tracks {
 		if track := &gap.Tracks[index]; !track.IsEmbedded {
 			l.assignFiles(track, gapIndex, gap.Duration)

@@ -54,7 +54,10 @@ func (s *State) ListLatestRevisions(entries []*media.Entry) (latest []*media.Ent
 func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
 	channel := s.getOrCreateChannel(end.Channel, command)
 	end.TimelineID = cmp.Or(end.TimelineID, s.ID)
-	if channel == nil || !channel.lacksEntry(end.ChannelStatus) || command.Version >= CommandVersion && !s.acceptsEnd(channel, end.ChannelStatus) {
+	if command.Version < CommandVersion {
+		end.Outline = nil
+	}
+	if channel == nil || !channel.lacksEntry(end.ChannelStatus) || command.Version >= lossCommandVersion && !s.acceptsEnd(channel, end.ChannelStatus) {
 		return
 	}
 	for index, entry := range channel.Entries {
@@ -74,7 +77,8 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 
 // applySpoolEnd skips the sequence numbers up to request.Known.
 func (s *State) applySpoolEnd(channel *Channel, request *upload.Entry, command *Command, change *Change) {
-	known, isCurrentVersion := request.Known, command.Version >= CommandVersion
+	known, isCurrentVersion := request.Known, command.Version >= lossCommandVersion
+	known.Outline = nil
 	if isCurrentVersion && !s.acceptsEnd(channel, known) {
 		return
 	}
@@ -108,7 +112,7 @@ func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, 
 	// The lease was for an entry before the lost ones.
 	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
 	switch last := c.findEntry(c.LastSequence); {
-	case command.Version < CommandVersion:
+	case command.Version < lossCommandVersion:
 		c.replayLostEntries(known, command.Retention, saveClock, change)
 		return
 	case last == nil || known.LastSequence == c.LastSequence:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -198,4 +199,26 @@ func TestRestoreWithoutAnyWitnessReusesNoSequenceNumber(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLossKeepsTheDiscontinuitiesAndTracksThatAShieldHasSeen(t *testing.T) {
+	const lastLost = 50
+	restored, lost, window := newState(t, newEntry(1, 1, "a")), newState(t, newEntry(1, 1, "a")), feed.NewWindow()
+	for sequence := uint64(2); sequence <= lastLost; sequence++ {
+		entry := newEntry(1, sequence, "a")
+		if sequence >= 20 {
+			entry = newEntryWithFiles(sequence, 1)
+		}
+		entry.Discontinuity = sequence == 7 || sequence == 20
+		window.Publish(sequence, feed.Record{Entry: applyUpload(lost, entry, upload.ChannelStatus{}).Entries[0]})
+	}
+	known, expected := getWitnessStatus("shield", lost), lost.Channels["match"].Entries
+	known.Outline = upload.NewOutline(expected[lastLost-1], window.ListDiscontinuities("match"))
+	witnesses["shield"](restored, known)
+	restored = testutil.RequireValue(Decode(testutil.RequireValue(restored.Encode())))
+	for index, gap := range restored.Channels["match"].ListEntries(1, lastLost)[:lastLost] {
+		if gap.Discontinuity != expected[index].Discontinuity || upload.NewTrackOffsets(gap.Tracks) != upload.NewTrackOffsets(expected[index].Tracks) {
+			t.Fatalf("expected the discontinuity and the tracks of %+v, got %+v", expected[index], gap)
+		}
+	}
 }

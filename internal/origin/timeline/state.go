@@ -23,7 +23,9 @@ const (
 	saveClockMargin = 2 * ClockStep
 	// CommandVersion selects the rules for a Command, so that a log's older commands keep their outcomes.
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
-	CommandVersion = 3
+	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
+	CommandVersion     = 4
+	lossCommandVersion = 3
 	// PreviousCommandVersion is that of the previous release.
 	PreviousCommandVersion = 2
 	// MaxChannelCount bounds the channels that have retained entries.

@@ -26,6 +26,8 @@ type ChannelStatus struct {
 	LogID uint64 `json:"log_id,omitempty,string"`
 	// SavedAt tells that entry from another upload of its sequence number. Only a shield sets it.
 	SavedAt time.Time `json:"saved_at,omitzero"`
+	// Outline is optional. Only a shield sets it.
+	Outline *Outline `json:"outline,omitempty"`
 }
 
 // NewChannelStatus returns the status of a channel of the log timelineID whose newest entries are recent.
@@ -83,6 +85,10 @@ func (s ShieldStatus) Merge(other ShieldStatus, logID uint64) ShieldStatus {
 	for name, status := range other.Channels {
 		status.TimelineID = cmp.Or(status.TimelineID, logID)
 		if previous := merged.Channels[name]; previous.BelongsTo(logID) == status.BelongsTo(logID) {
+			// A shield that has restarted knows fewer discontinuities.
+			if status.LastSequence == previous.LastSequence && status.Outline.CountDiscontinuitiesAfter(0) > previous.Outline.CountDiscontinuitiesAfter(0) {
+				previous = status
+			}
 			merged.Channels[name] = previous.SelectLater(status)
 		} else if status.BelongsTo(logID) {
 			merged.Channels[name] = status

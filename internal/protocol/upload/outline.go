@@ -1,0 +1,41 @@
+package upload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// Outline is what gaps need to replace a channel's newest entries in a playlist that has listed those. It is immutable.
+type Outline struct {
+	// DiscontinuitySequences has the sequence number of each of the latest discontinuities, in ascending order.
+	DiscontinuitySequences []uint64 `json:"discontinuity_sequences,omitempty"`
+	// The other fields are those of the newest entry, without its segments.
+	Container      media.Container   `json:"container,omitempty"`
+	TargetDuration time.Duration     `json:"target_duration"`
+	Renditions     []media.Rendition `json:"renditions"`
+	Tracks         []media.Track     `json:"tracks,omitempty"`
+}
+
+// NewOutline returns the Outline of a channel whose last entry is newest.
+func NewOutline(newest *media.Entry, discontinuitySequences []uint64) *Outline {
+	gap := media.Entry{Renditions: slices.Clone(newest.Renditions), Program: media.Program{Tracks: slices.Clone(newest.Tracks)}}
+	for index := range gap.CountSegments() {
+		segment := gap.GetSegment(index)
+		segment.Length, segment.Digest, segment.InitLength, segment.Late, segment.Keys, segment.InitKeys = 0, media.Digest{}, 0, false, "", ""
+	}
+	for index := range gap.Tracks {
+		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
+	}
+	return &Outline{discontinuitySequences, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
+}
+
+// CountDiscontinuitiesAfter counts the known discontinuities after sequence. o may be nil.
+func (o *Outline) CountDiscontinuitiesAfter(sequence uint64) uint32 {
+	if o == nil {
+		return 0
+	}
+	index, _ := slices.BinarySearch(o.DiscontinuitySequences, sequence+1)
+	return uint32(len(o.DiscontinuitySequences) - index)
+}
