@@ -42,7 +42,10 @@ type Log struct {
 func openLog(directory *disk.Directory, options Options) (*Log, []*replica.Record, error) {
 	path := directory.GetPath(logName)
 	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if disk.IsDamaged(err) && !errors.Is(err, os.ErrNotExist) {
+		options.Logger.Warn("discarding the unreadable log", "error", err)
+		data = nil
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, nil, err
 	}
 	records, intactLength, err := decodeLog(data)

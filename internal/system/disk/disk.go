@@ -31,6 +31,8 @@ var pendingNamePattern = regexp.MustCompile(`^\..+[0-9]{12}$`)
 type Directory struct {
 	path string
 	lock *os.File
+	// replacements is the result of findReplacements.
+	replacements map[string]string
 }
 
 // OpenDirectory creates path if necessary, locks it, and removes the temporary files of an earlier process.
@@ -39,11 +41,12 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := CreateDirectory(path); err != nil {
 		return nil, err
 	}
-	lock, err := os.OpenFile(filepath.Join(path, lockName), os.O_CREATE|os.O_RDWR, FileMode)
+	directory := &Directory{path: path, replacements: findReplacements(path, checkMetadata)}
+	lock, err := os.OpenFile(directory.GetPath(lockName), os.O_CREATE|os.O_RDWR, FileMode)
 	if err != nil {
 		return nil, err
 	}
-	directory := &Directory{path: path, lock: lock}
+	directory.lock = lock
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("directory %s is in use by another process: %w", path, err)
@@ -78,6 +81,9 @@ func (d *Directory) Close() error {
 
 // GetPath returns the path of a file in the directory.
 func (d *Directory) GetPath(elements ...string) string {
+	if len(elements) > 0 && d.replacements[elements[0]] != "" {
+		return d.GetPath(append([]string{d.replacements[elements[0]]}, elements[1:]...)...)
+	}
 	return filepath.Join(d.path, filepath.Join(elements...))
 }
 
