@@ -80,11 +80,11 @@ func TestLaterElectionIgnoresTheShieldsEndFromAReplicasStart(t *testing.T) {
 
 func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 	s, a, b, _ := startCluster(t)
-	for index, expected := range []string{`"version":2`, `"version":3`} {
+	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`} {
 		hasExpectedVersion := false
 		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			if index == 0 && message.From == b.id {
-				message.Report.CommandVersion = 0
+			if index < 2 && message.From == b.id {
+				message.Report.CommandVersion = []int{0, 3}[index]
 			}
 			for _, entry := range message.Raft.GetEntries() {
 				hasExpectedVersion = hasExpectedVersion || bytes.Contains(entry.GetData(), []byte(expected))
