@@ -139,5 +139,5 @@ func dropExpiredEntries(ctx context.Context, timeline Timeline, entries []*media
 	case err != nil || len(retained) == 0:
 		return entries
 	}
-	return feed.ClipEntries(entries, retained[0].Sequence, len(entries))
+	return feed.ClipEntries(entries, max(retained[0].Sequence, entries[0].Sequence), len(entries))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -148,5 +149,18 @@ func TestLivePlaylistOmitsEntriesFromBeforeTheRetention(t *testing.T) {
 		appendStream(source, media.ContainerMPEGTS, 1)
 		edge := startTestEdge(t, source, ampleCapacity)
 		expectListing(t, edge.getText(edge.issueTicket(), "0/live.m3u8"), "MEDIA-SEQUENCE:6 6.ts 7.ts 8.ts ENDLIST")
+	})
+}
+
+func TestEarlierFirstEntryAtTheOriginKeepsTheNewestEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(40, media.ContainerMPEGTS)
+		timeline := relaytest.Start(t, source)
+		synctest.Wait()
+		// A restored origin retains entries that it had reported as expired.
+		entries, _ := source.ListEntries(t.Context(), testChannel, 5, 36)
+		if retained := dropExpiredEntries(t.Context(), timeline, entries, timeline.ListRecent(testChannel)[0]); len(retained) != 36 {
+			t.Errorf("expected 36 entries, got %d", len(retained))
+		}
 	})
 }
