@@ -121,12 +121,12 @@ func (d *monitoredDeployment) expectOnPage(causeTime time.Time, selector, patter
 }
 
 // signalNodes sends signal to the current processes of the nodes, and returns the time.
-func (d *monitoredDeployment) signalNodes(signal syscall.Signal, names ...string) time.Time {
+func (d *testDeployment) signalNodes(signal syscall.Signal, names ...string) time.Time {
 	type startRecord struct {
 		Node string `json:"node"`
 		PID  int    `json:"pid"`
 	}
-	records := listLogRecords[startRecord](d.testDeployment, "started node")
+	records := listLogRecords[startRecord](d, "started node")
 	slices.Reverse(records)
 	for _, name := range names {
 		processID := records[slices.IndexFunc(records, func(record startRecord) bool { return record.Node == name })].PID

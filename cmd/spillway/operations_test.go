@@ -151,6 +151,8 @@ func TestViewerCertificateForOtherHostsIsReported(t *testing.T) {
 	}
 	requireReport("reload")
 	d.requireCommand("status")
-	d.runCommand("restart", "steering-1", "--timeout", "1s")
+	requireReport("restart", "steering-1")
+	d.requireCommand("status")
+	d.signalNodes(syscall.SIGKILL, "steering-1")
 	requireReport("status")
 }
