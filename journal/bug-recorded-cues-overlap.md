@@ -5,4 +5,4 @@
 - **Cause:** The recorder ignored discontinuities.
 - **Fix:** At each one, WebVTT cues are delayed by the difference between the end of the previous segment and the start of the next. AES-128 hides those timestamps, and subtitles in fMP4 are copied, so neither is shifted.
 - **Cost:** None measured.
-- **Test:** `TestSubtitlesContinueAfterAnEncoderRestart`.
+- **Test:** `TestSubtitlesHaveTheTimesOfTheRecording`.

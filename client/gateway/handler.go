@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
@@ -162,6 +163,10 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	expectedIndex, err := strconv.ParseUint(request.URL.Query().Get("_HLS_msn"), 10, 64)
 	if err != nil && !strings.HasPrefix(name, string(client.TrackSubtitles)) {
 		expectedIndex = p.fetchedCounts[name]
+	}
+	if hlsformat.ClassifyPlayer(request.Header).IgnoresStart && name == localhls.MediaPlaylistName {
+		// After a shorter first playlist, Chromium omits the first segment and repeats others.
+		expectedIndex = max(expectedIndex, maxUnfetchedCount-1)
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool {
 		nextIndex := p.window.GetNextIndex(name)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -28,8 +29,8 @@ type recorder struct {
 	// lastText is the previous subtitle segment, whose cues the next one can repeat.
 	lastText *remux.Text
 	// cueDelay continues the times of the cues across the discontinuities up to lastSegment, as those of the recorded picture continue.
-	cueDelay    time.Duration
-	lastSegment *client.Segment
+	cueDelay                  time.Duration
+	firstSegment, lastSegment *client.Segment
 }
 
 func newRecorder(settings *Settings) *recorder {
@@ -85,14 +86,32 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 // updateCueDelay leaves the delay unchanged at a segment whose timestamps are encrypted.
 func (r *recorder) updateCueDelay(segment *client.Segment) {
 	previous := r.lastSegment
-	if r.lastSegment = segment; r.settings.Subtitles == nil || previous == nil || previous.Discontinuity == segment.Discontinuity {
+	r.firstSegment, r.lastSegment = cmp.Or(r.firstSegment, segment), segment
+	if r.settings.Subtitles == nil || previous == nil || previous.Discontinuity == segment.Discontinuity {
 		return
 	}
-	before, beforeErr := remux.ParseSegment(media.ParseContainer(string(previous.Container)), previous.Data, previous.InitLength, 0)
-	after, afterErr := remux.ParseSegment(media.ParseContainer(string(segment.Container)), segment.Data, segment.InitLength, 0)
+	before, beforeErr := parseClip(previous)
+	after, afterErr := parseClip(segment)
 	if beforeErr == nil && afterErr == nil {
 		r.cueDelay += before.GetStart() + before.GetDuration() - after.GetStart()
 	}
+}
+
+func parseClip(segment *client.Segment) (*remux.Clip, error) {
+	return remux.ParseSegment(media.ParseContainer(string(segment.Container)), segment.Data, segment.InitLength, 0)
+}
+
+// chooseHeader returns the header of the WebVTT file. Its times count from the first segment, as a player's do for the recording.
+func (r *recorder) chooseHeader(text *remux.Text) []byte {
+	if r.lastText != nil {
+		return r.lastText.Header
+	}
+	if r.firstSegment != nil {
+		if clip, err := parseClip(r.firstSegment); err == nil {
+			return remux.ReplaceTimestampMap(text.Header, clip.GetStart())
+		}
+	}
+	return text.Header
 }
 
 // writeSubtitles continues one file with the selected track: the first header, and each cue once.
@@ -107,12 +126,11 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	text := &remux.Text{Header: track.Data[:track.InitLength], Cues: []remux.Cue{{Payload: string(track.Data[track.InitLength:])}}}
 	if track.Container == client.ContainerWebVTT {
 		text = remux.ParseWebVTT(track.Data, 0)
+		text = text.WithHeader(r.chooseHeader(text), r.cueDelay)
 	}
 	var output string
 	if r.lastText == nil {
 		output, r.lastText = string(text.Header), &remux.Text{}
-	} else if track.Container == client.ContainerWebVTT {
-		text = text.WithHeader(r.lastText.Header, r.cueDelay)
 	}
 	for _, cue := range text.Cues {
 		if !slices.ContainsFunc(r.lastText.Cues, cue.IsRepeatOf) {

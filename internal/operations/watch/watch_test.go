@@ -146,24 +146,24 @@ func recordRestart(t *testing.T, data []byte) string {
 	recorder := newRecorder(&Settings{Subtitles: &output})
 	for index := range uint32(3) {
 		segment := client.Segment{Sequence: uint64(index + 1), Data: data, Container: client.ContainerMPEGTS, Discontinuity: index, Duration: 2 * time.Second}
-		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n00:00.500 --> 00:01.000\ngoal")}}
+		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n01:00.500 --> 01:01.000\ngoal")}}
 		testutil.RequireSuccess(t, recorder.writeSegment(&segment))
 	}
 	return output.String()
 }
 
-func TestSubtitlesContinueAfterAnEncoderRestart(t *testing.T) {
+func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
 	}
 	checkTimes := func(data []byte) error {
-		const expected = "00:00:02.500 --> 00:00:03.000\ngoal\n\n00:00:04.500 --> 00:00:05.000\ngoal\n\n"
+		const expected = "MPEGTS:5400000\n\n00:00:00.500 --> 00:00:01.000\ngoal\n\n00:00:02.500 --> 00:00:03.000\ngoal\n\n00:00:04.500 --> 00:00:05.000\ngoal\n\n"
 		if actual := recordRestart(t, data); !strings.HasSuffix(actual, expected) {
 			return fmt.Errorf("got %q, expected the suffix %q", actual, expected)
 		}
 		return nil
 	}
-	encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -f mpegts -")...)
+	encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -output_ts_offset 60 -muxdelay 0 -f mpegts -")...)
 	testutil.RequireSuccess(t, checkTimes(testutil.RequireValue(encoder.Output())))
 	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", func() error { return checkTimes([]byte("ciphertext")) })
 }
