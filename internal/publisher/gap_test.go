@@ -279,3 +279,22 @@ func TestLateSegmentIsSavedWhileDiskIsFull(t *testing.T) {
 		origin.requireLabels("gap a0 a1")
 	})
 }
+
+func TestDamagedChannelDirectoryLeavesGaps(t *testing.T) {
+	for hasBacklog, expected := range map[bool]string{false: "a0 a4", true: "a0 gap gap gap a4"} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			if hasBacklog {
+				a.spoolBacklog()
+			} else {
+				a.submitLabels("a0")
+				a.stop()
+			}
+			testutil.RequireSuccess(origin, os.RemoveAll(a.spool.GetPath(channelsName, "match")))
+			a = a.restartAfter(0)
+			// A corrupt directory is still listed.
+			testutil.RequireSuccess(origin, a.loadChannel("match"))
+			a.submitLabels("a4")
+			origin.requireLabels(expected)
+		})
+	}
+}

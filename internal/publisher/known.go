@@ -22,6 +22,8 @@ type knownState struct {
 	Lag        time.Duration `json:"lag,omitempty"`
 	SubmitTime time.Time     `json:"submit_time,omitzero"`
 	SourceTime time.Time     `json:"source_time,omitzero"`
+	// WaitingCount counts the entries that were not saved when the process stopped. It outlasts damage to their directory.
+	WaitingCount uint64 `json:"waiting_count,omitempty"`
 	lagComparison
 }
 
@@ -40,6 +42,20 @@ func (q *channelQueue) timeRecord(stored *record) {
 	assignSourceTime(previous, stored)
 	if q.known.Lag, q.known.SubmitTime, q.known.SourceTime = stored.Lag, stored.SubmitTime, stored.SourceTime; stored.Entry.IsEnd {
 		q.known.Lag, q.known.SourceTime = 0, time.Time{}
+	}
+}
+
+// recordWaitingCount runs when the process stops. The caller holds the mutex.
+func (q *channelQueue) recordWaitingCount() {
+	state := q.known
+	state.WaitingCount = 0
+	for _, stored := range q.records {
+		if !stored.IsPinned && !stored.Entry.IsLate && !stored.Entry.IsEnd {
+			state.WaitingCount++
+		}
+	}
+	if state.WaitingCount != q.known.WaitingCount {
+		q.writeKnownState(state)
 	}
 }
 
@@ -68,9 +84,13 @@ func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
 		return
 	}
 	q.mutex.Lock()
-	q.known.ChannelStatus = status
+	q.known.ChannelStatus, q.known.WaitingCount = status, 0
 	state := q.known
 	q.mutex.Unlock()
+	q.writeKnownState(state)
+}
+
+func (q *channelQueue) writeKnownState(state knownState) {
 	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), state); err != nil {
 		q.options.Logger.Warn("the last sequence number was not spooled", "channel", q.name, "error", err)
 	}

@@ -120,6 +120,7 @@ func (p *Publisher) Close() error {
 	defer p.mutex.Unlock()
 	for _, queue := range p.channels {
 		queue.spoolUnsynced()
+		queue.recordWaitingCount()
 	}
 	return p.spool.Close()
 }

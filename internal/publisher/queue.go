@@ -78,14 +78,18 @@ type channelQueue struct {
 }
 
 func (p *Publisher) loadChannel(name string) error {
-	records, damagedSerials, err := p.spool.loadRecords(name, p.reportDamage)
+	hasDamage := false
+	records, damagedSerials, err := p.spool.loadRecords(name, func(err error) {
+		hasDamage = true
+		p.reportDamage(err)
+	})
 	if err != nil {
 		return err
 	}
 	if len(records) == 0 {
 		if err := p.spool.removeChannel(name); isAbsentOrDamaged(err) {
 			p.reportDamage(err)
-		} else if err != nil || len(damagedSerials) == 0 {
+		} else if err != nil || !hasDamage {
 			return err
 		}
 	}
@@ -95,7 +99,7 @@ func (p *Publisher) loadChannel(name string) error {
 	}
 	defer p.releaseChannel(queue)
 	if len(records) == 0 {
-		queue.damagedCount = uint64(len(damagedSerials))
+		queue.damagedCount = cmp.Or(uint64(len(damagedSerials)), queue.known.WaitingCount)
 		return nil
 	}
 	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
