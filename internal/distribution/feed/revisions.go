@@ -91,3 +91,35 @@ func CountLostEntries(entries []*media.Entry) (count int) {
 	}
 	return count
 }
+
+func isLostRecord(record Record) bool { return record.Entry.Revision == LostRevision }
+
+// FindFirstLostSequence returns the first entry of channel that the Window holds with LostRevision, or 0.
+func (w *Window) FindFirstLostSequence(channel string) (sequence uint64) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	if window := w.channels[channel]; window != nil {
+		for _, record := range slices.Concat(window.revisions, window.records) {
+			if isLostRecord(record) && (sequence == 0 || record.Entry.Sequence < sequence) {
+				sequence = record.Entry.Sequence
+			}
+		}
+	}
+	return sequence
+}
+
+// revertLoss takes an entry from a later position than c's. If it revises one that c holds as lost, a newer
+// backup has brought it back. c then accepts it, and forgets its older gaps, for which the origin answers.
+func (c *channelWindow) revertLoss(entry *media.Entry) {
+	isItsGap := func(record Record) bool { return record.Entry.Sequence == entry.Sequence && isLostRecord(record) }
+	if entry.Revision == 0 || entry.Revision == LostRevision || !slices.ContainsFunc(slices.Concat(c.revisions, c.records), isItsGap) {
+		return
+	}
+	c.revisions = slices.DeleteFunc(slices.Clone(c.revisions), isLostRecord)
+	c.advanceEpoch()
+	if index, isRecent := c.findIndex(entry.Sequence); isRecent {
+		// insertRecord follows, and replaces this lower revision.
+		c.entries = slices.Clone(c.entries)
+		c.entries[index] = &media.Entry{Sequence: entry.Sequence}
+	}
+}

@@ -101,12 +101,17 @@ func (w *Window) Apply(update Update) []*media.Entry {
 			w.removeChannel(channel)
 		}
 	}
+	isAhead := update.Position > w.status.Position
 	w.status.Position = max(w.status.Position, update.Position)
 	var added []*media.Entry
 	hasChanged := isNewTimeline
 	for _, record := range update.Records {
 		record.position, record.ArrivalTime = w.status.Position, time.Now()
-		if channel := w.getOrAddChannel(record.Entry.Channel); channel.insertRecord(record) {
+		channel := w.getOrAddChannel(record.Entry.Channel)
+		if isAhead {
+			channel.revertLoss(record.Entry)
+		}
+		if channel.insertRecord(record) {
 			w.recency.MoveToFront(channel.element)
 			hasChanged = true
 			if _, isRecent := channel.findIndex(record.Entry.Sequence); isRecent {

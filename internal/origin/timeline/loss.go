@@ -29,7 +29,7 @@ type ShieldEnd struct {
 // ListShieldEnds returns the statuses that are ahead of the State, in order of channel name.
 func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends []ShieldEnd) {
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
-		if status, lastSequence := statuses[name], s.GetChannelStatus(name).LastSequence; status.LastSequence > lastSequence {
+		if status, lastSequence := statuses[name], s.GetChannelStatus(name).LastSequence; status.LastSequence > lastSequence || s.Channels[name].holdsLostEntry(status) {
 			if status.TimelineID == s.ID {
 				status.TimelineID = 0
 			}
@@ -57,6 +57,9 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 	if command.Version < CommandVersion {
 		end.Outline = nil
 	}
+	if channel.holdsLostEntry(end.ChannelStatus) && end.BelongsTo(s.ID) {
+		channel.reviseRestoredEntries(end, change)
+	}
 	if channel == nil || !channel.lacksEntry(end.ChannelStatus) || command.Version >= lossCommandVersion && !s.acceptsEnd(channel, end.ChannelStatus) {
 		return
 	}
@@ -72,6 +75,27 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 	if end.LastSequence >= channel.LastSequence {
 		channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
 		s.Channels[end.Channel] = channel
+	}
+}
+
+// holdsLostEntry reports whether c, which may be nil, has an entry that an earlier restore has made a gap at the shields.
+func (c *Channel) holdsLostEntry(known upload.ChannelStatus) bool {
+	if c == nil || known.Outline == nil {
+		return false
+	}
+	entry := c.findEntry(known.Outline.FirstLostSequence)
+	return entry != nil && entry.Revision != lostRevision
+}
+
+// reviseRestoredEntries sends the shields their first gap and their newest entries again.
+func (c *Channel) reviseRestoredEntries(end ShieldEnd, change *Change) {
+	for index, entry := range c.Entries {
+		isHeld := entry.Sequence == end.Outline.FirstLostSequence || entry.Sequence+feed.WindowLength > end.LastSequence
+		if isHeld && entry.Sequence <= min(end.LastSequence, end.CommittedSequence) && entry.Revision != lostRevision {
+			c.Entries[index] = new(*entry)
+			c.Entries[index].Revision++
+			change.Entries = append(change.Entries, c.Entries[index])
+		}
 	}
 }
 

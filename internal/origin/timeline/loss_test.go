@@ -222,3 +222,27 @@ func TestLossKeepsTheDiscontinuitiesAndTracksThatAShieldHasSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondRestoreReplacesTheGapsOfTheFirst(t *testing.T) {
+	const lastSequence = 40
+	complete, window := newState(t, newEntry(1, 1, "a")), feed.NewWindow()
+	publishChange := func(change Change) {
+		var records []feed.Record
+		for _, entry := range change.Entries {
+			records = append(records, feed.Record{Entry: entry})
+		}
+		window.Publish(window.GetStatus().Position+1, records...)
+	}
+	older := complete.Clone()
+	for sequence := uint64(2); sequence <= lastSequence; sequence++ {
+		publishChange(applyUpload(complete, newEntry(1, sequence, "a"), upload.ChannelStatus{}))
+	}
+	for _, restored := range []*State{older, complete} {
+		known := upload.NewChannelStatus(complete.ID, window.ListRecent("match"), 0)
+		known.Outline = &upload.Outline{FirstLostSequence: window.FindFirstLostSequence("match")}
+		publishChange(witnesses["shield"](restored, known))
+	}
+	if count := feed.CountLostEntries(window.GetRevisions("match").UpdateEntries(complete.Channels["match"].Entries)); count > 0 {
+		t.Errorf("expected no lost entry at the shield, got %d", count)
+	}
+}

@@ -11,6 +11,8 @@ import (
 type Outline struct {
 	// DiscontinuitySequences has the sequence number of each of the latest discontinuities, in ascending order.
 	DiscontinuitySequences []uint64 `json:"discontinuity_sequences,omitempty"`
+	// FirstLostSequence, unless 0, is the first entry that the shield holds as lost.
+	FirstLostSequence uint64 `json:"first_lost_sequence,omitempty"`
 	// The other fields are those of the newest entry, without its segments.
 	Container      media.Container   `json:"container,omitempty"`
 	TargetDuration time.Duration     `json:"target_duration"`
@@ -28,7 +30,7 @@ func NewOutline(newest *media.Entry, discontinuitySequences []uint64) *Outline {
 	for index := range gap.Tracks {
 		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
 	}
-	return &Outline{discontinuitySequences, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
+	return &Outline{discontinuitySequences, 0, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
 }
 
 // CountDiscontinuitiesAfter counts the known discontinuities after sequence. o may be nil.
