@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // maxForwardLead is how far forwarded bytes may run ahead of the pacer. It exceeds the lead of any viewer's burst, so other edges are served first.
@@ -35,16 +36,19 @@ func (s forwardingSource) OpenSegment(ctx context.Context, request feed.SegmentR
 
 // paceResponses counts the response bodies of handler against the capacity of pacer, whose clock starts at epoch.
 func paceResponses(handler http.Handler, pacer *pacing.Pacer, epoch time.Time) http.Handler {
+	meter := viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: pacer, Epoch: epoch, RecordRetransmission: func(int) {}})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A context without the connection keeps tlsbatch from joining the paced chunks into one burst.
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		defer context.AfterFunc(request.Context(), cancel)()
-		socket := tlsbatch.GetConnection(request).(*connlimit.Conn).GetSocket()
-		if socket != nil {
-			pacing.LimitUnsentLength(socket, max(1, pacer.GetMaxBurstSize()))
+		connection := tlsbatch.GetConnection(request).(*connlimit.Conn)
+		paced := pacedWriter{ResponseWriter: writer, pacer: pacer, epoch: epoch, socket: connection.GetSocket()}
+		if paced.socket != nil {
+			pacing.LimitUnsentLength(paced.socket, max(1, pacer.GetMaxBurstSize()))
+			paced.recordWrite = meter.TrackPeer(connection)
 		}
-		handler.ServeHTTP(pacedWriter{writer, pacer, epoch, socket}, request.WithContext(ctx))
+		handler.ServeHTTP(paced, request.WithContext(ctx))
 	})
 }
 
@@ -52,8 +56,9 @@ type pacedWriter struct {
 	http.ResponseWriter
 	pacer *pacing.Pacer
 	epoch time.Time
-	// socket is nil on an emulated network.
-	socket syscall.RawConn
+	// socket and recordWrite are nil on an emulated network.
+	socket      syscall.RawConn
+	recordWrite func(chargedLength int)
 }
 
 func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -65,10 +70,13 @@ func (w pacedWriter) Write(data []byte) (writtenLength int, err error) {
 				return writtenLength, err
 			}
 		}
-		now := time.Since(w.epoch)
-		time.Sleep(w.pacer.Charge(now, int(pacing.TLSOverheadFactor*float64(len(chunk)))) - now - maxForwardLead)
+		now, wireLength := time.Since(w.epoch), int(pacing.TLSOverheadFactor*float64(len(chunk)))
+		time.Sleep(w.pacer.Charge(now, wireLength) - now - maxForwardLead)
 		if _, err := w.ResponseWriter.Write(chunk); err != nil {
 			return writtenLength, err
+		}
+		if w.socket != nil {
+			w.recordWrite(wireLength)
 		}
 		writtenLength += len(chunk)
 	}

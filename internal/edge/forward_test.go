@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"sync/atomic"
 	"syscall"
@@ -96,4 +97,22 @@ func TestPausedPeerLeavesLittleUnsentInTheKernel(t *testing.T) {
 	if length := <-unsentLengths; length > 2*pacer.GetMaxBurstSize() {
 		t.Errorf("%d bytes were unsent, expected at most %d", length, 2*pacer.GetMaxBurstSize())
 	}
+}
+
+// Bytes that bypass the paced writer stand for retransmissions, which only the kernel's counters show.
+func TestKernelCountersCorrectTheChargesForAPeer(t *testing.T) {
+	t.Parallel()
+	const unchargedLength = 8 << 20
+	pacer, epoch := pacing.NewPacer(1e6), time.Now()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	edge := deployment.StartHandlers("edge-1", func(env *node.Environment) {
+		env.Handle("/uncharged", paceResponses(http.HandlerFunc(func(paced http.ResponseWriter, _ *http.Request) {
+			_, _ = paced.(pacedWriter).Unwrap().Write(make([]byte, unchargedLength))
+			_, _ = paced.Write([]byte{0})
+		}), pacer, epoch), pki.RoleEdge)
+	})
+	body := testutil.RequireValue(httpcall.OpenURL(t.Context(), deployment.NewClient(pki.RoleEdge), "https://"+edge.GetNode().Address+"/uncharged"))
+	defer body.Close()
+	testutil.RequireValue(io.Copy(io.Discard, body))
+	testutil.WaitUntil(t, "the pacer has counted the bytes", func() bool { return pacer.GetSendTime().Seconds() > 8*unchargedLength/pacer.GetCapacity() })
 }

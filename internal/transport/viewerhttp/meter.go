@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
@@ -27,6 +28,7 @@ type Meter struct {
 	mutex sync.Mutex
 	// active holds the connections of the next reconciliation, which is scheduled if there are any.
 	active []*viewerConnection
+	peers  map[*connlimit.Conn]*viewerConnection
 }
 
 // MeterOptions configures NewMeter.
@@ -40,7 +42,9 @@ type MeterOptions struct {
 
 // NewMeter returns a Meter for Options.Meter.
 func NewMeter(options MeterOptions) *Meter {
-	return &Meter{options: options, overheadPacer: pacing.NewPacer(maxOverheadFraction * options.Pacer.GetCapacity())}
+	return &Meter{
+		options: options, overheadPacer: pacing.NewPacer(maxOverheadFraction * options.Pacer.GetCapacity()), peers: map[*connlimit.Conn]*viewerConnection{},
+	}
 }
 
 // GetMaxWriteLength returns the most bytes that one write should have.
