@@ -73,11 +73,16 @@ func TestPlayerLeavesAFailedCDN(t *testing.T) {
 		reserve, ticket := startReserveEdge(t)
 		reserve.cdn = &overflow.CDN{}
 		cdnID, _ := hlsformat.ParsePathwayID(overflow.PathwayID)
-		manifest, failureTime := reserve.reloadManifest(ticket, hlsformat.Manifest{}, cdnID), time.Now()
+		reserve.SetCDNFailure(false)
+		reserve.SetCDNFailure(true)
+		manifest := reserve.reloadManifest(ticket, hlsformat.Manifest{}, cdnID)
+		expectFirstPathways(t, manifest, cdnID)
+		time.Sleep(2 * cdnSuccessLifetime)
+		failureTime := time.Now()
 		reserve.SetCDNFailure(true)
 		manifest = reserve.reloadManifest(ticket, manifest, cdnID)
-		if elapsed := time.Since(failureTime); slices.Contains(manifest.Priority, overflow.PathwayID) || elapsed > 3*time.Second {
-			t.Errorf("the priority is %v after %v, expected only edges within 3 s", manifest.Priority, elapsed)
+		if elapsed := time.Since(failureTime); manifest.Priority[0] == overflow.PathwayID || elapsed > 3*time.Second {
+			t.Errorf("the priority is %v after %v, expected an edge first within 3 s", manifest.Priority, elapsed)
 		}
 	})
 }

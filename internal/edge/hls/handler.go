@@ -114,8 +114,9 @@ type Handler struct {
 	lastManifestTime atomic.Int64
 	// manifestCount manifest requests are being answered.
 	manifestCount atomic.Int64
-	// hasCDNFailed is the argument of the last SetCDNFailure.
-	hasCDNFailed atomic.Bool
+	// SetCDNFailure sets these two.
+	cdnSuccessTime atomic.Pointer[time.Time]
+	hasCDNFailed   atomic.Bool
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }

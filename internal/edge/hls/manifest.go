@@ -152,7 +152,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	}
 	if r.route.Pathway == overflow.PathwayID && r.hasCDN {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, overflow.PathwayID)
-	} else if r.hasCDN {
+	} else if h.options.Edge.GetCDN() != nil {
 		manifest.Priority = append(manifest.Priority, overflow.PathwayID)
 	}
 	if isStarting {
@@ -331,15 +331,4 @@ func (h *Handler) updateServer(r *manifestRequest) {
 func (h *Handler) HasManifestViewers() bool {
 	lastTime := time.Duration(h.lastManifestTime.Load())
 	return lastTime != 0 && h.options.Edge.GetTime()-lastTime < manifestHoldDuration+peerPollInterval+2*manifestTTL
-}
-
-// SetCDNFailure tells whether the overflow CDN fails. While it does, no player is sent there.
-func (h *Handler) SetCDNFailure(hasFailed bool) { h.hasCDNFailed.Store(hasFailed) }
-
-// getWorkingCDN returns nil without an overflow CDN, and while it fails.
-func (h *Handler) getWorkingCDN() *overflow.CDN {
-	if h.hasCDNFailed.Load() {
-		return nil
-	}
-	return h.options.Edge.GetCDN()
 }
