@@ -26,6 +26,17 @@ var knownIssues = map[string]struct {
 	"single-long-encrypted-segment": {"v", "|p0 p1 long q0 q1", func(t *testing.T) []timedUpload {
 		return scheduleBroadcast(t, slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32)), testTrack{name: "v", isEncrypted: true})
 	}},
+	"cue-overtaken-by-splice": {"s", "|p0 p1 p2 |x0 x1 x2", func(t *testing.T) []timedUpload {
+		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 800, 48), cutPeriod("x", 0, 48)), testTrack{name: "s"}, testTrack{name: "v"})
+		return delayUpload(uploads, "s/2.seg", 3500*time.Millisecond)
+	}},
+	"late-audio-split-by-shutdown": {"a", "|p0 p1 - p2+p3 |x0 x1", func(t *testing.T) []timedUpload {
+		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 56), cutPeriod("x", 0, 32)), testTrack{name: "v"}, testTrack{name: "a"})
+		return append(delayUpload(uploads, "a/2.seg", 5*time.Second), timedUpload{offset: 80 * tick, path: "restart"})
+	}},
+	"init-section-never-received": {"v", "|p1 p2", func(t *testing.T) []timedUpload {
+		return addDowntime(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", width: 160}), "restart", tick, 20*tick)
+	}},
 }
 
 func TestKnownIssues(t *testing.T) {

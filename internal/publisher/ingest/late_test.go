@@ -286,3 +286,10 @@ func TestLateCueBeforeASpliceIsSaved(t *testing.T) {
 		source.checkLabels("|- p0 p1 p2 |- x0 x1", "s")
 	})
 }
+
+func TestOneLateSubtitleFileDelaysNoLaterCues(t *testing.T) {
+	runScheduled(t, "1 s", func(t *testing.T, source *encoder) {
+		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 112), testTrack{name: "v"}, testTrack{name: "s", delay: tick}), "s/2.seg", time.Second))
+		source.checkLabels("|p0 p1 - p2 p3+p4 p5 p6", "s")
+	})
+}

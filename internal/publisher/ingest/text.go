@@ -87,8 +87,11 @@ func (c queuedCue) getSpan(isOpaque bool) span {
 // addText reports false if the queue is full.
 func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 	// An upload just after a slot that had none was meant for that slot, so the next one waits again.
-	if now.Sub(q.slotTime) > DefaultRenditionDeadline {
+	if delay := now.Sub(q.slotTime); delay > DefaultRenditionDeadline {
 		q.uploadCredit = max(q.uploadCredit, 0)
+	} else if delay < (q.listedSpan.end-q.listedSpan.start)/2 && q.slotTime.Sub(q.arrivalTime) > maxUploadSkew {
+		// The slot has had only a late upload of an earlier one.
+		q.uploadCredit = -1
 	}
 	q.format, q.arrivalTime, q.uploadCredit = *text, now, q.uploadCredit+1
 	q.format.Cues = nil
