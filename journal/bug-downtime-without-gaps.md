@@ -6,4 +6,4 @@
 - **Fix.** It continues from the saved position, and reserves slots as it does for a lost upload. Each gap states its age, so the publisher discards it if a standby has saved that time.
 - **Cost.** An older copy of the spool yields gaps for time that is saved, which the publisher must discard as well.
 - **Failed attempt.** Gaps that were submitted without slots could take neither a late file nor a waiting cue.
-- **Test.** `TestSegmentsSkippedDuringDowntimeBecomeGaps`, `TestEncoderThatRestartsDuringDowntimeGetsNoGaps`.
+- **Test.** `TestSegmentsSkippedDuringDowntimeBecomeGaps`, `TestEncoderThatRestartsDuringDowntimeGetsNoGaps`, `TestOlderCopyOfTheSpoolAddsNoGapsForSavedTime`.

@@ -90,6 +90,10 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 		return nil
 	}
 	q.clearNumbering()
+	if isLeaseOwned && isGapForSavedTime(oldest, lease) {
+		q.discardRecord(oldest, "this publisher has saved the time of the gap")
+		return nil
+	}
 	if !isLeaseOwned {
 		if canUpload, err := q.waitAsStandby(ctx, records, reply); !canUpload || err != nil {
 			return err
@@ -100,6 +104,13 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 	}
 	q.refusal = ""
 	return nil
+}
+
+// isGapForSavedTime reports whether stored is a backdated gap before the channel's end, as from a source with an older copy of its state.
+func isGapForSavedTime(stored *record, lease *upload.Lease) bool {
+	entry := &stored.Entry
+	return entry.HoldDuration > 0 && !entry.IsEnd && !entry.IsLate && len(upload.AppendSegments(nil, entry.Renditions, entry.Tracks...)) == 0 &&
+		stored.SubmitTime.Add(-entry.Duration/2).UnixNano() <= lease.SourceUnixNanos
 }
 
 // hasExpired reports whether the origin has refused oldest although its publisher, which owns reply.Lease, had saved it.

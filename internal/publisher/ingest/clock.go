@@ -63,6 +63,7 @@ func (p *playlistClock) getZeroTime() time.Time {
 // recordVersion takes the last segment of a version that has arrived at now.
 func (p *playlistClock) recordVersion(now time.Time, last listedSegment, segmentCount int) {
 	end := last.start + last.duration
+	p.hasFirstVersion = p.hasFirstVersion || segmentCount == 1
 	p.originTime = p.originTime.Add(min(now.Sub(p.updateTime)/clockDriftDivisor, now.Add(-end).Sub(p.originTime)))
 	if p.updateTime = now; end >= p.end {
 		p.end, p.nextSequence, p.listsOneSegment = end, last.sequence+1, segmentCount == 1 && !last.isLast

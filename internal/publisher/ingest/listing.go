@@ -127,7 +127,6 @@ func (c *catalog) addListings(playlist upload, segments []listedSegment) (isOutd
 	}
 	clock, startOffset, wasOpaque := c.findClock(updateTime, track, segments)
 	last := segments[len(segments)-1]
-	clock.hasFirstVersion = clock.hasFirstVersion || len(segments) == 1
 	isOutdated = c.listings[last.path].clock == clock && c.listings[last.path].sequence == last.sequence && last.sequence < clock.nextSequence
 	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
 	var dateRanges []string

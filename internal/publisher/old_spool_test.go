@@ -1,0 +1,29 @@
+package publisher
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestOlderCopyOfTheSpoolAddsNoGapsForSavedTime(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		directory := origin.TempDir()
+		testutil.RequireSuccess(origin, os.CopyFS(directory, os.DirFS(a.options.SpoolDirectory)))
+		a.submitLabels("a1", "a2")
+		a.stop()
+		time.Sleep(segmentDuration)
+		restarted := origin.startPublisher(directory, 0)
+		// Ingest's state is as old, so it submits gaps for a1, a2 and the skipped a3.
+		for age := 3; age > 0; age-- {
+			gap := newLiveSubmission("")
+			gap.HoldDuration, gap.ResumesSource = time.Duration(age)*segmentDuration, age == 3
+			testutil.RequireValue(restarted.Submit(origin.Context(), gap))
+		}
+		restarted.submitLabels("a4")
+		origin.requireLabels("a0 a1 a2 gap a4")
+	})
+}
