@@ -18,6 +18,8 @@ const (
 	maxSampleInterval = 500 * time.Millisecond
 	// The ceiling grows by ceilingGrowth per second, plus ceilingAcceleration for each second since the loss exceeded crowdedLoss.
 	ceilingGrowth, ceilingAcceleration, crowdedLoss = 0.05, 0.04, 0.15
+	// A queue is deep once it has exceeded deepQueueDelay for deepQueueDuration. The delay from a viewer's pause ends at once.
+	deepQueueDelay, deepQueueDuration = 500 * time.Millisecond, 500 * time.Millisecond
 	// catchUpFactor times the lowest rendition's rate is the lowest ceiling.
 	catchUpFactor = 1.5
 )
@@ -31,14 +33,21 @@ type rateCeiling struct {
 	received      deliveryRateFilter
 	// lossTime is when the loss last exceeded crowdedLoss.
 	updateTime, lossTime time.Duration
+	// delayStartTime is since when the reports have shown over deepQueueDelay, or 0.
+	delayStartTime time.Duration
 }
 
 func (c *rateCeiling) addReport(observed *report, receivedBytes ByteCount, linkRate Rate) {
 	if observed.sentCount == 0 {
 		return
 	}
+	if observed.queueDelay <= deepQueueDelay {
+		c.delayStartTime = 0
+	} else if c.delayStartTime == 0 {
+		c.delayStartTime = observed.now
+	}
 	weight, reportLoss := float64(min(observed.sentCount, maxReportWeight)), max(float64(observed.lostCount)/float64(observed.sentCount), -1)
-	if c.loss += (reportLoss - c.loss) * weight / (weight + ceilingLossMemory); c.loss > crowdedLoss {
+	if c.loss += (reportLoss - c.loss) * weight / (weight + ceilingLossMemory); c.loss > crowdedLoss || c.delayStartTime != 0 {
 		c.lossTime = observed.now
 	}
 	interval := observed.interval

@@ -75,6 +75,13 @@ func (c *Controller) GetSustainedRate() Rate {
 // SetLowestRate sets the wire rate of the viewer's lowest rendition. From then on, heavy loss limits the flow to the rate that arrives.
 func (c *Controller) SetLowestRate(rate Rate) { c.ceiling.minRate = catchUpFactor * rate }
 
+// RecordLateTransfer sets the lowest ceiling if a deep queue is the cause. Such a queue makes viewers stall before it drops much.
+func (c *Controller) RecordLateTransfer() {
+	if ceiling := &c.ceiling; ceiling.delayStartTime != 0 && ceiling.updateTime-ceiling.delayStartTime >= deepQueueDuration {
+		ceiling.rate = ceiling.minRate
+	}
+}
+
 // ForgetHeavyLoss removes the ceiling, and the estimated loss beyond that of a radio link. The caller has removed their cause.
 func (c *Controller) ForgetHeavyLoss() {
 	c.ceiling = rateCeiling{minRate: c.ceiling.minRate}

@@ -35,7 +35,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	recent := s.channel.ListRecent()
 	newest := getNewest(recent)
 	status := wire.Status{
-		Overloaded:     e.isOverloaded(now),
+		Overloaded:     e.isOverloaded(now) || e.waitsBehindBacklog(now, s),
 		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.GetEnd(), NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
 		Rebalance: s.admission.TakeMoveRequest(),

@@ -61,6 +61,9 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		s.controller.ForgetHeavyLoss()
 	}
 	e.applyPosition(now, s, feedback)
+	if s.getSlack(now, s.nextSequence) < s.segmentDuration {
+		s.controller.RecordLateTransfer()
+	}
 	hasSkipped := feedback.NeedsTags && !s.needsTags
 	if s.needsTags = feedback.NeedsTags; hasSkipped && newest.earlierTags != "" {
 		e.repeatAnnouncements(now, s)

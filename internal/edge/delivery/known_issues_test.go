@@ -56,21 +56,12 @@ func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
 func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	const viewerCount = 500
-	measureStallRatio := func(bitrates ...int64) float64 {
-		s, sharedLink := newSimulation(t, 1e9, 1000, bitrates...), netem.NewEgressQueue(1.56e6)
-		viewers := s.addViewers(viewerCount, 10*time.Second, newFixedLink(20e6, 0))
-		s.runUntil(14 * time.Second)
-		for _, viewer := range viewers {
-			viewer.sharedLink = sharedLink
-		}
-		s.runUntil(34 * time.Second)
-		return s.measurePlayback(74*time.Second, viewers...).stallRatio
-	}
-	requireAtMost(t, "stall ratio with only the lowest rendition", measureStallRatio(1.2e3), 0.01)
+	requireAtMost(t, "stall ratio with only the lowest rendition", measureCrowdedLink(t, netem.NewRandom(1, 1), 20*time.Second, 1.2e3).stallRatio, 0.01)
 	testutil.ExpectFailure(t, "full-shared-link-collapses", func() error {
-		if ratio := measureStallRatio(1.2e3, 3e3, 8e3); ratio > 0.01 {
-			return fmt.Errorf("stall ratio is %.2f from 20 to 60 s after the link filled, expected at most 0.01", ratio)
+		for seed := uint64(16); seed < 100; seed++ {
+			if ratio := measureCrowdedLink(t, netem.NewRandom(seed, 1), 20*time.Second, 1.2e3, 3e3, 8e3).stallRatio; ratio > 0.01 {
+				return fmt.Errorf("seed %d: stall ratio is %.2f from 20 to 60 s after the link filled, expected at most 0.01", seed, ratio)
+			}
 		}
 		return nil
 	})

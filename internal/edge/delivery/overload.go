@@ -33,6 +33,16 @@ func (e *Engine) isOverloaded(now time.Duration) bool {
 	return e.shared.IsBehind.Load() || len(e.sessions) > maxBurstsPerAdvance && now < e.shared.Clock.GetListeningEndTime(now)
 }
 
+// waitsBehindBacklog reports whether s is one of many that wait for the edge's capacity behind overdue transfers.
+// The answers to their probes would take that capacity, and so keep the backlog from clearing.
+func (e *Engine) waitsBehindBacklog(now time.Duration, s *session) bool {
+	if s.readyQueue == nil || len(e.ready) <= maxBurstsPerAdvance || e.starvation.isStarved() {
+		return false
+	}
+	first := e.ready[0].session
+	return first.isConfirmed && first.priority < now && e.shared.Pacer.GetSendTime() > now-wakeTolerance
+}
+
 // getInputDelay keeps an engine from repeating what a viewer has confirmed in feedback that is still unread.
 func (e *Engine) getInputDelay(now time.Duration) time.Duration {
 	if e.isOverloaded(now) {

@@ -13,11 +13,12 @@ func TestViewersBehindAFullLinkLowerTheirQualityWithoutACut(t *testing.T) {
 	t.Parallel()
 	const viewerCount, bandwidth = 20, 16e6
 	for name, test := range map[string]struct {
-		queueDepth, narrowingTime time.Duration
-		loss                      float64
+		queueDepth, narrowingTime, drainDuration time.Duration
+		loss                                     float64
 	}{
 		"shallow queue":    {queueDepth: 30 * time.Millisecond},
 		"deep queue":       {queueDepth: 400 * time.Millisecond},
+		"bufferbloat":      {queueDepth: 1500 * time.Millisecond, drainDuration: 8 * time.Second},
 		"random loss":      {queueDepth: 100 * time.Millisecond, loss: 0.04},
 		"sudden narrowing": {queueDepth: 100 * time.Millisecond, narrowingTime: 12 * time.Second},
 	} {
@@ -33,17 +34,41 @@ func TestViewersBehindAFullLinkLowerTheirQualityWithoutACut(t *testing.T) {
 				for _, viewer := range viewers {
 					viewer.sharedLink = sharedLink
 				}
-				s.runUntil(12 * time.Second)
-				result := s.measurePlayback(32*time.Second, viewers...)
+				startTime := 12*time.Second + test.drainDuration
+				s.runUntil(startTime)
+				result := s.measurePlayback(startTime+20*time.Second, viewers...)
 				requireAtMost(t, "stall ratio", result.stallRatio, 0.01)
 				requireAtLeast(t, "segments", result.segmentCount, 9*viewerCount)
 				requireAtLeast(t, "mean bitrate", result.meanBitrate, 0.55*bandwidth/viewerCount)
 				for _, viewer := range viewers {
 					viewer.sharedLink = nil
 				}
-				s.runUntil(48 * time.Second)
-				requireAtLeast(t, "mean bitrate on the free link", s.measurePlayback(50*time.Second, viewers...).meanBitrate, 2.4e6)
+				s.runUntil(startTime + 36*time.Second)
+				requireAtLeast(t, "mean bitrate on the free link", s.measurePlayback(startTime+38*time.Second, viewers...).meanBitrate, 2.4e6)
 			}, 1, 2)
 		})
 	}
+}
+
+// measureCrowdedLink puts 500 viewers behind a link of which control messages take a large part, and summarizes the period from delay to 60 s afterwards.
+func measureCrowdedLink(t *testing.T, random netem.Random, delay time.Duration, bitrates ...int64) playback {
+	s, sharedLink := newSimulation(t, 1e9, 1000, bitrates...), netem.NewEgressQueue(1.56e6)
+	s.random = random
+	viewers := s.addViewers(500, 10*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(14 * time.Second)
+	for _, viewer := range viewers {
+		viewer.sharedLink = sharedLink
+	}
+	s.runUntil(14*time.Second + delay)
+	return s.measurePlayback(74*time.Second, viewers...)
+}
+
+func TestProbesDoNotSustainABacklog(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		result := measureCrowdedLink(t, random, 30*time.Second, 1.2e3, 3e3, 8e3)
+		requireAtMost(t, "stall ratio", result.stallRatio, 0.01)
+		requireAtLeast(t, "segments", result.segmentCount, 14*500)
+	}, 1, 2, 3, 4)
 }
