@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media/remux"
@@ -17,6 +19,21 @@ import (
 func needsConversion(request *http.Request) bool {
 	agent := request.UserAgent()
 	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/") || strings.Contains(agent, "GStreamer")
+}
+
+func isFromBrowser(request *http.Request) bool { return request.Header.Get("Sec-Fetch-Mode") != "" }
+
+var timestampMapPattern = regexp.MustCompile(`(?m)^X-TIMESTAMP-MAP=.*MPEGTS:(\d{1,18})`)
+
+// adjustTimestampMap adds one tick of 90 kHz to the map of a WebVTT file. If its offset is exactly 0, hls.js
+// shifts the cues by the time of the last discontinuity, which the gateway inserts at each change of rendition.
+func adjustTimestampMap(file []byte) []byte {
+	bounds := timestampMapPattern.FindSubmatchIndex(file)
+	if bounds == nil {
+		return file
+	}
+	ticks, _ := strconv.ParseInt(string(file[bounds[2]:bounds[3]]), 10, 64) // The pattern matches only valid numbers.
+	return slices.Concat(file[:bounds[2]], strconv.AppendInt(nil, ticks+1, 10), file[bounds[3]:])
 }
 
 // converter makes the segments of one playback into pieces of one MPEG-TS stream, or into fragments for one initialization section.

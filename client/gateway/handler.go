@@ -97,7 +97,7 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if overflowURL != "" && !strings.HasPrefix(strings.ToLower(overflowURL), "https://") {
 		return nil, &httpError{status: http.StatusBadRequest, message: "overflow must be the channel's HLS URL, which begins with https://"}
 	}
-	selected.needsConversion = needsConversion(request)
+	selected.needsConversion, selected.isBrowser = needsConversion(request), isFromBrowser(request)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
@@ -154,6 +154,9 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 	}
 	p.fetchedCounts[playlistName] = max(p.fetchedCounts[playlistName], nextIndex)
 	p.changed.Broadcast()
+	if isFromBrowser(request) && path.Ext(name) == ".vtt" {
+		data = adjustTimestampMap(data)
+	}
 	return data, nil
 }
 

@@ -39,8 +39,8 @@ type selection struct {
 	viewer.Selection
 	maxBitrate       int64
 	audio, subtitles string
-	// needsConversion depends on the player that asks.
-	needsConversion bool
+	// needsConversion and isBrowser depend on the player that asks.
+	needsConversion, isBrowser bool
 }
 
 // playback is one media playlist and its stream, which is suspended while no player asks.

@@ -19,7 +19,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
 		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
-		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime,
+		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, IsForBrowser: p.isBrowser,
 	}
 	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
 	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
@@ -52,8 +52,22 @@ func (p *playback) addSegment(event *client.Segment) error {
 			segment.Tracks = append(segment.Tracks, convertTrack(&track))
 		}
 	}
+	p.continueSubtitles(&segment)
 	p.window.AddSegment(segment)
 	return nil
+}
+
+// continueSubtitles adds a gap to segment if it lacks the subtitles that have been listed so far. A player stops when one of its playlists does.
+func (p *playback) continueSubtitles(segment *localhls.Segment) {
+	isSubtitles := func(track bundle.Track) bool { return track.Kind == media.TrackSubtitles }
+	previous := p.window.GetNewestEntry()
+	if previous == nil || slices.ContainsFunc(segment.Tracks, isSubtitles) {
+		return
+	}
+	if index := slices.IndexFunc(previous.Tracks, isSubtitles); index >= 0 {
+		listed := &previous.Tracks[index]
+		segment.Tracks = append(segment.Tracks, bundle.Track{Track: media.Track{Kind: listed.Kind, Name: listed.Name, Language: listed.Language, Container: listed.Container}, IsSelected: true})
+	}
 }
 
 func isSeparateAudio(track client.Track) bool {

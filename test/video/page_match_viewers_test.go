@@ -240,8 +240,9 @@ const observeMatch = `
 		const [high, low] = [1, 6].map((x) => Math.round((16 + canvas.getImageData(x, 0, 1, 1).data[1] * 219 / 255 - %d) / %d));
 		analyser.getFloatFrequencyData(levels);
 		const peak = Math.max(...levels), frequency = peak > -45 ? levels.indexOf(peak) * audio.sampleRate / analyser.fftSize : 0;
+		const { edge, transport } = player.getStatus();
 		// The sampling can miss the last second of a half, which may have one frame.
-		if (high >= 0) observations.push({ second: 16 * high + low, frequency, elapsedSeconds: elapsedSeconds + 1 });
+		if (high >= 0) observations.push({ second: 16 * high + low, frequency, elapsedSeconds: elapsedSeconds + 1, edge, transport });
 	}, 200);
 	player.addEventListener("notice", ({ detail: { kind } }) => ["jump", "skip", "refusal"].includes(kind) && observations.push({ notice: kind }));
 	player.addEventListener("status", ({ detail: { state, error } }) => (error || state === "ended") && observations.push({ notice: error?.code ?? "end" }));`

@@ -1,7 +1,8 @@
 // hls.js reports only the emsg boxes (ISO/IEC 23009-1) that carry ID3.
 
+import { findBoxes } from "./boxes.js";
+
 const ID3_SCHEME_PATTERN = /\/emsg[-/]ID3/i;
-const EMSG_TYPE = 0x656d7367;
 const UNKNOWN_DURATION = 0xffffffff;
 
 /**
@@ -14,14 +15,7 @@ const UNKNOWN_DURATION = 0xffffffff;
  * @param {ArrayBuffer} segment
  */
 export function listEventMessages(segment) {
-  const [view, messages] = [new DataView(segment), /** @type {EventMessage[]} */ ([])];
-  for (let offset = 0, size; offset + 8 <= view.byteLength && (size = view.getUint32(offset)) >= 8; offset += size) {
-    const message = view.getUint32(offset + 4) === EMSG_TYPE && parseEventMessage(new Uint8Array(segment.slice(offset + 8, offset + size)));
-    if (message && !ID3_SCHEME_PATTERN.test(message.type)) {
-      messages.push(message);
-    }
-  }
-  return messages;
+  return findBoxes(new Uint8Array(segment), "emsg").flatMap((body) => parseEventMessage(body.slice()) ?? []).filter(({ type }) => !ID3_SCHEME_PATTERN.test(type));
 }
 
 /**

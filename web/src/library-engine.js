@@ -6,6 +6,7 @@ import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
 import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
 import { deriveController } from "./wait.js";
+import { WebVTTExtractor } from "./webvtt-mp4.js";
 
 /** @import Hls, { ErrorData, Fragment, FragmentLoaderContext, InitPTSFoundData, LevelDetails } from "hls.js" */
 /** @import { EventMessage } from "./emsg.js" */
@@ -76,6 +77,7 @@ export class LibraryEngine {
   #start;
   #hls;
   #cues;
+  #extractor = new WebVTTExtractor();
   /** The time at the last tick, or of the engine's last seek. */
   #expectedTime;
   /** @type {Fragment | undefined} */
@@ -122,7 +124,7 @@ export class LibraryEngine {
       this.#limitRendition();
       if (frag && typeof reply.body !== "string") {
         if (frag.type === "subtitle") {
-          return { ...reply, body: adjustTimestampMap(reply.body) };
+          return { ...reply, body: adjustTimestampMap(this.#extractor.convertFile(reply.body, frag.level)) };
         }
         this.#eventMessages.set(frag, listEventMessages(reply.body));
       }

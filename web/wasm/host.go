@@ -147,7 +147,7 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 	h.nextSequence = event.Sequence + 1
 	entry := h.window.AddSegment(localhls.Segment{
 		Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
-		Duration: event.Duration, ProgramTime: event.ProgramTime, Header: header,
+		Duration: event.Duration, ProgramTime: event.ProgramTime, Header: header, IsForBrowser: true,
 	})
 	return map[string]any{
 		"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),

@@ -90,7 +90,7 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 				stream.ReturnToLive()
 			}
 		case client.End:
-			if !settings.IgnoresEnd {
+			if settings.stopsAt(event) {
 				return nil
 			}
 		}
@@ -99,6 +99,11 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 		}
 	}
 	return nil
+}
+
+// stopsAt reports whether end ends the playback. A replay that is to return to live passes the end of an earlier stream.
+func (s *Settings) stopsAt(end client.End) bool {
+	return !s.IgnoresEnd && (s.ReplayDuration == 0 || !end.HasRestarted)
 }
 
 // PrintEvent writes the lines of an event to s.Events.

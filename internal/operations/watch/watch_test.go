@@ -178,3 +178,11 @@ func TestTagsOfAPartlyDeliveredSegmentArePrintedOnce(t *testing.T) {
 		t.Errorf("got %q, expected the tag once for each of two segments", &output)
 	}
 }
+
+func TestReplayDurationContinuesAcrossTheEndOfAnEarlierStream(t *testing.T) {
+	stream := &fakeStream{events: []client.Event{createSegment(1, "a"), client.End{HasRestarted: true}, createSegment(3, "b"), client.End{}}}
+	var media bytes.Buffer
+	if err := Run(t.Context(), stream, Settings{Events: io.Discard, Media: &media, ReplayDuration: 3 * time.Second}); err != nil || media.String() != "ab" {
+		t.Errorf("wrote %q with the error %v, expected both segments", &media, err)
+	}
+}

@@ -20,6 +20,8 @@ type fileGroup struct {
 	firstIndex uint64
 	init       file
 	files      []file
+	// omittedCues holds the blocks that omitRepeatedCues has removed from files.
+	omittedCues []byte
 }
 
 // file is a gap if it has no data.
@@ -65,6 +67,9 @@ func (w *Window) addGroup(entry, previous *Entry, playlistName string, group *fi
 		group.firstIndex = last.firstIndex + uint64(len(last.files))
 		if bytes.Equal(last.init.data, group.init.data) {
 			group.init.name = last.init.name
+		}
+		if entry.IsForBrowser && entry.Discontinuity == previous.Discontinuity {
+			group.omitRepeatedCues(last, entry.discontinuitySequence != previous.discontinuitySequence && len(entry.skips) == 0)
 		}
 	}
 	entry.groups[playlistName], w.nextIndexes[playlistName] = group, group.firstIndex+uint64(len(group.files))

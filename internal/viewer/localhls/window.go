@@ -39,6 +39,8 @@ type Segment struct {
 	ProgramTime time.Time
 	// VariantAttributes is empty, or ends the EXT-X-STREAM-INF tag.
 	VariantAttributes string
+	// IsForBrowser lists a cue that spans a change of rendition only before it. hls.js would show it twice.
+	IsForBrowser bool
 	// Each selected track of Header that is not embedded gets a playlist.
 	bundle.Header
 }
