@@ -53,6 +53,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 	}
 	return common.runPublisher(func(ctx context.Context, p *publisher.Publisher) (err error) {
 		options.Sink, options.Logger = p, common.options.Logger
+		options.IsStreamOpen = p.IsStreamOpen
 		tokenPath := cmp.Or(f.tokenPath, filepath.Join(spoolDirectory, "ingest.token"))
 		if options.Token, err = ingest.LoadOrCreateToken(tokenPath); err != nil {
 			return newUsageError("--token-file: %w", err)

@@ -101,3 +101,14 @@ func (q *channelQueue) fetchChannelStatus(ctx context.Context) (upload.ChannelSt
 	status, err := q.origin.getChannelStatus(ctx, q.name)
 	return status.SelectLater(q.getKnownStatus()), err
 }
+
+// IsStreamOpen reports whether the newest saved entry of channel that this spool knows of is not the end of a stream.
+func (p *Publisher) IsStreamOpen(channel string) bool {
+	queue, err := p.acquireChannel(channel)
+	if err != nil {
+		return false
+	}
+	defer p.releaseChannel(queue)
+	known := queue.getKnownStatus()
+	return known.LastSequence > known.StreamEndSequence
+}

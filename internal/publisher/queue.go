@@ -39,6 +39,8 @@ type channelQueue struct {
 	records     []*record
 	userCount   int
 	lastUseTime time.Time
+	// lastDiscarded is the last record that has left records without being saved.
+	lastDiscarded atomic.Pointer[record]
 	// removedIndex is the highest index that has left records.
 	removedIndex atomic.Uint64
 
@@ -146,7 +148,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		}
 		return err
 	}
-	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd {
+	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd && q.lastRecord != q.lastDiscarded.Load() {
 		return nil
 	}
 	stored.Index = q.lastIndex + q.damagedCount + 1

@@ -94,6 +94,10 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 		q.discardRecord(oldest, "this publisher has saved the time of the gap")
 		return nil
 	}
+	if isLeaseOwned && lease.HasEnded && oldest.Entry.IsEnd && oldest.SourceTime.UnixNano() > lease.SourceUnixNanos {
+		q.discardRecord(oldest, "the stream has already ended")
+		return nil
+	}
 	if !isLeaseOwned {
 		if canUpload, err := q.waitAsStandby(ctx, records, reply); !canUpload || err != nil {
 			return err

@@ -452,3 +452,19 @@ func TestLateSegmentFillsItsGapAfterATakeover(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedEndIsSavedOnlyIfTheStreamContinues(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0")
+		time.AfterFunc(7*time.Second, func() { a.submitLabels("end") })
+		b.submitLabels("b1", "b2", "b3", "b4", "b5", "b6")
+		time.Sleep(10 * time.Second)
+		if !a.IsStreamOpen("match") {
+			t.Error("IsStreamOpen is false after a discarded end")
+		}
+		a.submitLabels("end", "end")
+		origin.requireLabels("a0 b1 b2 b3 b4 b5 b6 end")
+		a.restartAfter(0).submitLabels("end", "next")
+		origin.requireLabels("a0 b1 b2 b3 b4 b5 b6 end next")
+	})
+}

@@ -199,6 +199,7 @@ func (q *channelQueue) discardRecord(oldest *record, reason string) {
 		oldest.Entry.Sequence = 0
 	}
 	q.options.Logger.Warn("entry was not saved", "channel", q.name, "sequence", oldest.Entry.Sequence, "reason", reason)
+	q.lastDiscarded.Store(oldest)
 	q.reportEvent(EventRefused, oldest, &oldest.Entry, reason)
 	q.removeOldest()
 }

@@ -20,7 +20,8 @@ func (c *channel) recordEndList(file upload, parsed mediaPlaylist, isOutdated bo
 		}
 		return nil
 	}
-	if len(parsed.segments) == 0 && c.assembler.lastHeader == nil && !c.isEnded && c.assembler.aligner.findPendingSlot() == nil {
+	isOpen := !c.isEnded || c.options.IsStreamOpen != nil && c.options.IsStreamOpen(c.name)
+	if len(parsed.segments) == 0 && c.assembler.lastHeader == nil && isOpen && c.assembler.aligner.findPendingSlot() == nil {
 		// An operator ends a stream whose last entry is not in the state.
 		tracks := c.catalog.findLadder(file.path)
 		if tracks.isEmpty() && c.catalog.infersLadder {

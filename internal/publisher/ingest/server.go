@@ -55,7 +55,9 @@ type Sink interface {
 
 // Options configures Serve.
 type Options struct {
-	Sink Sink
+	// IsStreamOpen is optional, and reports whether the origin lacks the end of a channel. Another publisher may have continued it.
+	IsStreamOpen func(channel string) bool
+	Sink         Sink
 	// Token is the credential that every request must carry.
 	Token string
 	// StateDirectory keeps each channel's multivariant playlist and initialization sections.
