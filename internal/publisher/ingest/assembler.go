@@ -284,6 +284,10 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		a.aligner.distributeAudio(now, a.getPartDuration())
 	}
 	a.submitLateAudio(now)
+	// An encoder can stop without EXT-X-ENDLIST.
+	if expiry, ok := a.aligner.getAudioExpiry(); ok && !now.Before(expiry) && a.aligner.findPendingSlot() == nil {
+		a.submitRemainders(now, nil)
+	}
 	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {
 		a.recordOmission(lostAudioOmission)
 	}

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -25,6 +26,8 @@ type channel struct {
 	reporter *reporter
 	// heldMemory accounts for the segments that wait for a playlist or a takeover.
 	heldMemory *memoryAccount
+	// blockedUploadCount counts the complete uploads that wait for mutex.
+	blockedUploadCount atomic.Int32
 
 	// mutex is held during a Submit, which keeps the submissions in order.
 	mutex     sync.Mutex
@@ -43,6 +46,8 @@ type channel struct {
 	// hasLostSubmission makes the next submission a discontinuity.
 	hasLostSubmission bool
 	isClosed          bool
+	// hasUnsavedProgress means that the state lacks a submission.
+	hasUnsavedProgress bool
 	// embedsAudio and unpackers are for embedAudio.
 	embedsAudio bool
 	unpackers   [media.MaxRenditionCount]bundle.Unpacker
@@ -95,8 +100,10 @@ func (c *channel) abortUpload(path string) {
 // addUpload returns an error if file is unusable by itself. Errors that show
 // only once a segment meets its playlist go to the reporter.
 func (c *channel) addUpload(file upload) error {
+	c.blockedUploadCount.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.blockedUploadCount.Add(-1)
 	c.catalog.endUpload(file.path)
 	var err error
 	switch classifyFile(file) {
@@ -206,7 +213,9 @@ func (c *channel) submitDue(now time.Time) {
 	if endTime, ok := c.getEndTime(); ok && !now.Before(endTime) {
 		c.endStream(now)
 	}
-	if c.catalog.hasUnsavedState {
+	// In a backlog, the last upload saves the progress of all, so that the others wait for fewer syncs.
+	if c.catalog.hasUnsavedState || c.hasUnsavedProgress && c.blockedUploadCount.Load() == 0 {
+		c.hasUnsavedProgress = false
 		if err := c.saveState(); err != nil {
 			c.reporter.reportError(c.name, err)
 		}
@@ -278,7 +287,8 @@ func (c *channel) submitOutputs(now time.Time) {
 	omissions = c.reporter.reportOmissions(c.name, omissions)
 	for _, next := range outputs {
 		next.submission.Omissions = omissions
-		if c.catalog.hasUnsavedState = true; !next.isLate {
+		if c.hasUnsavedProgress = true; !next.isLate {
+			c.catalog.hasUnsavedState = c.catalog.hasUnsavedState || next.submission.Discontinuity || c.isEnded
 			c.isEnded = next.submission.IsEnd
 		}
 		if c.embedsAudio {

@@ -125,3 +125,11 @@ func TestOperatorEndsAStreamAfterATakeover(t *testing.T) {
 		})
 	}
 }
+
+func TestLateLastAudioIsSavedWithoutEndList(t *testing.T) {
+	runScheduled(t, "1 s", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"}, testTrack{name: "a", delay: time.Second}))
+		time.Sleep(audioQueueTimeout)
+		source.checkAudioFiles(cutPeriod("p", 0, 48))
+	})
+}
