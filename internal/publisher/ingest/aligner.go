@@ -117,6 +117,8 @@ type slot struct {
 	hasVideoTime bool
 	// isOpaque means that its times are those of a playlistClock. isShort means that the encoder has cut it early, as before a splice.
 	isOpaque, isShort bool
+	// mayPrecedeSplice is like isShort for any cut that is a few frames early.
+	mayPrecedeSplice bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
 	// isRemainder marks a result of newRemainder, which is not among the aligner's slots.
@@ -178,6 +180,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
 		usual := cmp.Or(next.usualDuration, a.targetDuration)
 		target.isShort = next.duration < usual-usual/audioToleranceDivisor
+		target.mayPrecedeSplice = next.duration < usual-audioEndTolerance
 	}
 	return target, nil
 }

@@ -306,10 +306,20 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	endsBurst := !a.burstTime.Before(pending.creationTime) && pending == a.aligner.slots[len(a.aligner.slots)-1]
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
-		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && (a.lastHeader == nil || a.activeLadder.isEmpty()) || queue != nil && queue.isUploadImminent(pending))
+		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && (a.lastHeader == nil || a.activeLadder.isEmpty()) || queue != nil && (queue.isUploadImminent(pending) || a.hasMissedText(pending, listed.Path)))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
 		!slices.ContainsFunc(tracks.Alternates, lacksText) && !a.awaitsLastText(pending, tracks)
+}
+
+// hasMissedText reports whether a subtitle track only seems paused, because a listed file has not arrived.
+func (a *assembler) hasMissedText(pending *slot, track string) bool {
+	queue := a.textQueues[track]
+	if queue.uploadCredit >= 0 || pending.creationTime.Sub(queue.arrivalTime) > maxAudioDelaySegments*pending.targetDuration {
+		return false
+	}
+	listedDuration, _ := a.catalog.findNextListing(track)
+	return listedDuration > 0
 }
 
 // awaitsLastText reports whether pending ends the stream, and a subtitle track that is not paused has yet to.

@@ -45,7 +45,7 @@ func (a *assembler) hasLongEncryptedFiles(source *slot, cursor fileCursor) bool 
 func (a *assembler) getOverdueEnd(source *slot, track string, cursor fileCursor) (end time.Duration, isOverdue bool) {
 	listedDuration, isEnded := a.catalog.findNextListing(track)
 	switch missing := source.getEnd() - cursor.end; {
-	case (source.isShort || source.isLast) && listedDuration > 0 && (missing-listedDuration).Abs() < audioEndTolerance, source.isRemainder:
+	case (source.mayPrecedeSplice || source.isLast) && listedDuration > 0 && (missing-listedDuration).Abs() < audioEndTolerance, source.isRemainder:
 		// The next entry, if any, probably has other timestamps.
 		return source.getEnd(), missing > audioEndTolerance
 	case source.isLast && !isEnded:

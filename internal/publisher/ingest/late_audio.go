@@ -36,7 +36,7 @@ func (a *assembler) postponeOvertakers(source *slot) (withheldTracks []string) {
 		})
 		switch {
 		case index < 0 || a.embedsAudio:
-		case source.isShort || source.isLast:
+		case source.mayPrecedeSplice || source.isLast:
 			withheldTracks = append(withheldTracks, track)
 		default:
 			for _, file := range files[index:] {
