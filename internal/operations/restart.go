@@ -108,6 +108,11 @@ func (c *Client) restartSequentially(ctx context.Context, deployment *config.Con
 			if err := c.checkTakeover(ctx, target, peers); err != nil {
 				return err
 			}
+			if target.Role == pki.RoleEdge && slices.ContainsFunc(peers, func(peer config.Node) bool { return peer.Region != target.Region }) {
+				if err := c.waitForSteering(ctx, deployment, target, peers, options.Timeout); err != nil {
+					return err
+				}
+			}
 			return c.restartAndPause(ctx, target, options)
 		}
 		peers := slices.DeleteFunc(deployment.ListNodes(), func(peer config.Node) bool { return peer.Role != target.Role || peer.Name == target.Name })

@@ -6,10 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
+
+// summaryTimeout exceeds the longest interval at which steering fetches the summary of another region.
+const summaryTimeout = 15 * time.Second
 
 var errNoTakeover = errors.New("no other node can take over")
 
@@ -26,6 +33,35 @@ func (c *Client) checkTakeover(ctx context.Context, target config.Node, peers []
 		return fmt.Errorf("not stopping %s, because %w: it is the last ready node with the role %s", target.Name, errNoTakeover, target.Role)
 	}
 	return nil
+}
+
+// waitForSteering waits until steering can place the viewers of target, an edge, on peers. Its summary of a region can predate a peer's restart.
+func (c *Client) waitForSteering(ctx context.Context, deployment *config.Config, target config.Node, peers []config.Node, timeout time.Duration) error {
+	steeringNodes := slices.DeleteFunc(deployment.ListNodes(), func(entry config.Node) bool { return entry.Role != pki.RoleSteering })
+	err := wait.PollUntilSuccess(ctx, pollInterval, min(timeout, summaryTimeout), func() error {
+		statuses := c.CollectStatuses(ctx, steeringNodes)
+		return c.checkTakeover(ctx, target, slices.DeleteFunc(slices.Clone(peers), func(peer config.Node) bool {
+			return peer.Region != target.Region && !canSpill(statuses, target.Region, peer.Region)
+		}))
+	})
+	if errors.Is(err, errNoTakeover) {
+		return fmt.Errorf("%w; further edges have room, but steering cannot place viewers in their regions, see `spillway status steering`", err)
+	}
+	return err
+}
+
+// canSpill reports whether steering nodes with statuses can place viewers of sourceRegion in targetRegion.
+func canSpill(statuses []NodeStatus, sourceRegion, targetRegion string) bool {
+	var hasUnreachableNode, hasReachableNode bool
+	isTarget := func(region placement.RegionStatus) bool { return region.Name == targetRegion }
+	for _, status := range statuses {
+		if status.Region == targetRegion {
+			hasUnreachableNode, hasReachableNode = hasUnreachableNode || status.Error != "", hasReachableNode || status.Error == ""
+		} else if status.Region == sourceRegion && status.Steering != nil && !slices.ContainsFunc(status.Steering.Regions, isTarget) {
+			return false
+		}
+	}
+	return hasReachableNode || !hasUnreachableNode
 }
 
 // countFreeSlots returns how many viewers with the mean floor of source's viewers fit on edges.

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -85,5 +87,32 @@ func TestRestartCutsOffPinnedViewersOnlyIfForced(t *testing.T) {
 	// No supervisor starts the edge again, so the restart fails after the stop.
 	if err := client.RestartNodes(t.Context(), deployment.Config, targets, options); strings.Contains(err.Error(), "not stopping") || !strings.HasPrefix(reported, "2 HLS players") {
 		t.Errorf("the forced restart reported %q and returned %v, expected 2 HLS players and a stop", reported, err)
+	}
+}
+
+func TestRestartCountsOnlyEdgesOnWhichSteeringCanPlaceViewers(t *testing.T) {
+	for name, testCase := range map[string]struct{ hasSummary, hasRemoteSteering bool }{
+		"no summary": {false, true}, "no remote steering": {true, false}, "both": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deployment := nodetest.NewDeployment(t, nodetest.Layout{RegionCount: 2, SteeringCount: 1, EdgeCount: 1})
+			startNode := func(name string, details any) {
+				deployment.StartHandlers(name, func(env *node.Environment) { env.SetStatusSource(func() any { return details }) })
+			}
+			localStatus := placement.Status{Algorithm: config.AlgorithmBoundedRings}
+			if testCase.hasSummary {
+				localStatus.Regions = []placement.RegionStatus{{Name: deployment.Config.Regions[1].Name}}
+			}
+			if testCase.hasRemoteSteering {
+				startNode("steering-2", placement.Status{})
+			}
+			startNode("steering-1", localStatus)
+			startNode("edge-1", loadreport.Report{ViewerCount: 10})
+			startNode("edge-2", loadreport.Report{MaxViewers: 30, Capacity: 1e9})
+			err := newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, "edge-1"), RestartOptions{})
+			if isExpected := !testCase.hasSummary || !testCase.hasRemoteSteering; errors.Is(err, errNoTakeover) != isExpected {
+				t.Errorf("got %v, expected a refusal: %v", err, isExpected)
+			}
+		})
 	}
 }
