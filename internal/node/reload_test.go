@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -81,5 +82,17 @@ func TestStopRefusesAViewerCertificateForAnotherHost(t *testing.T) {
 	deployment.UpdateConfig(func(c *config.Config) { c.Regions[0].Edges[0].ViewerAddress = "192.0.2.1:443" })
 	if status, body := sendRequest(admin, http.MethodPost, target, node.StopPath); status != http.StatusUnprocessableEntity || !strings.Contains(body, "does not cover") {
 		t.Errorf("got status %d and %q, expected a refusal that names the certificate", status, body)
+	}
+}
+
+func TestMetricsHaveTheExpiryOfTheViewerCertificate(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, EdgeCount: 1})
+	expiry := testutil.RequireValue(deployment.Secrets.ReadViewerCertificate()).Leaf.NotAfter.Unix()
+	line := fmt.Sprintf("spillway_node_viewer_certificate_expiry_timestamp_seconds %g\n", float64(expiry))
+	for name, isExpected := range map[string]bool{"edge-1": true, "shield-1": false} {
+		status, body := sendRequest(deployment.NewClient(pki.RoleMonitor), http.MethodGet, deployment.StartHandlers(name, registerNothing), "/metrics")
+		if status != http.StatusOK || strings.Contains(body, line) != isExpected {
+			t.Errorf("%s answered with status %d, expected 200 and the line %q: %v", name, status, line, isExpected)
+		}
 	}
 }

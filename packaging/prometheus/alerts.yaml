@@ -173,3 +173,7 @@ groups:
         expr: spillway_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.node }} expires within 30 days."}
+      - alert: SpillwayCertificateExpires
+        expr: spillway_node_viewer_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning, certificate: viewer}
+        annotations: {summary: "The viewer.crt of {{ $labels.node }} expires within 30 days, and HTTPS viewers then cannot connect."}

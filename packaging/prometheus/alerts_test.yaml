@@ -129,3 +129,14 @@ tests:
       - expr: count(ALERTS{alertname=~"SpillwayDemandExceedsCapacity|SpillwayRegionCannotAbsorbAnEdgeFailure", alertstate="firing"})
         eval_time: 40s
         exp_samples: [{labels: '{}', value: 2}]
+
+  - name: an expiring viewer certificate
+    interval: 10s
+    input_series:
+      - {series: 'spillway_node_viewer_certificate_expiry_timestamp_seconds{node="edge-1"}', values: 172800x60}
+      - {series: 'spillway_node_viewer_certificate_expiry_timestamp_seconds{node="edge-2"}', values: 60000000x60}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="SpillwayCertificateExpires", alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{node="edge-1"}', value: 1}
