@@ -11,13 +11,13 @@ import (
 	"os"
 	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
@@ -38,7 +38,7 @@ const (
 // RunProcess runs a node as the main job of this process. SIGHUP reloads it.
 func RunProcess(ctx context.Context, options Options, run RunFunc) error {
 	reloadSignals := make(chan os.Signal, 1)
-	signal.Notify(reloadSignals, syscall.SIGHUP)
+	process.NotifyReload(reloadSignals)
 	defer close(reloadSignals)
 	defer signal.Stop(reloadSignals)
 	env, err := NewEnvironment(options)

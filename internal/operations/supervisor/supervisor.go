@@ -178,21 +178,24 @@ func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration
 // runProcess returns when the process has exited.
 func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 	select {
-	case <-child.reloadRequests: // The new process reads the current files, and would die of a signal before it has a handler.
+	case <-child.reloadRequests: // The new process reads the current files.
 	default:
 	}
-	running, err := process.Start(s.NewCommand(child.node))
+	running, handlerInstalled, err := process.StartReloadable(s.NewCommand(child.node))
 	if err != nil {
 		return err
 	}
 	s.Logger.Info("started node", "node", child.node.Name, "pid", running.GetID())
+	var reloadRequests chan struct{}
 	for {
 		select {
+		case <-handlerInstalled:
+			handlerInstalled, reloadRequests = nil, child.reloadRequests
 		case <-running.Done():
 			return running.Wait()
 		case <-ctx.Done():
 			return running.Stop(s.StopTimeout)
-		case <-child.reloadRequests:
+		case <-reloadRequests:
 			if err := running.Signal(syscall.SIGHUP); err != nil {
 				s.Logger.Error("cannot send SIGHUP", "node", child.node.Name, "error", err)
 			}

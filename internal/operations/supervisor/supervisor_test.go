@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -34,7 +35,8 @@ func TestMain(m *testing.M) {
 // It is not a shell script, because a shell cannot trap SIGHUP under nohup.
 func runFakeNode(name, eventPath string) int {
 	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, syscall.SIGHUP, syscall.SIGTERM)
+	signal.Notify(signals, syscall.SIGTERM)
+	process.NotifyReload(signals)
 	if name == "crashing" && os.Mkdir(eventPath+".crashed", 0o700) == nil {
 		return 1
 	}
@@ -75,11 +77,7 @@ func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
 	}
 	supervisor := Supervisor{
 		StopTimeout: time.Minute, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		NewCommand: func(node config.Node) *exec.Cmd {
-			command := exec.Command(os.Args[0], node.Name)
-			command.Env = append(os.Environ(), eventPathVariable+"="+eventPath)
-			return command
-		},
+		NewCommand: func(node config.Node) *exec.Cmd { return newFakeNodeCommand(node, eventPath) },
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	reloadSignals, result := make(chan os.Signal), make(chan error)
@@ -120,4 +118,28 @@ func TestListLocalNodes(t *testing.T) {
 	if local, err := ListLocalNodes(t.Context(), nodes); err != nil || !slices.Equal(local.Local, []config.Node{nodes[0], nodes[2]}) {
 		t.Errorf("got %v, %v", local, err)
 	}
+}
+
+func TestReloadWaitsForTheSignalHandlerOfAStartingNode(t *testing.T) {
+	eventPath := filepath.Join(t.TempDir(), "events")
+	starting := &child{node: config.Node{Name: "edge"}, reloadRequests: make(chan struct{}, 1)}
+	supervisor := Supervisor{StopTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler), NewCommand: func(node config.Node) *exec.Cmd {
+		starting.reloadRequests <- struct{}{}
+		return newFakeNodeCommand(node, eventPath)
+	}}
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- supervisor.runProcess(ctx, starting) }()
+	testutil.WaitUntil(t, "the node has reloaded or exited", func() bool {
+		events, _ := os.ReadFile(eventPath)
+		return strings.Contains(string(events), "reload edge") || len(result) > 0
+	})
+	cancel()
+	testutil.RequireSuccess(t, <-result)
+}
+
+func newFakeNodeCommand(node config.Node, eventPath string) *exec.Cmd {
+	command := exec.Command(os.Args[0], node.Name)
+	command.Env = append(os.Environ(), eventPathVariable+"="+eventPath)
+	return command
 }
