@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ func newClusterCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
-		executable, err := os.Executable()
+		executable, err := findExecutable(os.Args[0])
 		if err != nil {
 			return err
 		}
@@ -55,6 +56,18 @@ func newClusterCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// findExecutable returns the path by which this program was started as name. Unlike os.Executable
+// it keeps symbolic links, so that restarted nodes follow a link that an upgrade has changed.
+func findExecutable(name string) (string, error) {
+	executable, err := os.Executable()
+	path, _ := exec.LookPath(name) // After any error, the paths differ.
+	path, _ = filepath.Abs(path)
+	if target, _ := filepath.EvalSymlinks(path); target != executable {
+		return executable, err // The parent may choose any name.
+	}
+	return path, err
 }
 
 // listClusterNodes returns the selected nodes, or without selectors those of this machine. Only a reload may find none.

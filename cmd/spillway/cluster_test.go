@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,6 +37,16 @@ func TestClusterKeepsConfiguredNodesThatAReloadNoLongerFinds(t *testing.T) {
 		testutil.WaitUntil(t, "the reload has a result", func() bool { return hasLogged("running nodes are unchanged") || hasLogged(`"stopped node"`) })
 		if hasLogged(`"stopped node"`) {
 			t.Errorf("with the other selectors %q, the reload stopped a node that is still configured", otherSelectors)
+		}
+	}
+}
+
+func TestClusterStartsNodesThroughItsOwnSymbolicLink(t *testing.T) {
+	executable, link := testutil.RequireValue(os.Executable()), filepath.Join(t.TempDir(), "spillway")
+	testutil.RequireSuccess(t, os.Symlink(executable, link))
+	for name, expected := range map[string]string{link: link, "sh": executable, "no-such-program": executable} {
+		if actual := testutil.RequireValue(findExecutable(name)); actual != expected {
+			t.Errorf("started as %s, the cluster runs %s, expected %s", name, actual, expected)
 		}
 	}
 }
