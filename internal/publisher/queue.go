@@ -62,6 +62,8 @@ type channelQueue struct {
 	// savedNumbering is the numbering of the acknowledged indexes up to savedIndex. Their late records need it after a takeover.
 	savedNumbering numbering
 	savedIndex     uint64
+	// yieldTime is when yieldLease last waited.
+	yieldTime time.Time
 	// firstNewIndex is that of this process's first submission, until its number is checked. It is 0 if the spool held no records.
 	firstNewIndex uint64
 	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
@@ -161,6 +163,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	q.damagedCount = 0
 	err := q.writeRecord(stored, segments)
 	if err != nil {
+		stored.yieldsLease = stored.yieldsLease || stored.contents == nil && !stored.Entry.IsEnd && q.unspooledCount == 0
 		q.enqueueUnspooled(stored)
 		if stored.Entry.IsEnd {
 			q.options.Logger.Warn("the end of the stream waits in memory", "channel", q.name, "error", err)
@@ -277,7 +280,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 		// A late record goes first in its batch, where an outdated numbering is detected.
 		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			q.followsTakeover(batch[0]) || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
+			q.followsTakeover(batch[0]) || next.yieldsLease || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()

@@ -22,6 +22,9 @@ const maxPeriodLength = 16
 // durationTolerance is one frame, by which two encoders can differ on a segment.
 const durationTolerance = 45 * time.Millisecond
 
+// minVerifiedLag is the least lag for which a standby discards a segment. A smaller one may be jitter.
+const minVerifiedLag = time.Second
+
 // maxTakeoverDelay is the time that a takeover needs beyond 1.5 target durations.
 const maxTakeoverDelay = 1500 * time.Millisecond
 
@@ -32,9 +35,11 @@ func assignSourceTime(previous, next *record) {
 		return
 	}
 	delay := max(0, next.SubmitTime.Sub(previous.SourceTime)-next.Entry.Duration)
-	next.IsShort = next.Entry.Duration < previous.Entry.Duration-2*durationTolerance
-	// No lease outlasts such a silence.
-	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > max(next.Entry.Duration, next.Entry.TargetDuration)*3/2+maxTakeoverDelay
+	next.Shortfall = max(0, previous.Entry.Duration-next.Entry.Duration)
+	// No lease outlasts such a silence, or no overloaded encoder is that slow.
+	target := max(next.Entry.Duration, next.Entry.TargetDuration)
+	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > target*3/2+min(maxTakeoverDelay, target*3/2)
+	next.yieldsLease = next.Entry.IsEnd && isAfterPause
 	switch {
 	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
 		next.SourceTime = next.SubmitTime
@@ -120,6 +125,9 @@ func getLatestSourceTime(stored, next *record, unverifiedLag time.Duration) time
 	sourceTime := stored.SubmitTime.Add(-stored.Lag)
 	if stored.IsInBurst || next != nil && next.IsInBurst {
 		sourceTime = stored.SourceTime
+	}
+	if stored.Lag < minVerifiedLag {
+		unverifiedLag = stored.Lag
 	}
 	return sourceTime.Add(min(stored.Lag, unverifiedLag))
 }

@@ -53,8 +53,8 @@ type record struct {
 	SubmitTime time.Time `json:"submit_time,omitzero"`
 	SourceTime time.Time `json:"source_time,omitzero"`
 	IsInBurst  bool      `json:"in_burst,omitempty"`
-	// IsShort says that the segment is clearly shorter than its predecessor, as the last of a stream is.
-	IsShort bool `json:"short,omitempty"`
+	// Shortfall is how much shorter the segment is than its predecessor, as before a splice or an end.
+	Shortfall time.Duration `json:"shortfall,omitempty"`
 	// Lag is how far the encoder has fallen behind its source without a pause.
 	Lag time.Duration `json:"lag,omitempty"`
 	// UnspooledCount counts the queued records without a file that directly precede the record.
@@ -66,6 +66,8 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
+	// yieldsLease marks an end or a gap in place of which a standby may have segments.
+	yieldsLease bool
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.

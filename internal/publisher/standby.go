@@ -15,6 +15,9 @@ const (
 	standbyInterval    = 500 * time.Millisecond
 	minStandbyInterval = 50 * time.Millisecond
 
+	// minYieldInterval bounds the share of time that a publisher without a standby loses in yieldLease.
+	minYieldInterval = time.Minute
+
 	reasonCovered     = "another publisher has saved that time of the channel"
 	reasonNumberTaken = "the sequence number holds other segments, or has expired"
 )
@@ -110,6 +113,23 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 	return nil
 }
 
+// yieldLease waits until this publisher's lease has ended, and a standby has had time to take over.
+func (q *channelQueue) yieldLease(ctx context.Context) error {
+	for takeoverDelay := time.Duration(0); ; takeoverDelay = maxTakeoverDelay {
+		reply, err := q.origin.getChannelReply(ctx, q.name)
+		if err != nil || reply.Lease == nil || reply.Lease.PublisherID != q.publisherID {
+			return err
+		}
+		if reply.Lease.Remaining == 0 {
+			return wait.Sleep(ctx, takeoverDelay)
+		}
+		q.yieldTime = time.Now()
+		if err := wait.Sleep(ctx, reply.Lease.Remaining); err != nil {
+			return err
+		}
+	}
+}
+
 // isGapForSavedTime reports whether stored is a backdated gap before the channel's end, as from a source with an older copy of its state.
 func isGapForSavedTime(stored *record, lease *upload.Lease) bool {
 	entry := &stored.Entry
@@ -180,6 +200,10 @@ func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag
 	for index, stored := range records {
 		next := findFirstTimely(records[index+1:])
 		excess, target := getLatestSourceTime(stored, next, unverifiedLag).Sub(coveredTime), stored.Entry.TargetDuration
+		// The other encoder may be up to a whole segment late.
+		if !stored.Entry.IsEnd && !lease.HasEnded && lease.Duration > stored.Entry.Duration+durationTolerance {
+			excess += stored.Shortfall
+		}
 		isLastSegment := !stored.Entry.IsLate && !stored.Entry.IsEnd && (next == nil || next.Entry.IsEnd)
 		switch {
 		case stored.IsPinned:
@@ -194,7 +218,7 @@ func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag
 		case stored.Entry.Discontinuity || excess >= target:
 			return count
 		// The one segment that a takeover repeats must not start an ended stream again. A short one is known by its duration.
-		case isLastSegment && (lease.HasEnded || lease.Remaining == 0 && stored.IsShort && (stored.Entry.Duration-lease.Duration).Abs() <= durationTolerance):
+		case isLastSegment && (lease.HasEnded || lease.Remaining == 0 && stored.Shortfall > 2*durationTolerance && (stored.Entry.Duration-lease.Duration).Abs() <= durationTolerance):
 			count = index + 1
 		}
 	}

@@ -468,3 +468,44 @@ func TestRepeatedEndIsSavedOnlyIfTheStreamContinues(t *testing.T) {
 		origin.requireLabels("a0 b1 b2 b3 b4 b5 b6 end next")
 	})
 }
+
+func TestTakeoverBeforeAShortSegmentKeepsIt(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		b.setLinkCut(true)
+		b.submitBurst("b0")
+		short := newLiveSubmission("b1")
+		short.Duration = 800 * time.Millisecond
+		time.Sleep(short.Duration)
+		testutil.RequireValue(b.Submit(origin.Context(), short))
+		time.Sleep(500 * time.Millisecond)
+		a.submitBurst("a0")
+		b.setLinkCut(false)
+		origin.requireLabels("a0 b1")
+	})
+}
+
+func TestStandbyReplacesTheEndOrTheGapsOfABacklog(t *testing.T) {
+	for _, isEnd := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			origin := newSimulatedOrigin(t)
+			a, b := origin.startPublisher(t.TempDir(), 2*paddedLength), origin.startPublisher(t.TempDir(), 0)
+			a.submitLabels("a0")
+			a.setLinkCut(true)
+			b.setLinkCut(true)
+			time.AfterFunc(15*time.Second, func() { a.setLinkCut(false) })
+			time.AfterFunc(17*time.Second, func() { b.setLinkCut(false) })
+			go b.submitLabels(append(listSegmentLabels("b", 1, 15), "end")...)
+			if a.submitLabels(listSegmentLabels("a", 1, 2)...); isEnd {
+				time.Sleep(10 * time.Second)
+				a.submitLabels("end")
+			} else {
+				a.submitWithError(ErrSpoolFull, listSegmentLabels("a", 2, 6)...)
+			}
+			time.Sleep(time.Minute)
+			if labels := origin.listLabels(); slices.Contains(labels, "gap") {
+				t.Fatalf("expected no gap, got %v", labels)
+			}
+			origin.requireWholeStream(15)
+		})
+	}
+}

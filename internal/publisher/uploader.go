@@ -32,6 +32,11 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
 	oldest := batch[0]
+	if oldest.yieldsLease && time.Since(q.yieldTime) > minYieldInterval {
+		if err := q.yieldLease(ctx); err != nil {
+			return err
+		}
+	}
 	// An older copy of the spool would give new submissions the numbers that were saved since.
 	if oldest.Index == q.firstNewIndex && !oldest.IsPinned {
 		if q.firstNewIndex = 0; q.getSavedIndex() >= oldest.Index {
