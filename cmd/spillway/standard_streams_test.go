@@ -52,6 +52,17 @@ func TestBroadcastPlaysAndStopsWithoutAReaderOfTheLog(t *testing.T) {
 	}
 }
 
+func TestWatchFailsIfItsReaderClosesThePipe(t *testing.T) {
+	t.Parallel()
+	reader, writer := newBlockingPipe(t)
+	reader.Close()
+	command := startDeployment(t).newCommand("watch", testChannel, "--output", "-", "--segments", "1")
+	command.Stdout = writer
+	if err := command.Run(); command.ProcessState.ExitCode() != exitFailure {
+		t.Errorf("watch ended with %v, expected exit code %d", err, exitFailure)
+	}
+}
+
 func TestNodeReadsImpairmentsWithoutABlockingSystemCall(t *testing.T) {
 	for name, isNonblocking := range map[string]bool{"blocking pipe": false, "non-blocking pipe": true} {
 		t.Run(name, func(t *testing.T) { checkImpairmentInput(t, isNonblocking) })

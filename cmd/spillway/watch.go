@@ -10,7 +10,9 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -176,6 +178,7 @@ func (f *watchFlags) readAuthorities() error {
 }
 
 func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
+	signal.Ignore(syscall.SIGPIPE) // A closed standard output then fails like any other output.
 	ctx := command.Context()
 	if f.duration > 0 {
 		var cancel context.CancelFunc
