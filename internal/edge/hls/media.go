@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -46,13 +47,29 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if player.NeedsNewEntry {
 		h.waitForNewEntry(r)
 	}
-	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
+	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
+	if viewerhttp.IsFromScript(r.Request) && !player.NeedsNewEntry && !player.IsApple && !route.IsBlocking && !query.Has("_HLS_msn") && h.isLateReload(r) {
+		if h.serveLateReload(writer, route, maxIndex, player) != nil {
+			panic(http.ErrAbortHandler) // Status 200 has been sent.
+		}
+		return nil
+	}
+	prefix, text, err := h.renderPlaylist(ctx, r, route, maxIndex, player)
+	if err != nil {
 		return err
 	}
-	header, newest := r.writer.Header(), r.getNewestEntry()
-	if player.NeedsNewEntry {
-		r.session.recordListing(r.file.Stream, newest.Sequence)
+	hlsformat.SetPlaylistHeaders(writer.Header())
+	h.sendBody(writer, text.Encode(writer.Header(), r.Request, hlsformat.PlaylistHeader+prefix))
+	return nil
+}
+
+// renderPlaylist returns the playlist after its first line, as the viewer's own tags and the shared text. It sets the headers that describe it.
+func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int, player hlsformat.Player) (prefix string, text viewerhttp.Text, err error) {
+	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
+		return "", text, err
 	}
+	header, newest := r.writer.Header(), r.getNewestEntry()
+	r.session.recordListing(r.file.Stream, newest.Sequence)
 	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
@@ -66,14 +83,12 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		playlist.OmitsEnds = route.ReplayOffset > 0
 		if err := h.setReplayEntries(ctx, r, &playlist, position, liveEnd); err != nil {
-			return err
+			return "", text, err
 		}
 	}
-	text, err := h.store.getPlaylist(newest, &playlist)
-	if err != nil {
-		return err
+	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
+		return "", text, err
 	}
-	prefix := hlsformat.PlaylistHeader
 	if route.ReplayOffset > 0 {
 		prefix += hlsformat.FormatStartTag(max(playlist.Entries[len(playlist.Entries)-1].GetEnd()-position, time.Millisecond))
 	} else if !player.IsApple {
@@ -82,9 +97,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if route.IsBlocking && route.ReplayOffset == 0 {
 		prefix += hlsformat.BlockingReloadTag
 	}
-	hlsformat.SetPlaylistHeaders(header)
-	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: playlist.Kind == hlsformat.LivePlaylist}, text.Encode(header, r.Request, prefix))
-	return nil
+	return prefix, text, nil
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.

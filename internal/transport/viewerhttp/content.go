@@ -37,7 +37,7 @@ func NewText(plain []byte) Text {
 func (t Text) Encode(header http.Header, request *http.Request, prefix string) []byte {
 	header["Vary"] = []string{"Accept-Encoding"}
 	if !strings.Contains(strings.ToLower(request.Header.Get("Accept-Encoding")), "gzip") {
-		return append([]byte(prefix), t.plain...)
+		return t.AppendPlain([]byte(prefix))
 	}
 	header["Content-Encoding"] = []string{"gzip"}
 	// A stored block, which is not the last, holds the prefix (RFC 1951, section 3.2.4). Browsers read only the first of several gzip members.
@@ -49,6 +49,9 @@ func (t Text) Encode(header http.Header, request *http.Request, prefix string) [
 	body = binary.LittleEndian.AppendUint32(append(body, t.deflated...), checksum)
 	return binary.LittleEndian.AppendUint32(body, uint32(len(prefix)+len(t.plain)))
 }
+
+// AppendPlain appends the uncompressed text to body.
+func (t Text) AppendPlain(body []byte) []byte { return append(body, t.plain...) }
 
 // IsFromScript reports whether a page's script sent request, as hls.js and Shaka Player do. Native players send neither field.
 func IsFromScript(request *http.Request) bool {

@@ -1,0 +1,68 @@
+package hls
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const (
+	// lateTargetCount target durations after the newest save, a live player is about to run out of media.
+	lateTargetCount = 1.5
+	// maxLateReloadHold is below the 20 s that hls.js allows for a playlist.
+	maxLateReloadHold = 18 * time.Second
+	// keepAliveInterval is below the 1.5 s of silence after which the manual lets Shaka Player abort a request.
+	keepAliveInterval = 500 * time.Millisecond
+)
+
+// isLateReload reports whether r would repeat a rendition's playlist while the stream is late, for a player that has requested all of it.
+// If the audio has carried the playhead of hls.js past the video's end, each such playlist makes it play the last segment again.
+func (h *Handler) isLateReload(r *mediaRequest) bool {
+	newest := r.getNewestEntry()
+	isLate := time.Since(h.options.Timeline.GetSavedTime(newest)).Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
+	return isLate && !newest.IsEnd && r.file.TrackID == "" && r.Method == http.MethodGet && !viewerhttp.HasRange(r.Request) &&
+		r.session.hasListed(r.file.Stream, newest.Sequence) && r.session.getRequestedSequence() == newest.Sequence
+}
+
+func (s *session) getRequestedSequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.requestedSequence
+}
+
+// serveLateReload completes the playlist of holdLateReload.
+func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int, player hlsformat.Player) error {
+	if err := h.holdLateReload(writer); err != nil {
+		return err
+	}
+	ctx, cancel := writer.request.newWaitContext()
+	defer cancel()
+	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex, player)
+	if err == nil {
+		_, err = writer.Write(text.AppendPlain([]byte(prefix)))
+	}
+	return err
+}
+
+// holdLateReload sends the first line of a playlist, and then blank lines until the channel has a newer entry,
+// the edge is leaving, or maxLateReloadHold has passed.
+func (h *Handler) holdLateReload(writer *responseWriter) error {
+	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
+	listed := r.getNewestEntry()
+	hlsformat.SetPlaylistHeaders(writer.Header())
+	for line := hlsformat.PlaylistHeader; ; line = "\n" {
+		if _, err := writer.Write([]byte(line)); err != nil {
+			return err
+		}
+		recent, err := h.store.listRecent(listed.Channel)
+		if err != nil || recent[len(recent)-1].Sequence != listed.Sequence || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
+			return err
+		}
+		if err := wait.Sleep(r.Context(), keepAliveInterval); err != nil {
+			return err
+		}
+	}
+}
