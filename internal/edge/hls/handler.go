@@ -246,6 +246,8 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if file.TrackID == "" {
 		limiter = r.session.metadataLimiter
 		defer h.observeRequest(r, r.needsGrant())()
+	} else if file.Playlist == "" && !file.IsInit {
+		r.session.hasRequestedTrack.Store(true)
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()

@@ -117,22 +117,27 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 		return err
 	}
 	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
-	followsPlayhead := playlist.OmitsEnds && hlsformat.ClassifyPlayer(r.Header).IgnoresStart && playlist.ClipToStart(position)
+	player := hlsformat.ClassifyPlayer(r.Header)
+	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position)
 	playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
-	if followsPlayhead && r.session.hasStarted() {
+	if followsPlayhead && !r.session.hasStarted(r.file.Stream) {
+		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
+	} else if followsPlayhead && player.NeedsNewEntry {
 		// The first reload must have a new entry too.
 		playlist.ClipToPlayhead(position+time.Since(r.session.ticket.IssuedAt), media.MaxLiveLagSegments+1)
-	} else if followsPlayhead {
-		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
 	}
 	return nil
 }
 
-// hasStarted reports whether the player has chosen its first segment.
-func (s *session) hasStarted() bool {
+// hasStarted reports whether the player has chosen its first segment of a track, if stream is one, or else of a rendition.
+func (s *session) hasStarted(stream hlsformat.Stream) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.requestedSequence != 0 || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
+	hasRequested := s.requestedSequence != 0
+	if stream.TrackID != "" {
+		hasRequested = s.hasRequestedTrack.Load()
+	}
+	return hasRequested || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
 }
 
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.

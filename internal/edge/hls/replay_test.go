@@ -219,6 +219,26 @@ func TestReplayOfChromiumFromTheOldestEntryAdvancesInRealTime(t *testing.T) {
 	})
 }
 
+func TestReplayOfAPinnedPlayerBeginsAtOnePositionInAllStreams(t *testing.T) {
+	for _, agent := range []string{"Chrome/156.0", "Lavf/59", "libmpv", "VLC/3.0", "GStreamer"} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			for range 8 {
+				appendLanguages(source, "en", "es")
+			}
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket := edge.issueTicket()
+			for _, directory := range []string{"0", hlsformat.FormatTrackID(&media.Track{Name: "en"})} {
+				for _, expected := range []string{"", " 8.bin"} {
+					text := edge.getText(ticket, directory+"/replay.m3u8?replay=4s", "Sec-Fetch-Dest", "video", "User-Agent", agent)
+					expectListing(t, startTagPattern.ReplaceAllString(text, ""), "MEDIA-SEQUENCE:5 5.bin 6.bin 7.bin"+expected)
+					edge.expectStatus(ticket, directory+"/5.bin", http.StatusOK)
+				}
+			}
+		})
+	}
+}
+
 var startTagPattern = regexp.MustCompile("#EXT-X-START.*\n")
 
 func TestReplayOfChromiumOnTheCDNIsALiveWindowAtItsPlayhead(t *testing.T) {

@@ -57,6 +57,8 @@ type session struct {
 	metadataLimiter *rate.Limiter
 	// trackLimiter has one token per file of an audio or subtitle track.
 	trackLimiter *rate.Limiter
+	// hasRequestedTrack is set by the first request for a segment of a track.
+	hasRequestedTrack atomic.Bool
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 

@@ -24,7 +24,7 @@ type Player struct {
 	// NeedsNewEntry is set for Chromium's own player. If a pause, or the time before playback starts, has outlasted
 	// its unrequested segments, it reloads the playlist once, and ends with an error unless that has a new entry.
 	NeedsNewEntry bool
-	// IgnoresStart is set for the same player, which has no way to start a live playlist at another position.
+	// IgnoresStart is set for a player that does not obey EXT-X-START.
 	IgnoresStart bool
 	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
 	EndsAtLastGap bool
@@ -38,12 +38,13 @@ func (p Player) CanSubstitute(container media.Container) bool {
 // ClassifyPlayer assumes that an unknown player fails over, and keeps its first initialization section.
 func ClassifyPlayer(header http.Header) Player {
 	isChromiumElement := header.Get("Sec-Fetch-Dest") == "video" && strings.Contains(header.Get("User-Agent"), "Chrome/")
+	isPinned := singlePathwayAgents.MatchString(header.Get("User-Agent")) || isChromiumElement
 	return Player{
-		CanFailOver:   !singlePathwayAgents.MatchString(header.Get("User-Agent")) && !isChromiumElement,
+		CanFailOver:   !isPinned,
 		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
 		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
 		NeedsNewEntry: isChromiumElement,
-		IgnoresStart:  isChromiumElement,
+		IgnoresStart:  isPinned,
 		EndsAtLastGap: strings.Contains(header.Get("User-Agent"), "VLC/"),
 	}
 }
