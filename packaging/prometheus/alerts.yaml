@@ -11,6 +11,14 @@ groups:
           and on (channel) sum by (channel) (spillway_playback_viewers) > 0
         labels: {severity: critical}
         annotations: {summary: "No new segment of {{ $labels.channel }} reaches {{ $labels.region }}. Its viewers freeze."}
+      - alert: SpillwayUnwatchedChannelIsOffAir
+        expr: >
+          min by (channel) (spillway_channel_newest_segment_age_seconds
+            - spillway_channel_target_duration_seconds - clamp_min(spillway_channel_target_duration_seconds, 1)) > 0
+          and min by (channel) (spillway_channel_newest_segment_age_seconds) < 3600
+          unless sum by (channel) (spillway_playback_viewers) > 0
+        labels: {severity: warning}
+        annotations: {summary: "No new segment of {{ $labels.channel }} arrives. It has no viewers, or they have given up."}
       - alert: SpillwayViewersAreFrozen
         expr: >
           sum by (region, channel, player) (spillway_playback_frozen_viewers)

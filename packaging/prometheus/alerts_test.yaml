@@ -140,3 +140,17 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{node="edge-1"}', value: 1}
+
+  - name: a channel without viewers is off air
+    interval: 10s
+    input_series:
+      - {series: 'spillway_channel_newest_segment_age_seconds{channel="second"}', values: 0+10x400}
+      - {series: 'spillway_channel_target_duration_seconds{channel="second"}', values: 2x400}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{channel="second"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="SpillwayUnwatchedChannelIsOffAir"}', value: 1}
+      - expr: ALERTS{channel="second"}
+        eval_time: 62m
+        exp_samples: []

@@ -38,6 +38,8 @@ type StockPlayer struct {
 	// startDelay is the start time that the player has stated, or 0.
 	startDelay                   time.Duration
 	watchDuration, stallDuration time.Duration
+	// unconfirmedStall is in neither of those yet. A download that makes no progress can also mean that the player has vanished.
+	unconfirmedStall time.Duration
 
 	// bufferedDuration ends at the timeline position deliveredEnd. newestEnd is the end of the newest saved segment.
 	bufferedDuration, deliveredEnd, newestEnd time.Duration
@@ -83,6 +85,7 @@ func (p *StockPlayer) BeginRequest(now time.Duration, request *Request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.advanceModel(now)
+	p.confirmStall()
 	p.newestEnd = request.Newest.GetEnd()
 	p.absenceTimeout = time.Duration(absenceFactor * float64(request.Newest.TargetDuration))
 	p.pendingCount++
@@ -140,6 +143,7 @@ func (p *StockPlayer) EndRequest(now time.Duration, request *Request, delivery *
 		p.hasFailedSegment = delivery == nil
 	}
 	if delivery != nil {
+		p.confirmStall()
 		isStart = !p.hasSegment() && p.report.Reason == wire.ReasonJoin && !delivery.IsContinuation
 		p.addSegment(now, delivery, isStart)
 	}
@@ -227,13 +231,20 @@ func (p *StockPlayer) advanceModel(now time.Duration) {
 	isObserved := elapsed-played <= p.absenceTimeout || p.report.IsFrozen || p.hasFailedSegment
 	isFrozen := played < elapsed && isWaiting && isObserved && !p.session.isStale(now)
 	if isFrozen {
-		p.watchDuration += elapsed - played
-		p.stallDuration += elapsed - played
+		if p.unconfirmedStall += elapsed - played; p.pendingSegmentCount == 0 {
+			p.confirmStall()
+		}
 		if !p.report.IsFrozen {
 			p.report.StallCount, p.hasNewStall = p.report.StallCount+1, true
 		}
 	}
 	p.report.IsFrozen = isFrozen
+}
+
+func (p *StockPlayer) confirmStall() {
+	p.watchDuration += p.unconfirmedStall
+	p.stallDuration += p.unconfirmedStall
+	p.unconfirmedStall = 0
 }
 
 func (p *StockPlayer) sendReport(now time.Duration) {

@@ -142,3 +142,35 @@ func TestOnlyAStatedStartTimeIsNotModelled(t *testing.T) {
 		}
 	}
 }
+
+func TestPlayerThatMayHaveLeftCountsAsModelled(t *testing.T) {
+	s := startPlayer("")
+	for now := time.Second; now <= 10*time.Second; now += time.Second {
+		s.Tick(now)
+		if sum := qoe.SumGroups(s.collector.ListRecent(now)); sum.ViewerCount > 0 && (sum.ModelledMilliseconds == 0 || now > 3*time.Second) {
+			t.Errorf("at %v the player counts with %d modelled ms, expected some, and no player after 3 s", now, sum.ModelledMilliseconds)
+		}
+	}
+}
+
+func TestStallDuringADownloadCountsOnceThePlayerShowsThatItIsThere(t *testing.T) {
+	request := &Request{Newest: newEntry(11), IsSegment: true}
+	for ending, expected := range map[string]int64{"vanishes": 0, "receives": 3700, "retries": 3700} {
+		s := startPlayer("")
+		s.BeginRequest(s.now, request)
+		for s.now = time.Second; s.now < 10*time.Second; s.now += time.Second {
+			s.Tick(s.now)
+		}
+		var delivery *Delivery
+		if ending == "receives" {
+			delivery = &Delivery{Entry: newEntry(11)}
+		}
+		if s.EndRequest(s.now, request, delivery); ending == "retries" {
+			s.BeginRequest(s.now, request)
+		}
+		s.Close(s.now, "timeout")
+		if actual := sumCumulative(&s.collector, s.now).StallMilliseconds; actual != expected {
+			t.Errorf("a player that %s added a stall of %d ms, expected %d", ending, actual, expected)
+		}
+	}
+}

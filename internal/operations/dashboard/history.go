@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -138,14 +137,13 @@ type historyTotals struct {
 }
 
 // sumPeriods weights the counts, because each event is in the windows of several polls. That cancels out of ratios and quantiles.
+// An event therefore counts in full only after qoe.Window.
 func (m *monitor) sumPeriods() historyTotals {
 	var all, apps, stock qoe.Summary
 	history := m.histories[scopeKey{}]
 	totals := historyTotals{Seconds: m.latestTime.Sub(time.UnixMilli(history[0].UnixMilliseconds)).Seconds(), StartCoverage: 1}
-	// The events of the newest window have had only half of their polls.
-	periods := slices.Concat(m.periods, slices.Repeat(m.periods[len(m.periods)-1:], int(qoe.Window/pollInterval/2)))
-	for index := range periods {
-		current := &periods[index]
+	for index := range m.periods {
+		current := &m.periods[index]
 		totals.Refusals += current.weight * float64(current.refusalCount)
 		apps.Totals.Add(&current.apps)
 		stock.Totals.Add(&current.stock)

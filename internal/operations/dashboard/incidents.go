@@ -26,6 +26,7 @@ func (i *incident) updatePeak(alarm overview.Alarm) {
 		i.lastText, i.repeatCount = alarm.Text, 0
 	}
 	i.repeatCount++
+	alarm, i.peak = alarm.MergeLongestWait(i.peak), i.peak.MergeLongestWait(alarm)
 	if alarm.IsWorseThan(i.peak) || !i.peak.IsWorseThan(alarm) && i.repeatCount > i.peakRepeatCount {
 		i.peak, i.peakRepeatCount = alarm, i.repeatCount
 	}
@@ -53,7 +54,11 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 			return false
 		}
 		duration := open.lastTime.Sub(time.UnixMilli(open.event.UnixMilliseconds)) + pollInterval
-		l.addEvent(now, event{Text: fmt.Sprintf("Resolved after %v. At the peak: %s", duration.Round(time.Second), open.peak.Text), Location: open.peak.Location})
+		severity, format := overview.SeverityGood, "Resolved after %v. At the peak: %s"
+		if open.peak.IsAboutViewers() && latest.MissingViewerCount > 0 {
+			severity, format = overview.SeverityWarning, "No longer observed after %v, but viewers of missing edges may not have resumed. At the peak: %s"
+		}
+		l.addEvent(now, event{Severity: severity, Text: fmt.Sprintf(format, duration.Round(time.Second), open.peak.Text), Location: open.peak.Location})
 		return true
 	})
 }

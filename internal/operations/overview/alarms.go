@@ -59,6 +59,20 @@ type Alarm struct {
 	Channels []string `json:"-"`
 	// magnitude is the figure in Text that orders the alarms of one Name and Severity.
 	magnitude Figure
+	// longestWait, if not 0, is the figure in milliseconds with which Text ends, after finding.
+	longestWait Figure
+	finding     string
+}
+
+// IsAboutViewers reports whether a follows from the viewers' figures.
+func (a Alarm) IsAboutViewers() bool { return a.finding != "" }
+
+// MergeLongestWait returns a with the wait of other if that is longer. Waits peak later than the number of waiting viewers.
+func (a Alarm) MergeLongestWait(other Alarm) Alarm {
+	if other.longestWait > a.longestWait {
+		a.longestWait, a.Text = other.longestWait, a.finding+" "+describeWait(other.longestWait)
+	}
+	return a
 }
 
 // IsWorseThan orders the alarms of one Name.
@@ -90,11 +104,15 @@ func (o *Overview) Assess() Verdict {
 	o.assessNodes(&verdict)
 	o.assessTicketKeys(&verdict)
 	o.assessTokenKeys(&verdict)
-	if audience == "" {
+	hasFinding := audience != ""
+	if !hasFinding {
 		audience = o.describeAudience(verdict.Severity, isComplete)
 	}
 	if !isComplete && !o.IsUnknown() {
 		audience += " The figures are incomplete."
+		if !hasFinding && o.MissingViewerCount > 0 {
+			audience += fmt.Sprintf(" Missing edges had %s; any that have not resumed are not counted.", FormatViewers(o.MissingViewerCount))
+		}
 	}
 	verdict.Headline = stream + " " + audience
 	return verdict

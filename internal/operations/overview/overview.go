@@ -110,9 +110,12 @@ func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
 		edges, region.Groups = slices.Clone(source.Edges), slices.Clone(source.Audience.Playback)
 	}
 	for _, node := range steeringNodes {
-		joins := qoe.SumGroups(node.Steering.Audience.Joins)
-		region.Add(&joins)
-		region.Groups = append(region.Groups, node.Steering.Audience.Joins...)
+		for _, group := range node.Steering.Audience.Joins {
+			// A refused viewer that has lost its edge counts as frozen, and so not as waiting.
+			group.RetryMilliseconds = max(group.RetryMilliseconds-group.DetachedMilliseconds, 0)
+			region.Add(&group.Summary)
+			region.Groups = append(region.Groups, group)
+		}
 		region.Channels = append(region.Channels, node.Steering.Audience.Channels...)
 	}
 	for _, entry := range configured.Edges {

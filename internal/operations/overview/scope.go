@@ -18,6 +18,8 @@ type Scope struct {
 	RenditionViewerCounts                  [media.MaxRenditionCount]int
 	// EdgeCount includes MissingEdgeCount, the edges without a current report, which the other fields omit.
 	EdgeCount, MissingEdgeCount int
+	// MissingViewerCount is from the last reports of those edges. No server learns which of these viewers have resumed.
+	MissingViewerCount int
 }
 
 func newEdgeScope(edge *placement.EdgeStatus) Scope {
@@ -25,7 +27,7 @@ func newEdgeScope(edge *placement.EdgeStatus) Scope {
 		if edge.Draining && edge.ViewerCount == 0 {
 			return Scope{EdgeCount: 1} // It was empty and admitted nobody.
 		}
-		return Scope{EdgeCount: 1, MissingEdgeCount: 1}
+		return Scope{EdgeCount: 1, MissingEdgeCount: 1, MissingViewerCount: qoe.SumGroups(edge.Playback).ViewerCount}
 	}
 	return Scope{
 		Summary: qoe.SumGroups(edge.Playback), MaxViewers: edge.MaxViewers, RenditionViewerCounts: edge.RenditionViewerCounts, EdgeCount: 1,
@@ -42,6 +44,7 @@ func (s *Scope) addScope(other *Scope) {
 	s.Capacity += other.Capacity
 	s.EdgeCount += other.EdgeCount
 	s.MissingEdgeCount += other.MissingEdgeCount
+	s.MissingViewerCount += other.MissingViewerCount
 	for index, viewerCount := range other.RenditionViewerCounts {
 		s.RenditionViewerCounts[index] += viewerCount
 	}
@@ -107,6 +110,8 @@ type Figures struct {
 	IsStartBound bool `json:"start_is_bound,omitempty"`
 	// IsStallEstimate says that StallRatio includes stock players, whose model can err in both directions.
 	IsStallEstimate bool `json:"stall_is_bound,omitempty"`
+	// IsAudienceEstimate says that Viewers and Frozen include stock players, which leave without notice.
+	IsAudienceEstimate bool `json:"audience_is_estimate,omitempty"`
 }
 
 // ComputeFigures returns the figures of summary. isUnknown says that summary lacks the reports of all its edges.
@@ -130,6 +135,7 @@ func ComputeFigures(summary *qoe.Summary, isUnknown bool) Figures {
 		Lag:     Divide(float64(summary.LagIntegral), float64(summary.LiveMilliseconds)),
 
 		IsStartBound: summary.ModelledStartCount > 0 || summary.RetryMilliseconds > 0, IsStallEstimate: summary.ModelledMilliseconds > 0,
+		IsAudienceEstimate: viewerCount > 0 && summary.ModelledMilliseconds > 0,
 	}
 	// No server sees a stock player's short stalls, so a low ratio omits those players.
 	if figures.StallCoverage = 1; figures.IsStallEstimate && figures.StallRatio < stallRatioThreshold {

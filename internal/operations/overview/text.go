@@ -33,7 +33,7 @@ func (o *Overview) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "\nLAST %.0f S\tVIEWERS\tFROZEN\tJOINS/S\tSTART P50\tSTART P99\tSTALLED\tSKIPS/S\tJUMPS/S\tREFUSALS/S\tMOVES/S\tBITRATE\tLAG\n", qoe.Window.Seconds())
 	for index := range o.Groups {
 		group := &o.Groups[index]
-		writeFigures(table, formatChannel(group.Channel)+", "+group.Player, ComputeFigures(&group.Summary, o.IsUnknown()))
+		writeFigures(table, formatChannel(group.Channel)+", "+group.Player, ComputeFigures(&group.Summary, o.IsUnknown()), o.MissingEdgeCount > 0)
 	}
 	for index := range o.Regions {
 		region := &o.Regions[index]
@@ -41,19 +41,22 @@ func (o *Overview) WriteText(output io.Writer) error {
 		if region.MissingEdgeCount > 0 {
 			label += " (incomplete)"
 		}
-		writeFigures(table, label, ComputeFigures(&region.Summary, region.IsUnknown()))
+		writeFigures(table, label, ComputeFigures(&region.Summary, region.IsUnknown()), region.MissingEdgeCount > 0)
+	}
+	if ComputeFigures(&o.Summary, o.IsUnknown()).IsAudienceEstimate {
+		fmt.Fprintln(table, "Counts of HLS players are estimates: one that has left can count for some seconds.")
 	}
 	fmt.Fprintln(table)
 	return table.Flush()
 }
 
-func writeFigures(table io.Writer, label string, f Figures) {
+func writeFigures(table io.Writer, label string, f Figures, isIncomplete bool) {
 	bitrate := "-"
 	if f.Bitrate.IsKnown() {
 		bitrate = units.Rate(f.Bitrate).FormatRounded()
 	}
 	fmt.Fprintln(table, strings.Join([]string{
-		label, formatFigure("%.0f", f.Viewers), formatFigure("%.0f", f.Frozen), formatFigure("%.1f", f.Joins),
+		label, formatFigure("%.0f", f.Viewers), addMark("≥", isIncomplete, formatFigure("%.0f", f.Frozen)), formatFigure("%.1f", f.Joins),
 		addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP50)), addMark("≥", f.IsStartBound, formatMilliseconds(f.StartP99)),
 		addMark("apps:", f.StallCoverage < 1, addMark("≈", f.IsStallEstimate, formatPercentage(f.StallRatio))), formatFigure("%.1f", f.Skips),
 		formatFigure("%.1f", f.Jumps), formatFigure("%.1f", f.Refusals), formatFigure("%.1f", f.Moves), bitrate, formatMilliseconds(f.Lag),

@@ -12,7 +12,7 @@ import (
 func (o *Overview) assessViewers(verdict *Verdict) string {
 	var findings []string
 	addFinding := func(alarm Alarm, finding, details string) {
-		findings = append(findings, finding)
+		findings, alarm.finding = append(findings, finding), finding
 		verdict.AddAlarm(alarm, "%s %s", finding, details)
 	}
 	figures := ComputeFigures(&o.Summary, o.IsUnknown())
@@ -21,15 +21,15 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 	isFrozen := len(names) > 0 || hasManyFrozen(&o.Summary)
 	if isFrozen {
 		addFinding(Alarm{Name: "stalls", Severity: SeverityCritical, Location: location, magnitude: Figure(frozenCount)},
-			fmt.Sprintf("%s of %s frozen.", FormatCount(frozenCount), formatViewerSubject(viewerCount)), o.describeFrozenViewers(names))
+			fmt.Sprintf("%s of %s frozen.", addMark("At least ", o.MissingEdgeCount > 0, FormatCount(frozenCount)), formatViewerSubject(viewerCount)), o.describeFrozenViewers(names))
 	}
 	if figures.Waiting >= 0.5 {
 		details := fmt.Sprintf("They are told to retry %.1f times a second.", figures.Refusals)
-		if figures.WaitP99.IsKnown() {
-			details = fmt.Sprintf("They have waited for up to %s.", formatMilliseconds(figures.WaitP99))
+		alarm := Alarm{Name: "refused", Severity: SeverityCritical, magnitude: figures.Waiting}
+		if longestWait := estimateQuantile(&o.WaitTimes, 1); longestWait.IsKnown() {
+			alarm.longestWait, details = longestWait, describeWait(longestWait)
 		}
-		addFinding(Alarm{Name: "refused", Severity: SeverityCritical, magnitude: figures.Waiting},
-			fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
+		addFinding(alarm, fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
 	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) {
 		addFinding(Alarm{Name: "refused", Severity: SeverityWarning, magnitude: figures.Refusals}, fmt.Sprintf("Edges refuse %.0f viewers a second.", figures.Refusals), "")
 	}
@@ -49,6 +49,10 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 			fmt.Sprintf("The slowest 1%% of starts take %s or more.", formatMilliseconds(figures.StartP99)), "")
 	}
 	return cmp.Or(findings...)
+}
+
+func describeWait(milliseconds Figure) string {
+	return fmt.Sprintf("They have waited for up to %s.", formatMilliseconds(milliseconds))
 }
 
 // describeAudience returns the second sentence of the headline if there is no finding. severity covers all alarms.

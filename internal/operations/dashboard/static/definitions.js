@@ -50,7 +50,7 @@ function describeLimit({ demand, capacity, max_viewers }) {
 export const chartDefinitions = [
   {
     id: "audience", title: "Audience", formatAxis: formatCompact, minAxisMaximum: 10,
-    describe: (latest) => [formatInteger(latest.viewers), latest.incomplete ? "incomplete" : describeLimit(latest)],
+    describe: (latest) => [formatInteger(latest.viewers), latest.incomplete ? "incomplete" : describeLimit(latest) + (latest.audience_is_estimate ? ", estimated" : "")],
     listSeries: () => [{ label: "", color: "blue", fill: "area", getValue: (sample) => sample.viewers }],
   },
   {

@@ -1,6 +1,7 @@
 import { createElement } from "./dom.js";
 import {
   formatCoverage, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
+  markLowerBound,
 } from "./format.js";
 import { describeAlarm, formatLink } from "./regions.js";
 
@@ -16,7 +17,7 @@ const playerNames = new Map([["native", "app"], ["hls", "HLS"]]);
 
 /** @type {Column<Figures>[]} */
 const playbackColumns = [
-  ["Frozen", (row) => formatInteger(row.frozen)],
+  ["Frozen", (row) => markLowerBound(row, formatInteger(row.frozen))],
   ["Stalled", (row) => formatStallRatio(row)],
   ["Joins", (row) => formatPerSecond(row.joins)],
   ["Start p99", (row) => formatStartTime(row, row.start_p99)],
@@ -49,15 +50,15 @@ function createState(state) {
 }
 
 /** @param {View} view */
-export function createGroupsPanel({ groups, region, totals }) {
+export function createGroupsPanel({ groups, history, region, totals }) {
   const totalsText = `In the last ${formatMilliseconds(1000 * totals.seconds)}: ${formatInteger(totals.joins)} joins, ` +
     `start time ${formatStartTime(totals, totals.start_p50)} median and ${formatStartTime(totals, totals.start_p99)} p99${formatCoverage(totals.start_coverage)}, ` +
     `${formatStallRatio(totals)} stalled, ${formatInteger(totals.refusals)} refusals.`;
   return createTablePanel("groups", "Viewers by channel and player", [
     ["Channel, player", (group) => `${group.channel === "*" ? "others" : group.channel}, ${playerNames.get(group.player) ?? group.player}`],
-    ["Viewers", (group) => formatInteger(group.viewers)],
+    ["Viewers", (group) => (group.audience_is_estimate ? "≈ " : "") + formatInteger(group.viewers)],
     ...playbackColumns,
-  ], groups, createElement("p", "note", region ? "" : totalsText));
+  ], groups.map((group) => ({ ...group, incomplete: history.at(-1)?.incomplete })), createElement("p", "note", region ? "" : totalsText));
 }
 
 /** @param {View} view */

@@ -3,7 +3,7 @@
 /** @typedef {number | null} Figure */
 /** @typedef {"good" | "warning" | "critical"} Severity */
 /** @typedef {{severity: Severity, text: string, region?: string, edge?: string}} Alarm */
-/** @typedef {{start_is_bound?: boolean, stall_is_bound?: boolean}} Bounds */
+/** @typedef {{start_is_bound?: boolean, stall_is_bound?: boolean, audience_is_estimate?: boolean}} Bounds */
 
 /**
  * @typedef {Record<"viewers" | "frozen" | "waiting" | "wait_p99" | "refusals" | "joins" | "moves" | "start_p50" | "start_p99"
