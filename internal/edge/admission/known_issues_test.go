@@ -23,23 +23,6 @@ func TestEightTokensWithoutSubjectLeaveRoomForAnotherViewer(t *testing.T) {
 	})
 }
 
-func TestRepeatedJoinsOfOneSubjectLeaveRoomForAnotherViewer(t *testing.T) {
-	ledger := NewLedger(100e6, 1000)
-	request := Request{Viewer: Viewer{Subject: "account-1"}, Floor: wireRates[0], SegmentDuration: 2 * time.Second}
-	for range 100 {
-		if s := ledger.Open(request); s != nil {
-			ledger.Close(s)
-		}
-	}
-	request.Subject = "account-2"
-	testutil.ExpectFailure(t, "one-token-fills-join-backlog", func() error {
-		if ledger.Open(request) == nil {
-			return fmt.Errorf("another subject is refused by an edge with %d viewers", ledger.GetLoad().ViewerCount)
-		}
-		return nil
-	})
-}
-
 func TestSessionEndsSoonAfterItsTokenExpires(t *testing.T) {
 	ledger, ticket := NewLedger(1e9, 10), auth.Ticket{ExpiresAt: time.Unix(1_800_000_000, 0)}
 	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]})

@@ -102,6 +102,7 @@ type Ledger struct {
 	elapsedTime time.Duration
 	// backlogBits is what is due beyond the grants, and for which no spare capacity has passed yet.
 	backlogBits     float64
+	joins           repeatedJoins
 	isOvercommitted atomic.Bool
 	// overcommitEndTime is a value of elapsedTime.
 	overcommitEndTime time.Duration
@@ -124,7 +125,7 @@ type Ledger struct {
 
 // NewLedger returns an empty Ledger.
 func NewLedger(capacity float64, maxViewers int) *Ledger {
-	ledger := &Ledger{prefixes: prefixTable{states: map[netip.Prefix]*prefixState{}}}
+	ledger := &Ledger{prefixes: prefixTable{states: map[netip.Prefix]*prefixState{}}, joins: repeatedJoins{counts: map[string]int{}}}
 	ledger.SetLimits(capacity, maxViewers)
 	return ledger
 }
@@ -166,6 +167,7 @@ func (l *Ledger) AdvanceTime(interval time.Duration) (dueTime, deliveredTime tim
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.elapsedTime += interval
+	l.joins.decayCounts(l.elapsedTime)
 	l.backlogBits = max(l.backlogBits-max(pacing.PacedFraction*l.load.Capacity-l.load.Granted, 0)*interval.Seconds(), 0)
 	l.advanceTransfers(interval)
 	return interval * time.Duration(l.playingCount), time.Duration(l.deliveredTime.Swap(0))
@@ -190,7 +192,11 @@ func (l *Ledger) hasRoom(request *Request) bool {
 
 // isBacklogged reports whether a viewer without a buffer would wait too long for its first segments.
 func (l *Ledger) isBacklogged(request *Request) bool {
-	return request.SegmentDuration > 0 && l.backlogBits > maxBacklogSegments*request.SegmentDuration.Seconds()*l.load.Capacity
+	limit := maxBacklogSegments * request.SegmentDuration.Seconds() * l.load.Capacity
+	if !l.joins.isRepeating(request.Subject) {
+		limit += min(l.joins.backlogFraction*l.backlogBits, maxExemptBacklogFraction*limit)
+	}
+	return request.SegmentDuration > 0 && l.backlogBits > limit
 }
 
 // Grant returns the index of the highest rendition that the viewer may receive

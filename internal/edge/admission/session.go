@@ -147,7 +147,10 @@ func (l *Ledger) Open(request Request) *Session {
 	if !l.makeRoom(&request) {
 		return nil
 	}
-	l.backlogBits += joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor
+	if joinBits := joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor; joinBits > 0 {
+		l.joins.recordJoin(request.Subject, joinBits, l.backlogBits)
+		l.backlogBits += joinBits
+	}
 	l.admittedCount++
 	s := &Session{
 		Viewer: request.Viewer, IsReplay: request.Replay, joinFloor: request.Floor,
