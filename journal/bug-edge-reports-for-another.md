@@ -1,0 +1,8 @@
+# A compromised edge can pose as any other
+
+- **Found by** a model that audited the access checks.
+- **How it shows.** Steering accepts a load report for `edge-1` from `edge-2`.
+- **Cause.** All edges hold the same `edge.key`.
+- **Why it is open.** With released secrets, two edges have no credential that differs. A check of the source address would refuse honest edges behind NAT or with several interfaces, and cannot separate those of one machine. A certificate per node needs new secrets, and the authority's key for every added edge. The edge would still hold `ticket.keys` and `viewer.key`, with which it can pose as another to viewers. This is from reasoning; no fix was built.
+- **Remedy.** After a compromise, rotate the authority and the ticket key, and replace a public `viewer.crt`.
+- **Test.** `TestEdgeCannotReportTheLoadOfAnother`, which is expected to fail.
