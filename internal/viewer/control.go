@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -13,6 +14,7 @@ type controlMessage struct {
 	announcement *wire.Announcement
 	challenge    *wire.Challenge
 	refusal      *wire.Refusal
+	ticketUpdate *wire.TicketUpdate
 }
 
 func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []byte, memory *scratch) (message controlMessage, err error) {
@@ -28,6 +30,9 @@ func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []b
 	case wire.TypeRefusal:
 		message.refusal = new(wire.Refusal)
 		body = message.refusal
+	case wire.TypeTicketUpdate:
+		message.ticketUpdate = new(wire.TicketUpdate)
+		body = message.ticketUpdate
 	default:
 		return message, wire.ErrMalformed
 	}
@@ -44,6 +49,7 @@ func (v *Viewer) handleAttachAnswer(now time.Duration, from PeerID, messageType 
 	defer memory.release()
 	switch message, err := openControlMessage(&v.attempt.sealer, messageType, datagram, memory); {
 	case err != nil || candidate < 0 || message.announcement != nil && message.nonce.Prefix == v.attempt.steeringNoncePrefix:
+	case message.ticketUpdate != nil: // The edge repeats it.
 	case v.attempt.closed != nil && message.nonce.Prefix == v.attempt.closed.edgeNoncePrefix:
 	case message.challenge != nil:
 		v.handleAttachChallenge(now, candidate, message.challenge.Cookie)
@@ -71,6 +77,10 @@ func (v *Viewer) handleSessionMessage(now time.Duration, from PeerID, messageTyp
 		v.sendFeedback(now, feedbackOptions{cookie: message.challenge.Cookie})
 	case message.refusal != nil:
 		v.handleEviction(now, message.refusal)
+	case message.ticketUpdate != nil:
+		if message.nonce.Counter > s.statusCounter { // An older one may be a replay from an earlier rotation.
+			s.ticket.sealed = bytes.Clone(message.ticketUpdate.Ticket)
+		}
 	default:
 		v.handleStatusMessage(now, &message, false)
 	}

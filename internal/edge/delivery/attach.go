@@ -58,6 +58,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		// Copies of a refused request get the same answer: the viewer has turned to another edge.
 		if reason = use.refusal; reason == 0 || now-use.time > minRetryAfter {
 			reason = e.admitViewer(now, &ticket, sealer, nonce, from)
+			e.storeTicket(&ticket, sealedTicket)
 		}
 	}
 	// Steering counts no placement for a channel that has not started.

@@ -44,9 +44,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.closeSession(now, s, "closed")
 		return nil
 	}
-	if renewal, isValid := e.openRenewal(feedback.Renewal, s.id, newest.Channel, s.admission.Subject); isValid {
-		e.shared.Ledger.ExtendSession(s.admission, renewal.GetSessionEndTime())
-	}
+	e.applyRenewal(s, feedback.Renewal, newest.Channel)
 	if e.endIfEvicted(now, s) {
 		return nil
 	}
@@ -82,10 +80,18 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		s.sharesAddress, s.hadCorruptPart = s.sharesAddress || s.hadCorruptPart, true
 	}
 	e.scheduleSession(now, s)
+	e.updateTicket(now, s)
 	if feedback.Probe {
 		e.answerProbe(now, s)
 	}
 	return nil
+}
+
+func (e *Engine) applyRenewal(s *session, sealed []byte, channel string) {
+	if renewal, isValid := e.openRenewal(sealed, s.id, channel, s.admission.Subject); isValid {
+		e.shared.Ledger.ExtendSession(s.admission, renewal.GetSessionEndTime())
+		s.ticket.setLifetime(&renewal)
+	}
 }
 
 // followAddress moves s to from, and returns false if that address must first answer a challenge.

@@ -49,6 +49,7 @@ type session struct {
 
 	admission  *admission.Session
 	playback   *audience.Session
+	ticket     viewerTicket
 	controller congestion.Controller
 	meter      linkmeter.Meter
 	transfers  [wire.TransferSlotCount]transfer

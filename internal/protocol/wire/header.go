@@ -43,6 +43,7 @@ const (
 	// TypeAddressedSymbol is a Header before a whole datagram of TypeSymbol. Steering sends
 	// it, and so does an edge to a viewer that shares its address and port with others.
 	TypeAddressedSymbol
+	TypeTicketUpdate // edge to viewer
 )
 
 const typeMask = 0x0f
