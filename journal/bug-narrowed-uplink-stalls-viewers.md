@@ -13,6 +13,6 @@
 | Flows that [back off](bug-shared-link-stalls.md) sent too little to count as a full uplink, and stayed slow after the cut. | The delivered rate counts too, and a deep cut removes their limits. |
 
 - **Attempts without a measurable gain.** No tail repair during the cut, lower grants for the lost time, and an immediate load report.
-- **Result.** Twelve of twelve runs stayed within 5 s, at 4.2 to 4.9 s. While a cut was confirmed only by a drained queue, five of 22 still took up to 5.5 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
+- **Result.** Nineteen of twenty runs stayed within 5 s, at 4.2 to 4.9 s. One took 5.2 s, so the script remains as an intermittent known issue. While a cut was confirmed only by a drained queue, five of 22 still took up to 5.5 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
 - **Cost.** Viewers that do not fit are sent away sooner.
 - **Tests.** `TestOvercommitmentOutlastsTheFirstViewersThatStepDown`, `TestFewTransfersThatFillTheCapacityConfirmACut`, `TestEndOfHeavyLossConfirmsACutWhileTheQueueDrains`, `TestViewersThatWaitForANarrowedUplinkKeepTheirTransport`, `TestHeavyLossCutsWhileTheFlowsBackOff`.

@@ -105,6 +105,7 @@ func (s *supervisor) updateUplink(interval time.Duration, wasPaused bool) float6
 		observation = admission.Observation{}
 	}
 	s.uplink.SetConfigured(float64(configured))
+	s.uplink.SetFloor(s.shared.Ledger.GetLoad().Floor)
 	previousCapacity := s.uplink.GetCapacity()
 	s.uplink.Update(observation, interval)
 	capacity := s.uplink.GetCapacity()

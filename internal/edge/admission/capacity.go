@@ -69,7 +69,7 @@ type Observation struct {
 // delay or overflow at most viewers together causes a provisional cut to the delivered
 // rate. If that does not end the signal, the path has changed, and the cut is undone.
 type CapacityEstimator struct {
-	configured float64
+	configured, floor float64
 	// All other rates are relative to configured. fraction is the estimate.
 	fraction, fractionBeforeCuts float64
 	// cutRate is the uplink's rate at the latest cut.
@@ -95,13 +95,17 @@ func NewCapacityEstimator(configured float64) *CapacityEstimator {
 // SetConfigured changes the configured capacity, and scales the estimate with it.
 func (e *CapacityEstimator) SetConfigured(configured float64) { e.configured = configured }
 
+// SetFloor sets the sum of the viewers' floors.
+func (e *CapacityEstimator) SetFloor(floor float64) { e.floor = floor }
+
 // GetCapacity returns the lower of the configured and the estimated capacity.
 func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.configured }
 
 // IsProvisional reports whether the latest cut may still be undone. One that has ended heavy loss is right, although the queue drains slowly.
+// One that no further cut has followed stands too.
 func (e *CapacityEstimator) IsProvisional() bool {
 	hasEndedLoss := e.wasCutForLoss && !e.wasLossy && e.observationsSinceCut >= briefLength
-	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount && !hasEndedLoss
+	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount && !hasEndedLoss && e.observationsSinceCut < 2*settlingLength
 }
 
 // GetUncutCapacity returns the configured capacity while a cut rests on so few address prefixes that they may share an access link,
@@ -204,6 +208,11 @@ func (e *CapacityEstimator) lowerEstimate(isLossy bool) {
 	}
 	e.provisionalCutCount++
 	rate := max(min(e.fraction, computeMedian(e.uplinkRates)), min(e.fraction, slices.Max(e.sentRates))*deepestCut)
+	minFraction := 0.0
+	if floor := e.floor / e.configured; !isLossy && rate >= (1-floorTolerance)*floor {
+		// The path carries the floors. Its queue may be another sender's, to which a deeper cut would yield until the viewers stall.
+		minFraction = min(e.fraction, floor/floorFraction)
+	}
 	switch {
 	case e.provisionalCutCount == 1:
 		e.fractionBeforeCuts, e.fraction, e.isConfirmed = e.fraction, cutFactor*rate, areSimilar(rate, e.cutRate)
@@ -212,6 +221,7 @@ func (e *CapacityEstimator) lowerEstimate(isLossy bool) {
 	default:
 		e.fraction = e.fractionBeforeCuts
 	}
+	e.fraction = max(e.fraction, minFraction)
 	e.cutRate, e.observationsSinceCut, e.wasCutForLoss = rate, 0, isLossy
 }
 

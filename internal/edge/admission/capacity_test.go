@@ -138,3 +138,26 @@ func TestEndOfHeavyLossConfirmsACutWhileTheQueueDrains(t *testing.T) {
 		t.Errorf("IsProvisional is %t during the loss and %t after it", wasProvisional, estimator.IsProvisional())
 	}
 }
+
+func TestDelayCutsBelowTheFloorsOnlyIfThePathDoesNotCarryThem(t *testing.T) {
+	const floor = 14e6
+	for _, pathRate := range []float64{16e6, 10e6} {
+		estimator, lowestCapacity := NewCapacityEstimator(configuredCapacity), configuredCapacity
+		estimator.SetFloor(floor)
+		for range maxCutCount * settlingLength {
+			feedObservations(estimator, 1, 30, 30, min(pathRate, estimator.GetCapacity()))
+			lowestCapacity = min(lowestCapacity, estimator.GetCapacity())
+		}
+		if (lowestCapacity < floor) != (pathRate < floor) {
+			t.Errorf("the capacity fell to %v on a path of %v bit/s, with floors of %v", lowestCapacity, pathRate, floor)
+		}
+	}
+}
+
+func TestCutWithoutASuccessorDoesNotStayProvisional(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	feedObservations(estimator, sustainedLength, 30, 30, 8e6)
+	if feedObservations(estimator, 2*settlingLength, 2, 2, 7.5e6); estimator.IsProvisional() {
+		t.Error("the cut is still provisional, so no excess viewer is sent away")
+	}
+}

@@ -109,6 +109,7 @@ func (s *simulation) superviseCapacity(maxViewers int) {
 	if wasPaused || !s.shared.Settings.Load().SharedBudget {
 		observation = admission.Observation{}
 	}
+	s.estimator.SetFloor(s.shared.Ledger.GetLoad().Floor)
 	s.estimator.Update(observation, interval)
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
 	s.shared.Ledger.SetUncutCapacity(s.estimator.GetUncutCapacity())
