@@ -178,10 +178,14 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	if playlist := p.window.RenderPlaylist(name); playlist != nil {
-		return playlist, nil
+	playlist := p.window.RenderPlaylist(name)
+	if playlist == nil {
+		return nil, errNotFound
 	}
-	return nil, errNotFound
+	if name == localhls.MediaPlaylistName {
+		playlist = p.insertDateRanges(playlist)
+	}
+	return playlist, nil
 }
 
 // getFailure returns why the playback has no playlist, or nil.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -59,6 +60,8 @@ type playback struct {
 	listsAudio bool
 	// trackNames holds the name under which the selected track of each kind was first listed.
 	trackNames map[client.TrackKind]string
+	// dateRangeEntries holds the numbers and tags of the latest segments with an EXT-X-DATERANGE.
+	dateRangeEntries []*media.Entry
 	// retryAfter is the last refusal, or zero once an edge has admitted the viewer.
 	retryAfter client.RetryAfter
 	err        error

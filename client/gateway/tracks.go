@@ -53,6 +53,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 		}
 	}
 	p.continueSubtitles(&segment)
+	p.recordDateRanges(&segment)
 	p.window.AddSegment(segment)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
@@ -14,10 +15,15 @@ func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
 	if p.Stream.TrackID != "" {
 		return text
 	}
+	return AppendEarlierDateRanges(text, p.DateRangeEntries, p.Entries[0].Sequence, p.Entries[0].GetProgramTime())
+}
+
+// AppendEarlierDateRanges appends the date ranges of those entries before firstSequence that end after startTime. entries is ascending.
+func AppendEarlierDateRanges(text []byte, entries []*media.Entry, firstSequence uint64, startTime time.Time) []byte {
 	var ids []string
 	// Several tags with one ID describe one range, unless a restarted encoder has used the ID again with another START-DATE.
 	attributes, earlierLines := map[string]attribute.List{}, map[string]string{}
-	for _, entry := range p.DateRangeEntries {
+	for _, entry := range entries {
 		for line := range strings.Lines(entry.Tags) {
 			if !strings.HasPrefix(line, "#EXT-X-DATERANGE:") {
 				continue
@@ -30,13 +36,13 @@ func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
 			if attributes[id] = slices.Concat(list, attributes[id]); !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
-			if entry.Sequence < p.Entries[0].Sequence {
+			if entry.Sequence < firstSequence {
 				earlierLines[id] += line
 			}
 		}
 	}
 	for _, id := range ids {
-		if computeRangeEnd(attributes[id]).After(p.Entries[0].GetProgramTime()) {
+		if computeRangeEnd(attributes[id]).After(startTime) {
 			text = append(text, earlierLines[id]...)
 		}
 	}

@@ -33,6 +33,9 @@ func (w *Window) listNewestRun(playlistName string) (run []*Entry) {
 	return run
 }
 
+// GetFirstListedEntry returns the first entry of the playlist called MediaPlaylistName, which must not be empty.
+func (w *Window) GetFirstListedEntry() *Entry { return w.listNewestRun(MediaPlaylistName)[0] }
+
 // RenderPlaylist returns the media playlist called name, or nil if no listed entry is in it.
 func (w *Window) RenderPlaylist(name string) []byte {
 	listed := w.listNewestRun(name)

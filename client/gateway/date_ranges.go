@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/viewer/localhls"
+)
+
+// maxDateRangeEntryCount exceeds the six entries after which ingest repeats a date range, plus a live playlist.
+const maxDateRangeEntryCount = 16
+
+func (p *playback) recordDateRanges(segment *localhls.Segment) {
+	if strings.Contains(segment.Tags, "#EXT-X-DATERANGE") {
+		p.dateRangeEntries = append(p.dateRangeEntries, &media.Entry{Sequence: segment.Sequence, Program: media.Program{Tags: segment.Tags}})
+		p.dateRangeEntries = p.dateRangeEntries[max(0, len(p.dateRangeEntries)-maxDateRangeEntryCount):]
+	}
+}
+
+// insertDateRanges adds to the media playlist the date ranges that began in segments that it no longer lists.
+func (p *playback) insertDateRanges(playlist []byte) []byte {
+	index := bytes.Index(playlist, []byte("#EXT-X-PROGRAM-DATE-TIME"))
+	if index < 0 {
+		return playlist
+	}
+	first := p.window.GetFirstListedEntry()
+	return slices.Insert(playlist, index, hlsformat.AppendEarlierDateRanges(nil, p.dateRangeEntries, first.Sequence, first.ProgramTime)...)
+}
