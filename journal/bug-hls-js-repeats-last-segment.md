@@ -1,10 +1,11 @@
 # hls.js repeated the last segment before every end
 
 - **Found by:** A model that tested the clients independently.
-- **Symptom:** With separate audio and the default `--end-delay`, stock hls.js on an edge played the last 2 s three times.
+- **Symptom:** With separate audio or fMP4, and the default `--end-delay`, stock hls.js on an edge played the last 2 s three times.
 - **Cause:** The audio ends some milliseconds after the video, and carries the playhead past the playlist's end. At each load of a live playlist,
   `synchronizeToLiveEdge` then seeks back by one target duration.
-- **Fix:** An edge holds such a reload until there is a new entry, for up to 18 s. Blank lines keep Shaka Player's short timeouts from expiring.
-- **Cost:** A held playlist is not compressed, and occupies its request.
+- **Fix:** An edge holds such a reload until there is a new entry, for up to 18 s. Comments of 16 kB, compressed once, keep Shaka Player's short timeouts from expiring.
+- **Wrong guess:** Blank lines. Shaka Player reports progress only every 16,000 bytes, and so timed out in a longer outage.
+- **Cost:** A held playlist occupies its request, and has up to 600 kB after decompression.
 - **Remaining:** By its source, hls.js allows 20 s for a playlist, so in a longer outage it still repeats the segment after each hold. The CDN cannot hold a shared playlist.
 - **Test:** `TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream`.

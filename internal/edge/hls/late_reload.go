@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -16,6 +17,12 @@ const (
 	maxLateReloadHold = 18 * time.Second
 	// keepAliveInterval is below the 1.5 s of silence after which the manual lets Shaka Player abort a request.
 	keepAliveInterval = 500 * time.Millisecond
+)
+
+var (
+	playlistHeaderPart = viewerhttp.NewTextPart([]byte(hlsformat.PlaylistHeader))
+	// keepAlivePart is a comment. Shaka Player counts fewer than 16,000 bytes, after decompression, as silence.
+	keepAlivePart = viewerhttp.NewTextPart([]byte(strings.Repeat("#", 16_000) + "\n"))
 )
 
 // isLateReload reports whether r would repeat a rendition's playlist while the stream is late, for a player that has requested all of it.
@@ -35,26 +42,27 @@ func (s *session) getRequestedSequence() uint64 {
 
 // serveLateReload completes the playlist of holdLateReload.
 func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int, player hlsformat.Player) error {
-	if err := h.holdLateReload(writer); err != nil {
+	encoder := viewerhttp.NewTextEncoder(writer.Header(), writer.request.Request)
+	if err := h.holdLateReload(writer, &encoder); err != nil {
 		return err
 	}
 	ctx, cancel := writer.request.newWaitContext()
 	defer cancel()
 	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex, player)
 	if err == nil {
-		_, err = writer.Write(text.AppendPlain([]byte(prefix)))
+		_, err = writer.Write(encoder.EncodeEnd(prefix, text))
 	}
 	return err
 }
 
-// holdLateReload sends the first line of a playlist, and then blank lines until the channel has a newer entry,
+// holdLateReload sends the first line of a playlist, and then comments until the channel has a newer entry,
 // the edge is leaving, or maxLateReloadHold has passed.
-func (h *Handler) holdLateReload(writer *responseWriter) error {
+func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.TextEncoder) error {
 	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
 	listed := r.getNewestEntry()
 	hlsformat.SetPlaylistHeaders(writer.Header())
-	for line := hlsformat.PlaylistHeader; ; line = "\n" {
-		if _, err := writer.Write([]byte(line)); err != nil {
+	for part := playlistHeaderPart; ; part = keepAlivePart {
+		if _, err := writer.Write(encoder.EncodePart(part)); err != nil {
 			return err
 		}
 		recent, err := h.store.listRecent(listed.Channel)

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -28,7 +29,15 @@ func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				source := newTestSource(2, media.ContainerMPEGTS)
+				source := feedtest.NewSource()
+				appendWithAudio := func() {
+					source.Append(media.Entry{
+						Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
+						Renditions: []media.Rendition{{Bitrate: 8}, {Bitrate: 16}}, Program: media.Program{Tracks: []media.Track{{Name: "English"}}},
+					}, []byte("low"), []byte("high"), []byte("audio"))
+				}
+				appendWithAudio()
+				appendWithAudio()
 				edge := startTestEdge(t, source, ampleCapacity)
 				ticket, expectedSegment := edge.issueTicket(), "2.ts"
 				edge.getText(ticket, "0/live.m3u8")
@@ -36,7 +45,7 @@ func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 				time.Sleep(test.age)
 				if test.hasNewEntry {
 					expectedSegment = "3.ts"
-					time.AfterFunc(eventDelay, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+					time.AfterFunc(eventDelay, appendWithAudio)
 				}
 				time.AfterFunc(eventDelay, func() { edge.isDraining.Store(test.isDrained) })
 				startTime := time.Now()
@@ -44,9 +53,9 @@ func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 				if delay := time.Since(startTime).Round(100 * time.Millisecond); delay != test.expectedDelay {
 					t.Errorf("the reload took %v, expected %v", delay, test.expectedDelay)
 				}
-				match := regexp.MustCompile(`(?s)^#EXTM3U\n(\n*)#EXT-X-.*\n` + expectedSegment + `\n$`).FindStringSubmatch(text)
-				if match == nil || float64(len(match[1])) < test.expectedDelay.Seconds() {
-					t.Errorf("expected a playlist up to %s with a blank line for each second of the delay, got %q", expectedSegment, text)
+				match := regexp.MustCompile(`(?s)^#EXTM3U\n([#\n]*)#EXT-X-.*\n` + expectedSegment + `\n$`).FindStringSubmatch(text)
+				if match == nil || float64(len(match[1])) < 16_000*test.expectedDelay.Seconds() {
+					t.Errorf("expected a playlist up to %s with 16 kB of comments for each second of the delay, got %d bytes that end with %q", expectedSegment, len(text), text[max(0, len(text)-500):])
 				}
 			})
 		})

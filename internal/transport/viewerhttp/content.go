@@ -22,36 +22,83 @@ var compressors = sync.Pool{New: func() any {
 type Text struct{ plain, deflated []byte }
 
 // NewText compresses plain, and retains it.
-func NewText(plain []byte) Text {
+func NewText(plain []byte) Text { return compressText(plain, (*flate.Writer).Close) }
+
+// TextPart is like Text, but does not end a body.
+type TextPart Text
+
+// NewTextPart compresses plain, and retains it.
+func NewTextPart(plain []byte) TextPart { return TextPart(compressText(plain, (*flate.Writer).Flush)) }
+
+func compressText(plain []byte, finish func(*flate.Writer) error) Text {
 	var buffer bytes.Buffer
 	compressor := compressors.Get().(*flate.Writer)
 	defer compressors.Put(compressor)
 	compressor.Reset(&buffer)
 	_, _ = compressor.Write(plain) // a bytes.Buffer cannot fail
-	_ = compressor.Close()
+	_ = finish(compressor)
 	return Text{plain, buffer.Bytes()}
 }
 
 // Encode returns prefix and the text, in gzip format if request accepts that, and sets the matching fields of header.
 // prefix must be shorter than 64 KiB.
 func (t Text) Encode(header http.Header, request *http.Request, prefix string) []byte {
+	encoder := NewTextEncoder(header, request)
+	return encoder.EncodeEnd(prefix, t)
+}
+
+// TextEncoder encodes one response body in pieces.
+type TextEncoder struct {
+	isGzip, hasStarted bool
+	checksum, length   uint32
+}
+
+// NewTextEncoder chooses gzip format if request accepts that, and sets the matching fields of header.
+func NewTextEncoder(header http.Header, request *http.Request) TextEncoder {
 	header["Vary"] = []string{"Accept-Encoding"}
-	if !strings.Contains(strings.ToLower(request.Header.Get("Accept-Encoding")), "gzip") {
-		return t.AppendPlain([]byte(prefix))
+	isGzip := strings.Contains(strings.ToLower(request.Header.Get("Accept-Encoding")), "gzip")
+	if isGzip {
+		header["Content-Encoding"] = []string{"gzip"}
 	}
-	header["Content-Encoding"] = []string{"gzip"}
+	return TextEncoder{isGzip: isGzip}
+}
+
+// EncodePart returns the bytes that continue the body with part.
+func (e *TextEncoder) EncodePart(part TextPart) []byte {
+	if !e.isGzip {
+		return part.plain
+	}
+	e.updateTrailer(part.plain)
+	return append(e.appendHeader(nil), part.deflated...)
+}
+
+// EncodeEnd returns the bytes that end the body with prefix and t. prefix must be shorter than 64 KiB.
+func (e *TextEncoder) EncodeEnd(prefix string, t Text) []byte {
+	if !e.isGzip {
+		return append([]byte(prefix), t.plain...)
+	}
 	// A stored block, which is not the last, holds the prefix (RFC 1951, section 3.2.4). Browsers read only the first of several gzip members.
 	const storedHeaderLength, trailerLength = 5, 8
 	body := make([]byte, 0, len(gzipHeader)+storedHeaderLength+len(prefix)+len(t.deflated)+trailerLength)
-	body = binary.LittleEndian.AppendUint16(append(append(body, gzipHeader...), 0), uint16(len(prefix)))
+	body = binary.LittleEndian.AppendUint16(append(e.appendHeader(body), 0), uint16(len(prefix)))
 	body = append(binary.LittleEndian.AppendUint16(body, ^uint16(len(prefix))), prefix...)
-	checksum := crc32.Update(crc32.ChecksumIEEE(body[len(body)-len(prefix):]), crc32.IEEETable, t.plain)
-	body = binary.LittleEndian.AppendUint32(append(body, t.deflated...), checksum)
-	return binary.LittleEndian.AppendUint32(body, uint32(len(prefix)+len(t.plain)))
+	e.updateTrailer(body[len(body)-len(prefix):])
+	e.updateTrailer(t.plain)
+	body = binary.LittleEndian.AppendUint32(append(body, t.deflated...), e.checksum)
+	return binary.LittleEndian.AppendUint32(body, e.length)
 }
 
-// AppendPlain appends the uncompressed text to body.
-func (t Text) AppendPlain(body []byte) []byte { return append(body, t.plain...) }
+func (e *TextEncoder) appendHeader(body []byte) []byte {
+	if e.hasStarted {
+		return body
+	}
+	e.hasStarted = true
+	return append(body, gzipHeader...)
+}
+
+func (e *TextEncoder) updateTrailer(plain []byte) {
+	e.checksum, e.length = crc32.Update(e.checksum, crc32.IEEETable, plain), e.length+uint32(len(plain))
+}
 
 // IsFromScript reports whether a page's script sent request, as hls.js and Shaka Player do. Native players send neither field.
 func IsFromScript(request *http.Request) bool {
