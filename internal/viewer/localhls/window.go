@@ -102,10 +102,16 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 
 // AddSkip marks skip before the next segment.
 func (w *Window) AddSkip(skip Skip) {
-	if len(w.pendingSkips) == maxSkipCount {
-		w.pendingSkips[maxSkipCount-1].Last = skip.Last
-	} else {
+	if len(w.pendingSkips) < maxSkipCount {
 		w.pendingSkips = append(w.pendingSkips, skip)
+		return
+	}
+	last := &w.pendingSkips[maxSkipCount-1]
+	last.Last = skip.Last
+	// These reasons say that the whole range has no media, so any other one replaces them.
+	absenceReasons := []string{"expired", "gap", "end"}
+	if slices.Index(absenceReasons, skip.Reason) < slices.Index(absenceReasons, last.Reason) {
+		last.Reason = skip.Reason
 	}
 }
 
