@@ -6,6 +6,8 @@
   `synchronizeToLiveEdge` then seeks back by one target duration.
 - **Fix:** An edge holds such a reload until there is a new entry, for up to 18 s. Comments of 16 kB, compressed once, keep Shaka Player's short timeouts from expiring.
 - **Wrong guess:** Blank lines. Shaka Player reports progress only every 16,000 bytes, and so timed out in a longer outage.
+- **Failed attempt:** A hold for every script player. After an encoder's restart, the guide's Shaka Player then stalled and skipped in 6 of 7 playbacks (0 of 7 without a hold).
+  Only a player that halves its reload interval is held now, which Shaka Player does not.
 - **Cost:** A held playlist occupies its request, and has up to 600 kB after decompression.
 - **Remaining:** By its source, hls.js allows 20 s for a playlist, so in a longer outage it still repeats the segment after each hold. The CDN cannot hold a shared playlist.
 - **Test:** `TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream`.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -31,13 +32,16 @@ func (h *Handler) isLateReload(r *mediaRequest) bool {
 	newest := r.getNewestEntry()
 	isLate := time.Since(h.options.Timeline.GetSavedTime(newest)).Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
 	return isLate && !newest.IsEnd && r.file.TrackID == "" && r.Method == http.MethodGet && !viewerhttp.HasRange(r.Request) &&
-		r.session.hasListed(r.file.Stream, newest.Sequence) && r.session.getRequestedSequence() == newest.Sequence
+		r.session.hasListed(r.file.Stream, newest.Sequence) && r.session.isPollingAfter(newest)
 }
 
-func (s *session) getRequestedSequence() uint64 {
+// isPollingAfter reports whether the player has requested newest, and reloads after half a target duration, as hls.js does. Shaka Player reloads
+// after the duration of newest. It would subtract a hold from its next intervals, and then stall at the live point.
+func (s *session) isPollingAfter(newest *media.Entry) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.requestedSequence
+	interval := time.Since(s.listingTime)
+	return s.requestedSequence == newest.Sequence && (interval-media.RoundTargetDuration(newest.TargetDuration)/2).Abs() < (interval-newest.Duration).Abs()
 }
 
 // serveLateReload completes the playlist of holdLateReload.

@@ -14,18 +14,19 @@ import (
 func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 	const eventDelay = 7900 * time.Millisecond
 	for name, test := range map[string]struct {
-		segment, playlist      string
-		age, expectedDelay     time.Duration
-		hasNewEntry, isDrained bool
+		segment, playlist            string
+		age, interval, expectedDelay time.Duration
+		hasNewEntry, isDrained       bool
 	}{
-		"new entry":           {"0/2.ts", "0/live.m3u8", 4 * time.Second, 8 * time.Second, true, false},
-		"replay":              {"0/2.ts", "0/replay.m3u8", 4 * time.Second, 8 * time.Second, true, false},
-		"drain":               {"0/2.ts", "0/live.m3u8", 4 * time.Second, 8 * time.Second, false, true},
-		"long outage":         {"0/2.ts", "0/live.m3u8", 4 * time.Second, 18 * time.Second, false, false},
-		"punctual stream":     {"0/2.ts", "0/live.m3u8", 2 * time.Second, 0, false, false},
-		"unrequested segment": {"0/1.ts", "0/live.m3u8", 4 * time.Second, 0, false, false},
-		"other rendition":     {"0/2.ts", "1/live.m3u8", 4 * time.Second, 0, false, false},
-		"blocking reloads":    {"0/2.ts", "0/live.m3u8?reload=blocking", 4 * time.Second, 0, false, false},
+		"new entry":           {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 8 * time.Second, true, false},
+		"replay":              {"0/2.ts", "0/replay.m3u8", 4 * time.Second, time.Second, 8 * time.Second, true, false},
+		"drain":               {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 8 * time.Second, false, true},
+		"long outage":         {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 18 * time.Second, false, false},
+		"constant interval":   {"0/2.ts", "0/live.m3u8", 4 * time.Second, 2 * time.Second, 0, false, false},
+		"punctual stream":     {"0/2.ts", "0/live.m3u8", 2 * time.Second, time.Second, 0, false, false},
+		"unrequested segment": {"0/1.ts", "0/live.m3u8", 4 * time.Second, time.Second, 0, false, false},
+		"other rendition":     {"0/2.ts", "1/live.m3u8", 4 * time.Second, time.Second, 0, false, false},
+		"blocking reloads":    {"0/2.ts", "0/live.m3u8?reload=blocking", 4 * time.Second, time.Second, 0, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -40,9 +41,10 @@ func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 				appendWithAudio()
 				edge := startTestEdge(t, source, ampleCapacity)
 				ticket, expectedSegment := edge.issueTicket(), "2.ts"
-				edge.getText(ticket, "0/live.m3u8")
 				edge.expectStatus(ticket, test.segment, http.StatusOK)
-				time.Sleep(test.age)
+				time.Sleep(test.age - test.interval)
+				edge.getText(ticket, "0/live.m3u8")
+				time.Sleep(test.interval)
 				if test.hasNewEntry {
 					expectedSegment = "3.ts"
 					time.AfterFunc(eventDelay, appendWithAudio)

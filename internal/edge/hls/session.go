@@ -75,6 +75,8 @@ type session struct {
 	lastPlayTime time.Time
 	// lastSegmentTime is when it last requested a segment, or was admitted.
 	lastSegmentTime time.Time
+	// listingTime is that of the latest playlist of a rendition.
+	listingTime time.Time
 	// requestedSequence is the entry of the latest segment request.
 	requestedSequence uint64
 	// interruptedIndex is one more than the rendition whose playlist interruptPlayer has refused, or 0.
@@ -98,7 +100,7 @@ type session struct {
 	segmentBitrate int64
 	listings       [media.MaxRenditionCount]listing
 	path           PathEstimator
-	// latestPlaylists holds the latest playlist of a rendition, and of a track, for a player with NeedsNewEntry.
+	// latestPlaylists holds the latest playlist of a rendition, and of a track.
 	latestPlaylists [2]playlistVersion
 }
 
@@ -205,6 +207,8 @@ func (s *session) recordListing(stream hlsformat.Stream, newestSequence uint64) 
 	index := 0
 	if stream.TrackID != "" {
 		index = 1
+	} else {
+		s.listingTime = time.Now()
 	}
 	s.latestPlaylists[index] = playlistVersion{stream, newestSequence}
 }
