@@ -99,3 +99,13 @@ func TestTotalOfJoinsDoesNotFallAfterASurge(t *testing.T) {
 		t.Errorf("the total of joins is %v, expected 600", total)
 	}
 }
+
+func TestRegionWithoutEdgesGivesNoEstimateOfItsDetachedViewers(t *testing.T) {
+	s := newSimulation(2, 1)
+	s.stopEdges("region-1-edge-1")
+	s.refuseViewers(qoe.Totals{RefusalCount: 1000, DetachedMilliseconds: 40 * qoe.Window.Milliseconds()})
+	s.expectVerdict(t, overview.SeverityCritical, "Missing edges had 1,000 viewers, and no other has room.")
+	if text := s.formatStatus(t); strings.Contains(text, "About") || strings.Contains(text, "Edges refuse") {
+		t.Errorf("expected no estimate, and no refusals by edges, in\n%s", text)
+	}
+}

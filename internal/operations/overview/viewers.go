@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 )
@@ -30,7 +31,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 			alarm.longestWait, details = longestWait, describeWait(longestWait)
 		}
 		addFinding(alarm, fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
-	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) {
+	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) && o.EstimateDetachedCount() == 0 {
 		addFinding(Alarm{Name: "refused", Severity: SeverityWarning, magnitude: figures.Refusals}, fmt.Sprintf("Edges refuse %.0f viewers a second.", figures.Refusals), "")
 	}
 	if figures.StallRatio >= stallRatioThreshold && !isFrozen {
@@ -100,7 +101,12 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 	if len(names) > 0 {
 		text = "This affects " + FormatNames(names) + ". "
 	}
-	if count := o.EstimateDetachedCount(); count > 0 {
+	switch count := o.EstimateDetachedCount(); {
+	case count == 0:
+	// Steering then names its dead edges as a last resort, and no node counts the viewers that wait for those.
+	case o.MissingViewerCount > 0 && slices.ContainsFunc(o.Regions, func(region Region) bool { return region.IsUnknown() }):
+		text += fmt.Sprintf("Missing edges had %s, and no other has room.", FormatViewers(o.MissingViewerCount))
+	default:
 		text += fmt.Sprintf("About %s lost their edge, and no other has room.", FormatCount(count))
 	}
 	return text
