@@ -18,9 +18,9 @@ import (
 
 const (
 	// secondHalfStart is the content time, in seconds, of the second half's first frame.
-	secondHalfStart = 128
+	secondHalfStart = 1024
 	matchFrameRate  = 10
-	// Each half of a frame shows one hexadecimal digit of its content second, as the luma firstDigitLuma plus digitLumaStep times the digit.
+	// Each third of a frame shows one hexadecimal digit of its content second, as the luma firstDigitLuma plus digitLumaStep times the digit.
 	firstDigitLuma, digitLumaStep = 32, 12
 	// The commentaries are tones of these frequencies in Hz. Every viewer selects Spanish, which is never the default.
 	englishFrequency, spanishFrequency = 400, 800
@@ -92,7 +92,7 @@ func summarizeMatch(observations []observation, firstHalfSeconds int) (summary s
 
 // startHalf pushes one rendition for each of heights. The returned function ends the stream, and returns the number of content seconds that it has begun.
 func (b *broadcast) startHalf(firstSecond int, heights []int, languages [2]string) (end func() int) {
-	arguments := fmt.Sprintf("-v error -progress pipe:1 -re -f lavfi -i nullsrc=size=64x36:rate=%d,geq=cb=128:cr=128:lum='%d+%d*mod(floor((T+%d)/if(lt(X,W/2),16,1)),16)'",
+	arguments := fmt.Sprintf("-v error -progress pipe:1 -re -f lavfi -i nullsrc=size=64x36:rate=%d,geq=cb=128:cr=128:lum='%d+%d*mod(floor((T+%d)/pow(16,2-floor(3*X/W))),16)'",
 		matchFrameRate, firstDigitLuma, digitLumaStep, firstSecond)
 	var tones, outputs, streams []string
 	for index, height := range heights {

@@ -69,8 +69,8 @@ func (m *match) decodeSegment(segment string) []observation {
 	if frames, isDecoded := m.decoded[segment]; isDecoded {
 		return frames
 	}
-	const width, frameLength, sampleRate = 8, 8 * 2 * 3 / 2, 8000
-	decoder := m.newFFmpeg("-y -i - -map 0:v -s 8x2 -fps_mode passthrough -f rawvideo - -map 0:a -ar", fmt.Sprint(sampleRate), "-f s8 sound.raw")
+	const width, frameLength, sampleRate = 24, 24 * 2 * 3 / 2, 8000
+	decoder := m.newFFmpeg("-y -i - -map 0:v -s 24x2 -fps_mode passthrough -f rawvideo - -map 0:a -ar", fmt.Sprint(sampleRate), "-f s8 sound.raw")
 	decoder.Stdin = strings.NewReader(segment)
 	pictures, sound := testutil.RequireValue(decoder.Output()), []byte(m.readFile("sound.raw"))
 	for index := range sound {
@@ -82,7 +82,7 @@ func (m *match) decodeSegment(segment string) []observation {
 	}
 	parseDigit := func(luma byte) int { return int(math.Round((float64(luma) - firstDigitLuma) / digitLumaStep)) }
 	for frame := range slices.Chunk(pictures, frameLength) {
-		m.decoded[segment] = append(m.decoded[segment], observation{Second: 16*parseDigit(frame[0]) + parseDigit(frame[width-1]), Frequency: frequency})
+		m.decoded[segment] = append(m.decoded[segment], observation{Second: 256*parseDigit(frame[0]) + 16*parseDigit(frame[width/2]) + parseDigit(frame[width-1]), Frequency: frequency})
 	}
 	return m.decoded[segment]
 }
@@ -226,7 +226,7 @@ func (m *match) startMobile(name, pattern string, startSequence int64) (*mobile.
 // observeMatch collects a page's observations. It takes firstDigitLuma and digitLumaStep.
 const observeMatch = `
 	window.observations = [];
-	const canvas = new OffscreenCanvas(8, 1).getContext("2d", { willReadFrequently: true });
+	const canvas = new OffscreenCanvas(24, 1).getContext("2d", { willReadFrequently: true });
 	const audio = new AudioContext(), analyser = new AnalyserNode(audio, { smoothingTimeConstant: 0 }), levels = new Float32Array(analyser.frequencyBinCount);
 	audio.createMediaElementSource(video).connect(analyser).connect(audio.destination);
 	video.muted = false;
@@ -235,14 +235,14 @@ const observeMatch = `
 		const elapsedSeconds = (performance.now() - sampleTime) / 1000;
 		sampleTime = performance.now();
 		if (video.readyState < video.HAVE_CURRENT_DATA || video.paused) return;
-		canvas.clearRect(0, 0, 8, 1);
-		canvas.drawImage(video, 0, 0, 8, 1);
-		const [high, low] = [1, 6].map((x) => Math.round((16 + canvas.getImageData(x, 0, 1, 1).data[1] * 219 / 255 - %d) / %d));
+		canvas.clearRect(0, 0, 24, 1);
+		canvas.drawImage(video, 0, 0, 24, 1);
+		const [high, middle, low] = [3, 12, 20].map((x) => Math.round((16 + canvas.getImageData(x, 0, 1, 1).data[1] * 219 / 255 - %d) / %d));
 		analyser.getFloatFrequencyData(levels);
 		const peak = Math.max(...levels), frequency = peak > -45 ? levels.indexOf(peak) * audio.sampleRate / analyser.fftSize : 0;
 		const { edge, transport } = player.getStatus();
 		// The sampling can miss the last second of a half, which may have one frame.
-		if (high >= 0) observations.push({ second: 16 * high + low, frequency, elapsedSeconds: elapsedSeconds + 1, edge, transport });
+		if (high >= 0) observations.push({ second: 256 * high + 16 * middle + low, frequency, elapsedSeconds: elapsedSeconds + 1, edge, transport });
 	}, 200);
 	player.addEventListener("notice", ({ detail: { kind } }) => ["jump", "skip", "refusal"].includes(kind) && observations.push({ notice: kind }));
 	player.addEventListener("status", ({ detail: { state, error } }) => (error || state === "ended") && observations.push({ notice: error?.code ?? "end" }));`
