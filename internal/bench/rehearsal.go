@@ -70,8 +70,10 @@ func MergeRehearsal(plan *scenario.Scenario, partials []*Partial) (*report.Repor
 	for _, partial := range partials {
 		result.CheckMachineHealth(partial.MachineIndex, &partial.Viewers.Health)
 	}
+	// The checker converts sequence numbers to media time with the scenario's segment duration.
+	isLagObservable := partials[0].Run.ObservesSaves && viewers.Health.UnexpectedSegmentDuration == 0
 	for _, kind := range checker.Kinds {
-		isObservable := kind == checker.Order || kind == checker.SilentStall || kind == checker.LiveLag && partials[0].Run.ObservesSaves
+		isObservable := kind == checker.Order || kind == checker.SilentStall || kind == checker.LiveLag && isLagObservable
 		if !isObservable && !slices.Contains(result.Unchecked, kind) {
 			result.Unchecked, result.Violations[kind] = append(result.Unchecked, kind), 0
 			delete(result.ViolationExamples, kind)

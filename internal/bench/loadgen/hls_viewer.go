@@ -128,6 +128,11 @@ func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
 			return
 		}
 		event = *v.describeMedia(history.KindSegment, source, now)
+		if source.HeadLength == 0 {
+			v.shard.mutex.Lock()
+			v.shard.observer.observeSegmentDuration(int(v.visit.channel), source.StartOffset+source.Duration)
+			v.shard.mutex.Unlock()
+		}
 	case hlsplayer.EventSkip:
 		event.Kind, event.LastSequence, event.IsMissing = history.KindSkip, source.LastSequence, source.IsGap
 	case hlsplayer.EventRefusal:

@@ -95,6 +95,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 	}
 	v.observeEvent(event)
 	if kind == history.KindSegment {
+		v.shard.observer.observeSegmentDuration(int(v.visit.channel), source.Duration)
 		v.followsLinkLoss, v.dropCountSinceSegment = false, 0
 		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay-v.shard.config.TimerSlack)
 		if v.browserSessions != nil {

@@ -2,12 +2,16 @@ package loadgen
 
 import (
 	"sync"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
 	"github.com/bolero-sports/spillway/internal/bench/history"
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
+
+// segmentDurationTolerance is the relative deviation from the scenario's segment_duration that rounding to whole frames can cause.
+const segmentDurationTolerance = 0.02
 
 // observer passes one shard's events to the history, the checker and the recorder.
 type observer struct {
@@ -49,6 +53,14 @@ func (o *observer) observeEvent(viewer *observedViewer, event *history.Event) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.recorder.Observe(&viewer.metrics, &o.step)
+}
+
+// observeSegmentDuration records a duration that contradicts the scenario, which only an external encoder can produce.
+func (o *observer) observeSegmentDuration(channel int, duration time.Duration) {
+	expected := o.run.Scenario.Channels[channel].SegmentDuration
+	if o.isExternal && (duration-expected).Abs().Seconds() > segmentDurationTolerance*expected.Seconds() {
+		o.recorder.GetResult().Health.UnexpectedSegmentDuration = duration
+	}
 }
 
 func (o *observer) addProgress(progress *report.Progress) {

@@ -90,6 +90,8 @@ func (r *Report) addGeneratorMetrics(health *Health) {
 		DropRatio:    health.getDropRatio(),
 		CPUSeconds:   health.CPUSeconds,
 		FirstError:   health.FirstError,
+
+		UnexpectedSegmentSeconds: health.UnexpectedSegmentDuration.Seconds(),
 	}
 	for _, reason := range health.listInvalidReasons("the generator") {
 		r.Invalidate(reason)

@@ -57,6 +57,8 @@ type GeneratorMetrics struct {
 	DropRatio    float64       `json:"drop_ratio"`
 	CPUSeconds   float64       `json:"cpu_seconds"`
 	FirstError   string        `json:"first_viewer_error,omitempty"`
+	// UnexpectedSegmentSeconds is Health.UnexpectedSegmentDuration.
+	UnexpectedSegmentSeconds float64 `json:"unexpected_segment_seconds,omitempty"`
 }
 
 // ViewerMetrics describes some viewers in one window.

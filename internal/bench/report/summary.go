@@ -69,6 +69,9 @@ func (r *Report) describeGenerator() []byte {
 		packetLag != nil && packetLag.P99 > packetLagWarningMilliseconds {
 		text = append(text, "The generator was short of CPU time, so join times and stalls are worse than the cluster's own.\n"...)
 	}
+	if seconds := generator.UnexpectedSegmentSeconds; seconds > 0 {
+		text = fmt.Appendf(text, "A segment lasted %.3g s instead of the scenario's segment_duration, so lag is not checked and the stall ratio is unreliable.\n", seconds)
+	}
 	if generator.FirstError != "" {
 		text = fmt.Appendf(text, "%d viewers failed, the first with: %s\n", r.Windows[WholeRun].FailedViewerCount, generator.FirstError)
 	}
