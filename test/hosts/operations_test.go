@@ -41,6 +41,8 @@ type oracle struct {
 	target            position
 	// newestAtSeek is the live point when target was chosen. nextSequence is 0 until the output after that has begun.
 	newestAtSeek, nextSequence uint64
+	// wasSuspended is set once the application has suspended the player.
+	wasSuspended bool
 }
 
 func TestRandomOperationsKeepThePosition(t *testing.T) {
@@ -100,6 +102,7 @@ func (o *oracle) applyRandomOperation() {
 		o.expectPosition(position{})
 		o.player.switchChannel(o.channel)
 	case "suspend":
+		o.wasSuspended = true
 		o.player.setSuspended(true)
 		time.Sleep(drawDuration(o.random, 10*segmentDuration))
 		o.player.setSuspended(false)
@@ -180,9 +183,7 @@ func (o *oracle) checkContent(result output) {
 			o.t.Fatalf("the entries %d to %d were marked as the end of an earlier stream", sequence, result.last)
 		}
 	case result.skipReason != "":
-		if !o.isLive() || result.last > o.cluster.newestSequence.Load() {
-			o.t.Fatalf("the entries %d to %d were skipped as %s, in a replay or before their save", sequence, result.last, result.skipReason)
-		}
+		o.checkSkip(result)
 	case !isEnd(sequence):
 		o.t.Fatalf("the stream ended with entry %d, which is no end", sequence)
 	default:
@@ -193,5 +194,13 @@ func (o *oracle) checkContent(result output) {
 		} else if isHLS {
 			o.seekPosition(position{sequence: sequence + 1})
 		}
+	}
+}
+
+// checkSkip requires that saved segments are skipped only in a live stream, and only for a reason that the operations can cause.
+func (o *oracle) checkSkip(skip output) {
+	isPossible := skip.skipReason == client.SkipLate || skip.skipReason == client.SkipSlowReader || skip.skipReason == client.SkipMissed && o.wasSuspended
+	if newest := o.cluster.newestSequence.Load(); !isPossible || !o.isLive() || skip.last > newest {
+		o.t.Fatalf("the entries %d to %d of %+v were skipped as %s, with the live point at %d", skip.first, skip.last, o.target, skip.skipReason, newest)
 	}
 }

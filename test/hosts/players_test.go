@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -212,6 +213,9 @@ func (p *hlsPlayer) fetchFile(ctx context.Context, base *url.URL, reference stri
 	case http.StatusOK:
 		return body
 	case http.StatusServiceUnavailable:
+		if response.Header.Get("Retry-After") == "" {
+			p.t.Fatalf("GET %s: status 503 without Retry-After: %s", request.URL, body)
+		}
 		return p.fetchFile(ctx, base, reference)
 	case http.StatusNotFound:
 	default:
@@ -235,6 +239,9 @@ func (p *hlsPlayer) readOutput(ctx context.Context) output {
 	}
 	for {
 		playlist := p.fetchFile(ctx, p.playlistURL, fmt.Sprint("?_HLS_msn=", p.nextIndex))
+		if playlist == nil {
+			p.t.Fatalf("GET %s: status 404 for a listed playlist", p.playlistURL)
+		}
 		if result := p.findNextOutput(ctx, string(playlist)); result.first != 0 {
 			p.nextSequence = result.last + 1
 			return result
@@ -272,6 +279,9 @@ func (p *hlsPlayer) findNextOutput(ctx context.Context, playlist string) output 
 				}
 			}
 			if result.last, result.data = result.first, p.fetchFile(ctx, p.playlistURL, line); result.data == nil || result.subtitles == nil {
+				if current := string(p.fetchFile(ctx, p.playlistURL, "?_HLS_msn=0")); slices.Contains(strings.Fields(current), line) {
+					p.t.Fatalf("%s has %d bytes and %d bytes of subtitles, but is still listed:\n%s", line, len(result.data), len(result.subtitles), current)
+				}
 				return output{}
 			}
 			p.nextIndex = index + 1
