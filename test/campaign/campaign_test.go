@@ -42,6 +42,7 @@ var (
 	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, publisher or external")
 	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
+	isRollingUpgrade  = flag.Bool("rolling", false, "with -upgrade-from, restart one node at a time, as the steps for 0.5.0 or later do")
 	playerDirectory   = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	isMachineIdle     = flag.Bool("idle-machine", false, "no other test runs beside the short form, so a saturated machine excuses nothing")
 	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
@@ -94,7 +95,7 @@ func newSandboxOptions(directory string) sandbox.Options {
 		Executable: filepath.Join(directory, "spillway"), Directory: directory, Retention: retention, IsSoak: *soakDuration > 0, IsLongForm: isLongForm(),
 	}
 	if *previousDirectory != "" {
-		options.PreviousExecutable = filepath.Join(directory, "spillway-previous")
+		options.PreviousExecutable, options.IsRollingUpgrade = filepath.Join(directory, "spillway-previous"), *isRollingUpgrade
 	}
 	return options
 }
@@ -171,6 +172,9 @@ func checkRecord(t *testing.T, run *record.Record) {
 // listRequiredChecks returns the checks for which a run of this length must have a case.
 func listRequiredChecks() []string {
 	names := []string{check.Durability, check.Integrity, check.Order, check.SilentStall, check.LiveLag, check.Progress}
+	if *recordPath == "" { // A record of TestObserve has no video.
+		names = append(names, check.Ingest)
+	}
 	if *roundGroup != "" {
 		return names
 	}

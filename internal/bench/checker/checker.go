@@ -11,7 +11,6 @@ import (
 // from the product, so that a change in it cannot move them.
 const (
 	silenceLimit     = 5 * time.Second
-	starvationLimit  = 10 * time.Second
 	minCopyCount     = 2
 	liveLagSegments  = 3
 	capacityInterval = 2 * time.Second
@@ -112,7 +111,11 @@ func (c *Checker) addViolation(kind Kind, count int64, step *history.Step, forma
 
 func (c *Checker) describeViewer(step *history.Step) string {
 	plan, session := c.run.Scenario, step.Session
-	return fmt.Sprintf("viewer %d (%s, %s, %s, joined at %s, %d segments, edge %s)", step.Event.Viewer,
+	kind := "viewer"
+	if session.IsHLS {
+		kind = "HLS viewer"
+	}
+	return fmt.Sprintf("%s %d (%s, %s, %s, joined at %s, %d segments, edge %s)", kind, step.Event.Viewer,
 		plan.Regions[session.Region].Name, plan.Links[session.Link].Name, plan.Channels[session.Channel].Name,
 		formatTime(session.JoinTime), session.SegmentCount, c.getEdgeName(session.LastEdge))
 }

@@ -144,6 +144,7 @@ func TestCapacity(t *testing.T) {
 
 func TestSilentStall(t *testing.T) {
 	waitWithNotices := func(script *historytest.Script, kind history.Kind) {
+		script.Uploads = script.Uploads[:1] // TestStarvation has notices beside a running stream.
 		viewer := script.Join(0)
 		viewer.Add(kind, 4*second)
 		viewer.Add(kind, 8*second)
@@ -268,6 +269,12 @@ func TestLiveLag(t *testing.T) {
 		{"stays behind after a short pause of its edge", func(s *historytest.Script) {
 			s.AddFault(scenario.Fault{At: 7 * second, Duration: 300 * millisecond, Action: scenario.ActionPause}, 0)
 			fallBehind(s, 4600*millisecond)
+		}, counts{checker.LiveLag: 1}},
+		{"frozen until a rebalancing move", func(s *historytest.Script) {
+			s.Scenario.Nodes[0].Region = 1
+			viewer := s.Start(0, 3)
+			viewer.Add(history.KindStreamLate, 10*second)
+			viewer.Attach(12600*millisecond, 2).Reason = history.ReasonRebalance
 		}, counts{checker.LiveLag: 1}},
 		{"replay", func(s *historytest.Script) { fallBehind(s, 5*second).Events[0].Profile.IsReplay = true }, nil},
 		{"delivered in time but played late", func(s *historytest.Script) {

@@ -54,7 +54,7 @@ func (m *lagMeter) measureInterval(saves []history.Save, segmentDuration time.Du
 
 func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
 	session := step.Session
-	if session.IsReplay || viewer.hasLiveLag || step.HeldEdge == history.NoEdge {
+	if session.IsReplay || viewer.hasLiveLag || step.HeldEdge == history.NoEdge && !step.IsRebalancing {
 		viewer.lag = lagMeter{}
 		return
 	}
@@ -77,7 +77,7 @@ func (c *Checker) checkLiveLag(viewer *Viewer, step *history.Step) {
 // checkFailover covers a viewer whose edge is dead, or returned less than the failover limit ago.
 func (c *Checker) findLagStart(step *history.Step, now time.Duration) time.Duration {
 	start := step.HeldEdgeSince
-	for _, fault := range c.run.ListNodeFaults(step.HeldEdge) {
+	for _, fault := range c.run.ListNodeFaults(step.FormerEdge) {
 		if fault.IsDeath() && fault.Overlaps(step.HeldEdgeSince, now) {
 			start = max(start, min(fault.GetEnd(), math.MaxInt64-history.FailoverLimit)+history.FailoverLimit)
 		}

@@ -62,15 +62,15 @@ func TestStarvation(t *testing.T) {
 		viewer := script.Start(0, 3)
 		viewer.Events[0].Profile.IsReplay = true
 		viewer.Add(history.KindStreamLate, 10*second)
-		viewer.Skip(14*second, 4, 6)
+		viewer.Skip(13*second, 4, 6)
 		viewer.Add(history.KindLeave, 6500*millisecond+duration)
 		return viewer
 	}
 	runCases(t, []checkCase{
-		{"own notices and skips", func(s *historytest.Script) { starve(s, 10100*millisecond) }, counts{checker.SilentStall: 1}},
-		{"within the limit", func(s *historytest.Script) { starve(s, 9900*millisecond) }, nil},
-		{"refusal", func(s *historytest.Script) { starve(s, 11*second).Events[5].Kind = history.KindRetryAfter }, nil},
-		{"slow link", func(s *historytest.Script) { starve(s, 11*second).Events[5].IsLinkTooSlow = true }, nil},
+		{"own notices and skips", func(s *historytest.Script) { starve(s, 7100*millisecond) }, counts{checker.SilentStall: 1}},
+		{"within the limit", func(s *historytest.Script) { starve(s, 6900*millisecond) }, nil},
+		{"refusal", func(s *historytest.Script) { starve(s, 10*second).Events[5].Kind = history.KindRetryAfter }, nil},
+		{"slow link", func(s *historytest.Script) { starve(s, 10*second).Events[5].IsLinkTooSlow = true }, nil},
 		{"stream is not saved", func(s *historytest.Script) {
 			s.Uploads = s.Uploads[:5]
 			starve(s, 11*second)

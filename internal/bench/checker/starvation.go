@@ -25,6 +25,8 @@ func (c *Checker) checkStarvation(viewer *Viewer, step *history.Step) {
 	if isEnd || event.IsLinkTooSlow {
 		viewer.starvedSince = event.Time
 	}
+	// The wait begins when the next segment is due.
+	starvationLimit := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration + history.FailoverLimit
 	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall {
 		return
 	}

@@ -37,8 +37,14 @@ func (c *checker) checkAudio(session *record.Session) {
 	}
 }
 
-// compareSamples requires that sampleDigest is that of a segment in sentDigests. It has no case if no client read one of those in its saved form.
+// compareSamples requires that sampleDigest is that of a segment in sentDigests. It has no case if no client read the saved one in that form.
 func (c *checker) compareSamples(name string, session *record.Session, event record.Event, sampleDigest string, sentDigests []string) {
+	// An upload that was replaced is never read back.
+	if index := slices.IndexFunc(sentDigests, func(digest string) bool {
+		return c.timeline.isAcknowledged(entryKey{session.Channel, event.Sequence}, digest)
+	}); index >= 0 {
+		sentDigests = sentDigests[index : index+1]
+	}
 	var expected []string
 	for _, digest := range sentDigests {
 		if c.run.SampleDigests[digest] == "" {

@@ -80,6 +80,7 @@ func (c *checker) checkTracks(session *record.Session) {
 func (c *checker) checkBrowserPeriod(session *record.Session) {
 	c.checkFailover(session)
 	c.checkBystander(session)
+	c.checkRebalancing(session)
 	c.checkContinuity(session)
 	c.checkLiveLag(session)
 	c.checkPicture(session)

@@ -17,6 +17,7 @@ const (
 	Durability  = "durability"
 	Quorum      = "quorum"
 	Integrity   = "integrity"
+	Ingest      = "ingest"
 	Order       = "order"
 	Absence     = "absence"
 	Health      = "health"
@@ -120,6 +121,8 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkHealth()
 	c.checkEndDelays()
 	c.checkDurability()
+	c.checkRepeatedUploads()
+	c.checkIngest()
 	c.checkQuorum()
 	c.checkAcknowledgements()
 	c.checkCapacity()

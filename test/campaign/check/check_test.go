@@ -198,7 +198,7 @@ func TestCheckRecord(t *testing.T) {
 			run.Sessions[0].Events = slices.Insert(run.Sessions[0].Events, 5, run.Sessions[0].Events[5])
 		}, []string{check.Order}},
 		{"false gap", func(run *record.Record) { skipSegment(run, record.SkipGap) }, []string{check.Absence}},
-		{"true gap", func(run *record.Record) { skipSegment(run, record.SkipGap); run.Uploads[5].Renditions[0].Length = 0 }, nil},
+		{"true gap", applyAll(saveGap, killPublisher), nil},
 		{"skip in a replay", func(run *record.Record) {
 			skipSegment(run, "late")
 			run.Sessions[0].ReplayOffset, run.Sessions[0].IsLossy = time.Minute, true

@@ -22,6 +22,8 @@ type segmentKey struct {
 type timeline struct {
 	sentDigests map[segmentKey][]string
 	sentTracks  map[entryKey][]record.Track
+	// savedDigests holds the digest of each rendition and track of an entry that any acknowledgement has.
+	savedDigests map[entryKey][]string
 	// firstUploadTimes holds when each entry was first sent.
 	firstUploadTimes map[entryKey]time.Duration
 	// ladders holds the renditions of each entry's first acknowledgement or, without one, of its last upload.
@@ -36,6 +38,7 @@ func newTimeline(uploads []record.Upload) *timeline {
 	t := &timeline{
 		sentDigests: map[segmentKey][]string{}, firstUploadTimes: map[entryKey]time.Duration{}, ladders: map[entryKey][]record.Rendition{},
 		firstAcknowledgements: map[entryKey]record.Upload{}, acknowledgementsByChannel: map[string][]record.Upload{}, sentTracks: map[entryKey][]record.Track{},
+		savedDigests: map[entryKey][]string{},
 	}
 	for _, upload := range uploads {
 		entry := entryKey{upload.Channel, upload.Sequence}
@@ -44,6 +47,11 @@ func newTimeline(uploads []record.Upload) *timeline {
 			t.sentDigests[key] = append(t.sentDigests[key], rendition.Digest)
 		}
 		t.sentTracks[entry] = append(t.sentTracks[entry], upload.Tracks...)
+		for _, segment := range upload.ListSegments() {
+			if upload.IsAcknowledged {
+				t.savedDigests[entry] = append(t.savedDigests[entry], segment.Digest)
+			}
+		}
 		if _, isSent := t.firstUploadTimes[entry]; !isSent {
 			t.firstUploadTimes[entry] = upload.Time
 		}

@@ -150,3 +150,25 @@ func TestEgressHasNoAllowance(t *testing.T) {
 		run.EgressSamples["edge-1"] = run.EgressSamples["edge-1"][:3]
 	}, []string{check.Egress}}})
 }
+
+func TestOnlyItsOwnShieldsExcuseAMoveFromAnEdge(t *testing.T) {
+	moveUnderFault := func(role record.Role, region string) func(*record.Record) {
+		return applyAll(moveViewer, func(run *record.Record) {
+			addFault(run, role, "node-1")
+			run.Faults[0].Kind, run.Faults[0].Region, run.EdgeRegions = record.FaultPacketLoss, region, map[string]string{"edge-1": "west"}
+		})
+	}
+	runRecordCases(t, []recordCase{
+		{"own shield", moveUnderFault(record.RoleShield, "west"), nil},
+		{"shield of another region", moveUnderFault(record.RoleShield, "east"), []string{check.Bystander}},
+		{"replica", moveUnderFault(record.RoleOrigin, ""), []string{check.Bystander}},
+	})
+}
+
+func TestRebalancingOfAPageNeedsAReason(t *testing.T) {
+	movePage := applyAll(func(run *record.Record) { rebalanceViewer(run, 9*time.Second) }, showPicture(func(time.Duration) time.Duration { return time.Second }))
+	runRecordCases(t, []recordCase{
+		{"return to its region", movePage, nil},
+		{"no gain", applyAll(movePage, func(run *record.Record) { run.EdgeRegions["edge-1"] = "home" }), []string{check.Rebalancing}},
+	})
+}

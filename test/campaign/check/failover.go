@@ -96,7 +96,7 @@ func isSingleShieldStop(faults []record.Fault) bool {
 }
 
 // checkBystander requires that a playing viewer stays on its edge, unless that
-// edge is faulty or a fault of a shield or replica may have delayed it. checkRebalancing evaluates the other moves.
+// edge is faulty or a fault of a shield in its region may have delayed it. checkRebalancing evaluates the other moves.
 func (c *checker) checkBystander(session *record.Session) {
 	segments := listEvents(session, record.EventSegment)
 	for index := 1; index < len(segments); index++ {
@@ -104,12 +104,12 @@ func (c *checker) checkBystander(session *record.Session) {
 		period := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: next.Time}
 		faults, edge := c.listFaults(period), followRebalancing(session, previous.Edge, period)
 		isHLS := cmp.Or(next.Transport, session.Transport) == record.TransportHLS
-		// A page that changes its transport joins anew.
-		if previous.Edge == record.SourceSteering || previous.Transport != next.Transport {
+		// Steering sends an HLS player its first few segments. A page that changes its transport joins anew.
+		if previous.Edge == record.SourceSteering && (index == 1 || isHLS || session.Host == record.HostBrowser) || previous.Transport != next.Transport {
 			continue
 		}
 		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
-			return fault.Node == edge || fault.Role == record.RoleShield || fault.Role == record.RoleOrigin
+			return fault.Node == edge || fault.Role == record.RoleShield && fault.Region == c.run.EdgeRegions[edge]
 		}) {
 			continue
 		}

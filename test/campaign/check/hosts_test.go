@@ -206,7 +206,7 @@ func TestBrowser(t *testing.T) {
 		})
 	}
 	seekIntoGap := func(delay time.Duration) func(*record.Record) {
-		return applyAll(changeDelay(time.Second, delay+time.Second), seekBack(10500*time.Millisecond), func(run *record.Record) {
+		return applyAll(changeDelay(time.Second, delay+time.Second), seekBack(10500*time.Millisecond), killPublisher, func(run *record.Record) {
 			run.Uploads[4].Renditions = append(run.Uploads[4].Renditions, record.Rendition{Bitrate: 2 * bitrate})
 		})
 	}

@@ -18,7 +18,7 @@ const (
 	effectSegmentCount, renditionSegmentCount = 3, 2
 	// minStallTime exceeds the rounding of the play times that a host reports.
 	minStallTime = 10 * time.Millisecond
-	// fullUtilization is what an edge sends at a demand of 95% of its capacity, if its segments are 15% below their nominal size.
+	// fullUtilization is what an edge sends at a demand of 95% of its capacity, if its segments are 5% below their nominal size.
 	fullUtilization = 0.9
 )
 

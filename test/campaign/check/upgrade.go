@@ -84,9 +84,13 @@ func (c *checker) checkUpgradedSessions(upgrade record.Interval) (caseCount int)
 	return caseCount
 }
 
-// checkUpgradedPlayers requires that no stock player has a fatal error, and that each plays from maxPlayerRecoveryTime after the upgrade.
+// checkUpgradedPlayers requires that no stock player has a fatal error or a freeze over maxSilence,
+// and that each plays steadily from maxPlayerRecoveryTime after the upgrade.
 func (c *checker) checkUpgradedPlayers(upgrade record.Interval) (caseCount int) {
-	type progress struct{ frameCount, sampleCount, playingCount int }
+	type progress struct {
+		frameCount, sampleCount, playingCount int
+		frameTime, longestFreeze              time.Duration
+	}
 	players := map[string]progress{}
 	for _, sample := range c.run.PlayerSamples {
 		if sample.Error != "" {
@@ -99,12 +103,17 @@ func (c *checker) checkUpgradedPlayers(upgrade record.Interval) (caseCount int) 
 				player.playingCount++
 			}
 		}
-		player.frameCount = sample.FrameCount
+		if sample.FrameCount != player.frameCount {
+			player.frameCount, player.frameTime = sample.FrameCount, sample.Time
+		}
+		player.longestFreeze = max(player.longestFreeze, sample.Time-max(player.frameTime, upgrade.Start))
 		players[sample.Player] = player
 	}
 	for name, player := range players {
 		if float64(player.playingCount) <= minPlayingShare*float64(player.sampleCount) {
 			c.addViolation(Upgrade, upgrade.End, "%s had new frames in %d of %d samples after the upgrade", name, player.playingCount, player.sampleCount)
+		} else if player.longestFreeze > maxSilence {
+			c.addViolation(Upgrade, upgrade.End, "%s froze for %v", name, player.longestFreeze)
 		}
 	}
 	return len(players)

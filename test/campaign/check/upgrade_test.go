@@ -32,6 +32,11 @@ func TestUpgradeChecks(t *testing.T) {
 			run.Sessions[0].Events, run.Sessions[0].End = run.Sessions[0].Events[:5], 10*time.Second
 		},
 		"player gives up": func(run *record.Record) { run.PlayerSamples[10].Error = "levelLoadError" },
+		"player freezes for 6 s": func(run *record.Record) {
+			for index := range 7 {
+				run.PlayerSamples[10+index].FrameCount = 10
+			}
+		},
 		"player stays frozen": func(run *record.Record) {
 			for index := range run.PlayerSamples {
 				run.PlayerSamples[index].FrameCount = min(index, 10)

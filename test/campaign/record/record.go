@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -54,6 +55,8 @@ type Record struct {
 	Failures []Failure
 	// SampleDigests maps the digest of an fMP4 segment with one track to the digest of its samples.
 	SampleDigests map[string]string `json:",omitempty"`
+	// StartTimestamps maps the digest of a clear video segment to the timestamp of its first frame.
+	StartTimestamps map[string]time.Duration `json:",omitempty"`
 	// EdgeRegions maps the name of each edge to its region.
 	EdgeRegions map[string]string `json:",omitempty"`
 }
@@ -77,6 +80,15 @@ type Upload struct {
 	// Renditions ascend by bitrate.
 	Renditions []Rendition
 	Tracks     []Track `json:",omitempty"`
+}
+
+// ListSegments returns the renditions and tracks that are no gaps.
+func (u Upload) ListSegments() []Rendition {
+	segments := slices.Clone(u.Renditions)
+	for _, track := range u.Tracks {
+		segments = append(segments, track.Rendition)
+	}
+	return slices.DeleteFunc(segments, func(segment Rendition) bool { return segment.Length == 0 })
 }
 
 // Track is an alternate track's segment.
@@ -184,7 +196,7 @@ type Recorder struct {
 
 // NewRecorder starts the clock of run.
 func NewRecorder(run *Record) *Recorder {
-	run.Version, run.StartTime = Version, time.Now()
+	run.Version, run.StartTime, run.StartTimestamps = Version, time.Now(), map[string]time.Duration{}
 	return &Recorder{startTime: run.StartTime, run: run}
 }
 
@@ -207,6 +219,7 @@ func (r *Recorder) CopyRecord() *Record {
 	defer r.mutex.Unlock()
 	run := *r.run
 	run.EgressSamples, run.SampleDigests = maps.Clone(run.EgressSamples), maps.Clone(run.SampleDigests)
+	run.StartTimestamps = maps.Clone(run.StartTimestamps)
 	return &run
 }
 

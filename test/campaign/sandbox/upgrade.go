@@ -63,6 +63,9 @@ func removeDefaults(settings, defaults map[string]any) {
 
 // Upgrade replaces Options.PreviousExecutable by the upgrade steps of CHANGELOG.md, and returns the time at which the previous publishers had stopped.
 func (s *Sandbox) Upgrade() (stopTime time.Duration, err error) {
+	if s.options.IsRollingUpgrade {
+		return s.upgradeNodeByNode()
+	}
 	original, err := os.ReadFile(s.GetConfigPath())
 	if err != nil {
 		return 0, err
@@ -80,6 +83,20 @@ func (s *Sandbox) Upgrade() (stopTime time.Duration, err error) {
 	}
 	stopTime = s.recorder.GetTime()
 	return stopTime, runSteps(s.newStep((*Node).restart), func() error { return s.waitUntilReady() }, func() error { return s.reloadConfig(original) })
+}
+
+func (s *Sandbox) upgradeNodeByNode() (stopTime time.Duration, err error) {
+	steps := []func() error{func() error { return s.installExecutable(s.options.Executable) }}
+	for _, role := range []record.Role{record.RoleOrigin, record.RoleShield, record.RoleEdge, record.RoleSteering} {
+		for _, node := range s.ListNodes(role) {
+			steps = append(steps, node.restart, func() error { return s.waitUntilReady() })
+		}
+	}
+	if err := runSteps(append(steps, s.newStep((*Node).stopWithBacklog, record.RolePublisher))...); err != nil {
+		return 0, err
+	}
+	stopTime = s.recorder.GetTime()
+	return stopTime, runSteps(s.newStep((*Node).start, record.RolePublisher))
 }
 
 func (s *Sandbox) reloadConfig(text []byte) error {

@@ -96,7 +96,7 @@ func (b *Browser) formatPageURL(viewer Viewer) (string, error) {
 	}
 	options, err := json.Marshal(map[string]any{
 		"steering": steering, "channel": viewer.Channel, "transport": viewer.Transport, "tokens": map[string]string{"hls": w.hlsToken, "udp": w.udpToken},
-		"runStartMs": time.Now().Add(-w.recorder.GetTime()).UnixMilli(), "seed": viewer.Choice,
+		"runStartMs": time.Now().Add(-w.recorder.GetTime()).UnixMilli(), "seed": viewer.Choice, "region": w.newStreamOptions(viewer).RegionHint,
 	})
 	// Without another query, a new fragment would not load the page again.
 	return fmt.Sprintf("%s/?%d#%s", b.server.URL, w.recorder.GetTime(), url.PathEscape(string(options))), err

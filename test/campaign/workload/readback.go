@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -14,10 +15,12 @@ import (
 // readbackTimeout limits the retries of all requests of one ReadBack.
 const readbackTimeout = 60 * time.Second
 
+// errWrongAnswer marks a response that denies or changes a saved segment. No retry excuses it.
+var errWrongAnswer = errors.New("wrong answer")
+
 // ReadBack asks every replica for the bytes of the acknowledged uploads in the replay window, and an edge for their timeline entries.
 func (w *Workload) ReadBack(ctx context.Context) {
-	// The oldest tenth may expire during the readback.
-	uploads := w.ListAcknowledged(w.recorder.GetTime() - w.deployment.Origin.Retention*9/10)
+	uploads := w.ListAcknowledged(w.recorder.GetTime() - w.deployment.Origin.Retention)
 	retryContext, cancel := context.WithTimeout(ctx, readbackTimeout)
 	defer cancel()
 	readAll := func(source string, read func(record.Upload) error) {
@@ -41,40 +44,42 @@ func (w *Workload) ReadBack(ctx context.Context) {
 		if !hasEntry(playlists[upload.Channel], upload) {
 			playlists[upload.Channel], err = w.fetchReplayPlaylist(ctx, upload.Channel)
 		}
-		if err == nil && !hasEntry(playlists[upload.Channel], upload) {
-			err = errors.New("the entry is missing or a gap")
+		switch entries := playlists[upload.Channel]; {
+		case err != nil || hasEntry(entries, upload):
+			return err
+		case entries[0].sequence > upload.Sequence:
+			return fmt.Errorf("%w: the playlist begins with %d", errWrongAnswer, entries[0].sequence)
+		default: // The newest entry or a late rendition may not have reached the edge.
+			return errors.New("the entry is missing or a gap")
 		}
-		return err
 	})
 	readers.Wait()
 }
 
-// Retry calls function until it succeeds or ctx ends, and returns its last result.
+// Retry calls function until it succeeds, it returns errWrongAnswer or ctx ends, and returns its last result.
 func Retry(ctx context.Context, function func() error) error {
 	const retryInterval = 250 * time.Millisecond
 	for {
-		if err := function(); err == nil || !Sleep(ctx, retryInterval) {
+		if err := function(); err == nil || errors.Is(err, errWrongAnswer) || !Sleep(ctx, retryInterval) {
 			return err
 		}
 	}
 }
 
 func (w *Workload) readSegments(ctx context.Context, address string, upload record.Upload) error {
-	segments := slices.Clone(upload.Renditions)
-	for _, track := range upload.Tracks {
-		segments = append(segments, track.Rendition)
-	}
-	for _, rendition := range segments {
-		if rendition.Length == 0 {
-			continue
-		}
+	for _, rendition := range upload.ListSegments() {
 		data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v3/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
 			address, rendition.Digest, upload.Channel, upload.Sequence, rendition.Length))
-		if err != nil {
+		if response, isResponse := errors.AsType[*statusError](err); isResponse && (response.status == http.StatusNotFound || response.status == http.StatusGone) {
+			return fmt.Errorf("%w: %w", errWrongAnswer, err)
+		} else if err != nil {
 			return err
 		}
 		if digest := computeDigest(data); digest != rendition.Digest {
-			return fmt.Errorf("digest is %s, expected %s", digest, rendition.Digest)
+			return fmt.Errorf("%w: digest is %s, expected %s", errWrongAnswer, digest, rendition.Digest)
+		}
+		if timestamp, isFound := parseStartTimestamp(ctx, data); isFound {
+			w.recorder.Update(func(run *record.Record) { run.StartTimestamps[rendition.Digest] = timestamp })
 		}
 		if upload.Channel == TracksChannel {
 			w.recordSamples(data)

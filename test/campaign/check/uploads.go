@@ -1,0 +1,94 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// maxTimestampError exceeds the rounding of a playlist's durations, and is half of the encoders' frame interval.
+const maxTimestampError = 50 * time.Millisecond
+
+func (c *checker) hasPublisherFault(period record.Interval, matches func(record.FaultKind) bool) bool {
+	return slices.ContainsFunc(c.listFaults(period), func(fault record.Fault) bool { return fault.Role == record.RolePublisher && matches(fault.Kind) })
+}
+
+func (t *timeline) isAcknowledged(entry entryKey, digest string) bool {
+	return slices.Contains(t.savedDigests[entry], digest)
+}
+
+// checkRepeatedUploads requires that a running publisher never has to send an acknowledged segment again.
+// A synthetic one generates the same bytes, so no readback would show that the origin had lost it.
+func (c *checker) checkRepeatedUploads() {
+	restartsPublisher := func(kind record.FaultKind) bool { return kind.EndsProcess() || kind == record.FaultUpgrade }
+	for _, upload := range c.run.Uploads {
+		saved := c.timeline.firstAcknowledgements[entryKey{upload.Channel, upload.Sequence}]
+		isRepeated := !upload.IsAcknowledged && upload.Time > saved.Time && hasMedia(saved, 0) && slices.Equal(upload.Renditions, saved.Renditions)
+		if isRepeated && !c.hasPublisherFault(record.Interval{Start: saved.Time, End: upload.Time}, restartsPublisher) {
+			c.addViolation(Durability, upload.Time, "%s %d was uploaded again after its acknowledgement at %.2fs", upload.Channel, upload.Sequence, saved.Time.Seconds())
+		}
+	}
+}
+
+// listStartTimestamps returns the encoder's timestamp of each saved rendition of entry that a readback has parsed.
+func (c *checker) listStartTimestamps(entry entryKey) (timestamps []time.Duration) {
+	for _, digest := range c.timeline.savedDigests[entry] {
+		if timestamp, isKnown := c.run.StartTimestamps[digest]; isKnown {
+			timestamps = append(timestamps, timestamp)
+		}
+	}
+	return timestamps
+}
+
+// checkIngest evaluates what the publishers made of the encoders' files, by the timestamps within those.
+func (c *checker) checkIngest() {
+	for entry, saved := range c.timeline.firstAcknowledgements {
+		previousEntry := entryKey{entry.channel, entry.sequence - 1}
+		previous, hasPrevious := c.timeline.firstAcknowledgements[previousEntry]
+		if hasPrevious && saved.Duration != endEntryDuration {
+			c.checkGaps(entry, saved)
+		}
+		timestamps, previousTimestamps := c.listStartTimestamps(entry), c.listStartTimestamps(previousEntry)
+		if len(timestamps) == 0 {
+			continue
+		}
+		c.CaseCounts[Ingest]++
+		if slices.Max(timestamps)-slices.Min(timestamps) > maxTimestampError {
+			c.addViolation(Ingest, saved.Time, "the renditions of %s %d begin at %v", entry.channel, entry.sequence, timestamps)
+		}
+		// A restarted encoder begins near 0.
+		if len(previousTimestamps) == 0 || timestamps[0] < previousTimestamps[0] {
+			continue
+		}
+		if step := timestamps[0] - previousTimestamps[0] - previous.Duration; step.Abs() > maxTimestampError {
+			c.addViolation(Ingest, saved.Time, "%s %d begins %v after the end of its predecessor, without a gap", entry.channel, entry.sequence, step)
+		}
+	}
+}
+
+// checkGaps requires that an entry has every rendition, unless its publisher was faulty since its spool was last empty.
+func (c *checker) checkGaps(entry entryKey, saved record.Upload) {
+	// A late rendition is saved by a second upload, which the record may end before.
+	_, hasSuccessors := c.timeline.firstAcknowledgements[entryKey{entry.channel, entry.sequence + maxLagSegments}]
+	if !hasSuccessors || !slices.ContainsFunc(saved.Renditions, func(rendition record.Rendition) bool {
+		return !slices.ContainsFunc(c.timeline.sentDigests[segmentKey{entry, rendition.Bitrate}], func(digest string) bool { return c.timeline.isAcknowledged(entry, digest) })
+	}) {
+		return
+	}
+	period := record.Interval{Start: c.timeline.findIdleTime(entry) - maxRecoveryTime, End: saved.Time}
+	if !c.hasPublisherFault(period, func(record.FaultKind) bool { return true }) {
+		// The encoders abandon an upload after one segment duration.
+		c.addTimeViolation(Ingest, period, c.run.SegmentDuration, "%s %d has a gap without a fault of its publisher", entry.channel, entry.sequence)
+	}
+}
+
+// findIdleTime returns the last time before the upload of entry at which its channel had no backlog.
+func (t *timeline) findIdleTime(entry entryKey) time.Duration {
+	for ; ; entry.sequence-- {
+		previous, isSaved := t.firstAcknowledgements[entryKey{entry.channel, entry.sequence - 1}]
+		if !isSaved || t.firstUploadTimes[entry]-previous.Time >= minIdleTime {
+			return previous.Time
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/check"
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+// saveGap makes sequence number 5 a gap, which the viewer skips.
+func saveGap(run *record.Record) {
+	skipSegment(run, record.SkipGap)
+	run.Uploads[5].Renditions[0].Length = 0
+}
+
+func killPublisher(run *record.Record) {
+	run.Faults = append(run.Faults, record.Fault{Interval: record.Interval{Start: 7 * time.Second, End: 10 * time.Second}, Kind: record.FaultKill, Role: record.RolePublisher})
+}
+
+// shiftTimestamps gives the segments consecutive timestamps, plus step from sequence number 5 on.
+func shiftTimestamps(step time.Duration) func(*record.Record) {
+	return func(run *record.Record) {
+		run.StartTimestamps = map[string]time.Duration{}
+		for _, upload := range run.Uploads {
+			run.StartTimestamps[upload.Renditions[0].Digest] = getSavedTime(upload.Sequence) + step*time.Duration(min(upload.Sequence/5, 1))
+		}
+	}
+}
+
+func TestIngest(t *testing.T) {
+	addLateRendition := func(timestamp time.Duration) func(*record.Record) {
+		return applyAll(shiftTimestamps(0), func(run *record.Record) {
+			late := run.Uploads[3]
+			run.Uploads[3].Renditions = append(run.Uploads[3].Renditions, record.Rendition{Bitrate: 2 * bitrate})
+			late.Renditions = []record.Rendition{{Bitrate: bitrate}, {Bitrate: 2 * bitrate, Length: 1, Digest: "late"}}
+			run.Uploads, run.StartTimestamps["late"] = append(run.Uploads, late), timestamp
+		})
+	}
+	violation := []string{check.Ingest}
+	runRecordCases(t, []recordCase{
+		{"continuous", shiftTimestamps(0), nil},
+		{"restarted encoder", shiftTimestamps(-5 * segmentDuration), nil},
+		{"loss without a gap", applyAll(shiftTimestamps(segmentDuration), killPublisher), violation},
+		{"segment saved twice", shiftTimestamps(-segmentDuration), violation},
+		{"gap without a fault", saveGap, violation},
+		{"late rendition", addLateRendition(getSavedTime(3)), nil},
+		{"rendition of the next segment", addLateRendition(getSavedTime(4)), violation},
+	})
+}
+
+func TestRepeatedUploadShowsALostEntry(t *testing.T) {
+	repeatUpload := func(run *record.Record) {
+		upload := run.Uploads[3]
+		upload.Time, upload.IsAcknowledged = 11*time.Second, false
+		run.Uploads = append(run.Uploads, upload)
+	}
+	runRecordCases(t, []recordCase{
+		{"running publisher", repeatUpload, []string{check.Durability}},
+		{"restarted publisher", applyAll(repeatUpload, killPublisher), nil},
+	})
+}
+
+func TestReplacedUploadHidesNoWrongSamples(t *testing.T) {
+	runRecordCases(t, []recordCase{{"other samples", func(run *record.Record) {
+		run.Sessions[0].MultiplexesAudio, run.SampleDigests = true, map[string]string{"digest3": "samples"}
+		run.Uploads = append(run.Uploads, record.Upload{Channel: "a", Sequence: 3, Renditions: []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "replaced"}}})
+	}, []string{check.Integrity}}})
+}
