@@ -3,8 +3,11 @@ package campaign_test
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,17 +129,30 @@ func rerunInNamespaces(t *testing.T) {
 		buildExecutable(t, *previousDirectory, options.PreviousExecutable, false)
 	}
 
-	arguments := []string{"-test.run=^TestCampaign$", "-test.v"}
-	for _, name := range []string{"seed", "faults", "soak", "rounds", "upgrade-from", "browser"} {
-		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
-	}
-	command := sandbox.NewIsolatedCommand(os.Args[0], arguments...)
+	command := sandbox.NewIsolatedCommand(os.Args[0], listChildArguments()...)
 	command.Env = append(os.Environ(), directoryVariable+"="+directory)
 	command.Stdout = t.Output()
 	command.Stderr = command.Stdout
 	child, err := process.Start(command)
 	requireSuccess(t, err)
 	requireSuccess(t, child.Wait())
+}
+
+// listChildArguments passes the campaign's flags to the process in the namespaces.
+func listChildArguments() []string {
+	arguments := []string{"-test.run=^TestCampaign$", "-test.v"}
+	flag.VisitAll(func(option *flag.Flag) {
+		if !strings.HasPrefix(option.Name, "test.") {
+			arguments = append(arguments, "-"+option.Name+"="+option.Value.String())
+		}
+	})
+	return arguments
+}
+
+func TestChildProcessGetsTheIdleMachineFlag(t *testing.T) {
+	if arguments, expected := listChildArguments(), fmt.Sprint("-idle-machine=", *isMachineIdle); !slices.Contains(arguments, expected) {
+		t.Errorf("the arguments %q lack %s", arguments, expected)
+	}
 }
 
 // checkRecord fails on every violation. The short form shares its cores with other tests, so it is skipped if it missed only
