@@ -161,6 +161,9 @@ func TestOnlyItsOwnShieldsExcuseAMoveFromAnEdge(t *testing.T) {
 	runRecordCases(t, []recordCase{
 		{"own shield", moveUnderFault(record.RoleShield, "west"), nil},
 		{"shield of another region", moveUnderFault(record.RoleShield, "east"), []string{check.Bystander}},
+		{"replica, after a refusal", applyAll(moveUnderFault(record.RoleOrigin, ""), addLateNotice, editSession(func(session *record.Session) {
+			session.Events[5].Type, session.Events[5].Time = record.EventRetryAfter, 10*time.Second
+		})), nil},
 		{"replica", moveUnderFault(record.RoleOrigin, ""), []string{check.Bystander}},
 	})
 }

@@ -95,8 +95,8 @@ func isSingleShieldStop(faults []record.Fault) bool {
 	return len(faults) == 1 && faults[0].Role == record.RoleShield && (faults[0].Kind.EndsProcess() || faults[0].Kind == record.FaultPause)
 }
 
-// checkBystander requires that a playing viewer stays on its edge, unless that
-// edge is faulty or a fault of a shield in its region may have delayed it. checkRebalancing evaluates the other moves.
+// checkBystander requires that a playing viewer stays on its edge, unless that edge is faulty, a fault of a shield in its region
+// may have delayed it, or it has refused a request during a fault of the origin. checkRebalancing evaluates the other moves.
 func (c *checker) checkBystander(session *record.Session) {
 	segments := listEvents(session, record.EventSegment)
 	for index := 1; index < len(segments); index++ {
@@ -109,7 +109,8 @@ func (c *checker) checkBystander(session *record.Session) {
 			continue
 		}
 		if !isSingleShieldStop(faults) && slices.ContainsFunc(faults, func(fault record.Fault) bool {
-			return fault.Node == edge || fault.Role == record.RoleShield && fault.Region == c.run.EdgeRegions[edge]
+			return fault.Node == edge || fault.Role == record.RoleShield && fault.Region == c.run.EdgeRegions[edge] ||
+				fault.Role == record.RoleOrigin && wasRefused(session, period)
 		}) {
 			continue
 		}
@@ -120,4 +121,10 @@ func (c *checker) checkBystander(session *record.Session) {
 				"%s moved from %s to %s under faults %v", describeSession(session), edge, next.Edge, faults)
 		}
 	}
+}
+
+func wasRefused(session *record.Session, period record.Interval) bool {
+	return slices.ContainsFunc(session.Events, func(event record.Event) bool {
+		return event.Type == record.EventRetryAfter && event.Time >= period.Start && event.Time <= period.End
+	})
 }
