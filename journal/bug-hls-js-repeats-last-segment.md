@@ -9,5 +9,6 @@
 - **Failed attempt:** A hold for every script player. After an encoder's restart, the guide's Shaka Player then stalled and skipped in 6 of 7 playbacks (0 of 7 without a hold).
   Only a player that halves its reload interval is held now, which Shaka Player does not.
 - **Cost:** A held playlist occupies its request, and has up to 600 kB after decompression.
-- **Remaining:** By its source, hls.js allows 20 s for a playlist, so in a longer outage it still repeats the segment after each hold. The CDN cannot hold a shared playlist.
+- **Remaining:** The CDN cannot hold a shared playlist. By its source, hls.js can also repeat the segment when a hold expires, but an outage of 35 s had no repeat (10 before).
+  A last segment of about half the target duration makes the two players look alike.
 - **Test:** `TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream`.
