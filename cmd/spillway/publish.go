@@ -67,7 +67,7 @@ func addPublisherFlags(command *cobra.Command) *publisherFlags {
 }
 
 // runPublisher uploads what source submits, until source returns.
-func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Publisher) error) error {
+func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Publisher) error) (runErr error) {
 	deployment, err := f.configFile.loadConfig()
 	if err != nil {
 		return err
@@ -85,14 +85,14 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 	}
 	options.Logger = telemetry.NewLogger(openLogQueue(f.command), deployment.LogLevel)
 	if f.eventsPath == "-" {
-		defer f.setEventOutput(f.command.OutOrStdout())()
+		defer f.setEventOutput(f.command.OutOrStdout())(&runErr)
 	} else if f.eventsPath != "" {
 		file, err := os.OpenFile(f.eventsPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, disk.FileMode)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		defer f.setEventOutput(file)()
+		defer f.setEventOutput(file)(&runErr)
 	}
 	p, err := publisher.Open(*options)
 	if err != nil {
@@ -103,13 +103,19 @@ func (f *publisherFlags) runPublisher(source func(context.Context, *publisher.Pu
 }
 
 // setEventOutput writes a regular file directly, so that a crash loses no event. The reader of anything else must not delay uploads.
-func (f *publisherFlags) setEventOutput(output io.Writer) (flushEvents func()) {
+func (f *publisherFlags) setEventOutput(output io.Writer) (flushEvents func(runErr *error)) {
 	queue := telemetry.NewLogQueue(output)
 	if !isRegularFile(output) {
 		output = queue
 	}
 	f.options.OnEvent = publisher.NewEventWriter(output, f.options.Logger)
-	return queue.Flush
+	return func(runErr *error) {
+		// Only a signal or a failure limits the wait for a slow reader.
+		if *runErr == nil {
+			queue.WaitUntilEmpty(f.command.Context())
+		}
+		queue.Flush()
+	}
 }
 
 func isRegularFile(output io.Writer) bool {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +51,22 @@ func TestBroadcastPlaysAndStopsWithoutAReaderOfTheLog(t *testing.T) {
 			}
 			d.requireCommand("watch", testChannel, "--segments", "1")
 		})
+	}
+}
+
+func TestFinishedPublisherWaitsForASlowReaderOfItsEvents(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 300
+	d := startDeployment(t)
+	command := d.newCommand("publish", "--spool", t.TempDir(), "--channel", "history", "--renditions", "50kbps", "--history", "10m", "--history-only", "--events", "-")
+	reader := testutil.RequireValue(command.StdoutPipe())
+	testutil.RequireSuccess(t, command.Start())
+	acknowledgedCount := 0
+	for scanner := bufio.NewScanner(reader); scanner.Scan(); time.Sleep(20 * time.Millisecond) {
+		acknowledgedCount += strings.Count(scanner.Text(), `"acknowledged"`)
+	}
+	if err := command.Wait(); err != nil || acknowledgedCount != segmentCount {
+		t.Errorf("publish ended with %v after %d acknowledged events, expected %d", err, acknowledgedCount, segmentCount)
 	}
 }
 

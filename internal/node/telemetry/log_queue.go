@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -54,13 +55,20 @@ func (q *LogQueue) Write(line []byte) (int, error) {
 
 // Flush waits until the queue is empty, for at most flushTimeout.
 func (q *LogQueue) Flush() {
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	q.WaitUntilEmpty(ctx)
+}
+
+// WaitUntilEmpty returns when all lines are written, or ctx is done.
+func (q *LogQueue) WaitUntilEmpty(ctx context.Context) {
 	q.mutex.Lock()
 	drained := q.drained
 	q.mutex.Unlock()
 	if drained != nil {
 		select {
 		case <-drained:
-		case <-time.After(flushTimeout):
+		case <-ctx.Done():
 		}
 	}
 }
