@@ -172,7 +172,7 @@ func (u *upstream) isWorseThan(other *upstream) bool {
 // hasMissedHeartbeat reports whether the timeline stream of u has just fallen silent. An overloaded one is late every time.
 func (u *upstream) hasMissedHeartbeat() bool {
 	updateTime := u.updateTime.Load()
-	return u.wasPunctual.Load() && time.Since(*updateTime) > feed.HeartbeatInterval && time.Since(*updateTime) < 2*feed.StaleAge
+	return updateTime != nil && u.wasPunctual.Load() && time.Since(*updateTime) > feed.HeartbeatInterval && time.Since(*updateTime) < 2*feed.StaleAge
 }
 
 func (u *upstream) getRoundTrip() time.Duration {
