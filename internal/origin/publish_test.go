@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"path/filepath"
 	"slices"
@@ -263,6 +265,32 @@ func TestStandbyPublisherTakesOverWithDiscontinuity(t *testing.T) {
 	c.flushSpool(primary)
 	c.submitSegments(standby, "standby")
 	c.requireTimeline(append(expected, "0:last", "1:standby")...)
+}
+
+func TestReceiptIsConfirmedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	client := c.deployment.NewClient(pki.RolePublisher)
+	entry := upload.Entry{Channel: "match", Sequence: 1, Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 1}}}
+	manifest := string(testutil.RequireValue(upload.EncodeManifest([]upload.Entry{entry})))
+	for value, expectedCode := range map[string]int{"": 0, "1": http.StatusProcessing} {
+		interimCode := 0
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(code int, _ textproto.MIMEHeader) error {
+			interimCode = code
+			return nil
+		}})
+		testutil.WaitUntil(t, "the entry is saved", func() bool {
+			request := testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.members[0].address+upload.EntriesPath, strings.NewReader(manifest)))
+			request.Header.Set(upload.ReceiptHeader, value)
+			response, err := client.Do(request)
+			testutil.RequireSuccess(t, err)
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusOK
+		})
+		if interimCode != expectedCode {
+			t.Errorf("with %s %q, got the interim status %d, expected %d", upload.ReceiptHeader, value, interimCode, expectedCode)
+		}
+	}
 }
 
 func TestInvalidUploadsAreRefused(t *testing.T) {

@@ -76,7 +76,11 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
-	result, err := s.saveUpload(ctx, entries, request.Body, startTime)
+	result, err := s.saveUpload(ctx, entries, request.Body, startTime, func() {
+		if request.Header.Get(upload.ReceiptHeader) != "" {
+			writer.WriteHeader(http.StatusProcessing)
+		}
+	})
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
@@ -103,16 +107,16 @@ func (s *server) refuseUpload(writer http.ResponseWriter, err error, statusCode 
 }
 
 // saveUpload is saveEntries, except that an entry which must be held does not delay those before it.
-func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time) (upload.Result, error) {
+func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time, onStored func()) (upload.Result, error) {
 	lastIndex := len(entries) - 1
 	if lastIndex == 0 || s.getHoldDuration(entries) == 0 {
-		return s.saveEntries(ctx, entries, body, startTime)
+		return s.saveEntries(ctx, entries, body, startTime, onStored)
 	}
-	result, err := s.saveUpload(ctx, entries[:lastIndex], body, startTime)
+	result, err := s.saveUpload(ctx, entries[:lastIndex], body, startTime, func() {})
 	switch {
 	case err != nil:
 	case result.Outcome == upload.Saved:
-		result, err = s.saveEntries(ctx, entries[lastIndex:], body, startTime)
+		result, err = s.saveEntries(ctx, entries[lastIndex:], body, startTime, onStored)
 		result.SavedCount += lastIndex
 	default:
 		_, err = io.Copy(io.Discard, body)
@@ -137,7 +141,7 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 }
 
 // saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
-func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time) (upload.Result, error) {
+func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time, onStored func()) (upload.Result, error) {
 	var uploadID uint64
 	var err error
 	s.updateReplica(func() {
@@ -160,6 +164,7 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	if err := wait.Sleep(ctx, holdDuration); err != nil {
 		return upload.Result{}, err
 	}
+	onStored()
 	results := make(chan upload.Result, 1)
 	s.updateReplica(func() {
 		// The pending upload shares entries.

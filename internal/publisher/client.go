@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,9 @@ func (c *originClient) sendRequest(ctx context.Context, method, address, path st
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, nil)
 	if err != nil {
 		return err
+	}
+	if trace := httptrace.ContextClientTrace(ctx); trace != nil && trace.Got1xxResponse != nil {
+		request.Header.Set(upload.ReceiptHeader, "1")
 	}
 	var readers []io.Reader
 	for _, part := range body {

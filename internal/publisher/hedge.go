@@ -3,6 +3,8 @@ package publisher
 import (
 	"cmp"
 	"context"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -152,10 +154,20 @@ func (c *hedgedCall[T]) runHedge(ctx, callCtx context.Context, slow *startedAtte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(callCtx, func() { time.AfterFunc(time.Since(slow.startTime)/2-time.Since(startTime), cancel) })()
-	value, err := c.send(ctx, client.addresses[replicaIndex])
-	if err == nil {
+	preferReplica := sync.OnceFunc(func() {
 		client.preferredIndex.Store(int64(replicaIndex))
 		client.logger.Warn("origin replica is slow; uploads move to another", "address", client.addresses[slow.replicaIndex], "next_address", client.addresses[replicaIndex])
+	})
+	// In the log, the hedge waits for the files of the other channels. So those move as soon as its receipt shows that the uplink is fast.
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		if time.Since(startTime) < time.Since(slow.startTime)/2 {
+			preferReplica()
+		}
+		return nil
+	}}
+	value, err := c.send(httptrace.WithClientTrace(ctx, trace), client.addresses[replicaIndex])
+	if err == nil {
+		preferReplica()
 		c.results <- attemptResult[T]{value: value}
 	}
 	client.hedges.endHedge(err == nil, time.Since(slow.startTime), c.delay)

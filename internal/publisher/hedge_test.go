@@ -28,6 +28,32 @@ func TestHedgeWinsIfItCompletesTheFirstAttempt(t *testing.T) {
 	})
 }
 
+func TestAllChannelsMoveWhileTheHedgeWaitsForItsCommit(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		origin.runLocked(func() {
+			a.link.confirmsReceipts, a.link.replicaDelays = true, map[string]time.Duration{"a": time.Minute, "b": 700 * time.Millisecond}
+		})
+		a.startPlan(1, 0, "x", "y", "z")
+		origin.requireSavesWithin(1900*time.Millisecond, 3, 3)
+	})
+}
+
+func TestLateReceiptOfAHedgeMovesNoUpload(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		origin.runLocked(func() {
+			a.link.confirmsReceipts, a.link.byteDuration = true, 1500*time.Millisecond/paddedLength
+			a.link.replicaDelays = map[string]time.Duration{"a": segmentDuration, "b": segmentDuration}
+		})
+		a.submitLabels(listSegmentLabels("a", 1, 2)...)
+		origin.requireLabels("a0 a1")
+		if actual := a.origin.preferredIndex.Load(); actual != 0 {
+			t.Errorf("expected uploads to replica 0, got %d", actual)
+		}
+	})
+}
+
 func TestSteadyUploadsAreHedgedOnlyOnceAMinute(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": 1400 * time.Millisecond} })

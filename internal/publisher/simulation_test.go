@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"path"
 	"strings"
 	"sync"
@@ -103,6 +104,8 @@ func (o *simulatedOrigin) requireLabels(expected string) {
 type simulatedLink struct {
 	*simulatedOrigin
 	isCut, dropsResults bool
+	// confirmsReceipts puts replicaDelays after status 102.
+	confirmsReceipts bool
 	// byteDuration is the time per byte of an upload that does not share the link.
 	byteDuration              time.Duration
 	replicaDelays             map[string]time.Duration
@@ -120,7 +123,11 @@ func (l *simulatedLink) transferUpload(request *http.Request) (err error) {
 		err = wait.Sleep(request.Context(), step)
 		l.runLocked(func() { remaining -= step / time.Duration(l.runningCount) })
 	}
-	l.runLocked(func() { l.runningCount-- })
+	l.runLocked(func() {
+		if l.runningCount--; err == nil && l.confirmsReceipts && request.Header.Get(upload.ReceiptHeader) != "" {
+			err = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusProcessing, nil)
+		}
+	})
 	return errors.Join(err, wait.Sleep(request.Context(), delay))
 }
 

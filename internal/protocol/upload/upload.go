@@ -20,6 +20,9 @@ const (
 	HealthPath = "/upload/v3/health"
 )
 
+// ReceiptHeader, with any value, asks for status 102 once the replica has stored the segments of an upload.
+const ReceiptHeader = "Spillway-Confirm-Receipt"
+
 const (
 	// MaxEntryCount bounds one upload, and so one entry of the origin's log.
 	MaxEntryCount = 64
