@@ -56,8 +56,18 @@ func newSerialBenchWorkspace(t *testing.T, scenarioText string) *workspace {
 	return w
 }
 
-// checkReport checks report.json for everything that does not depend on the machine's speed, and with -idle-machine for every violation.
+// checkReport is checkReportOnAnyMachine, and with -idle-machine also fails on every violation.
 func (w *workspace) checkReport(output string, exitCode int) *report.Report {
+	w.t.Helper()
+	result := w.checkReportOnAnyMachine(output, exitCode)
+	if *isMachineIdle && len(result.ViolationExamples) > 0 {
+		w.t.Errorf("a promise is violated:\n%s", output)
+	}
+	return result
+}
+
+// checkReportOnAnyMachine checks report.json for everything that does not depend on the machine's speed.
+func (w *workspace) checkReportOnAnyMachine(output string, exitCode int) *report.Report {
 	w.t.Helper()
 	result, err := report.ReadFile(w.getPath("report.json"))
 	if err != nil {
@@ -68,8 +78,7 @@ func (w *workspace) checkReport(output string, exitCode int) *report.Report {
 	}
 	all, violations := result.Windows[report.WholeRun], result.Violations
 	if (exitCode == exitSuccess) != result.IsPassing() || slices.ContainsFunc(result.InvalidReasons, isUnexpected) ||
-		violations[checker.Durability]+violations[checker.Integrity]+violations[checker.Order] > 0 || all.PeakViewerCount == 0 ||
-		*isMachineIdle && len(result.ViolationExamples) > 0 {
+		violations[checker.Durability]+violations[checker.Integrity]+violations[checker.Order] > 0 || all.PeakViewerCount == 0 {
 		w.t.Errorf("exit code %d with output:\n%s", exitCode, output)
 	}
 	return result

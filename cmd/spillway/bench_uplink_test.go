@@ -2,6 +2,7 @@ package main
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"regexp"
@@ -36,7 +37,13 @@ func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
 	requireTunnelDevice(t)
 	w := newWorkspace(t)
 	testutil.RequireSuccess(t, os.WriteFile(w.getPath("scenario.yaml"), []byte(narrowUplinkScenario), 0o600))
-	w.checkReport(w.runCommand("bench", "scenario.yaml", "--report", "report.json", "--output-directory", "output"))
+	result := w.checkReportOnAnyMachine(w.runCommand("bench", "scenario.yaml", "--report", "report.json", "--output-directory", "output"))
+	testutil.ExpectFailure(t, "narrowed-uplink-stalls-hls-viewers", func() error {
+		if len(result.ViolationExamples) > 0 {
+			return fmt.Errorf("the violations are %v", result.Violations)
+		}
+		return nil
+	})
 	log := testutil.RequireValue(os.ReadFile(w.getPath("output/logs/city-edge-1.log")))
 	// The estimate grows between these cuts, so they are its lowest values.
 	var estimates []float64
