@@ -184,8 +184,8 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 		cdn.SignBaseURL(video.Channel, time.Now().Add(-time.Minute)), strings.Replace(cdn.SignBaseURL("other", time.Now().Add(time.Hour)), ".other/", "."+video.Channel+"/", 1),
 		fmt.Sprintf("https://%s%s%s/", d.ViewerAddresses[0], overflow.PullPrefix, video.Channel),
 	} {
-		if _, _, err := d.fetchURL(url + "0/live.m3u8"); !strings.Contains(fmt.Sprint(err), "status 403") {
-			t.Errorf("%s gives the error %v, expected status 403", url, err)
+		if _, header, err := d.fetchURL(url + "0/live.m3u8"); !strings.Contains(fmt.Sprint(err), "status 403") || header.Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("%s gives the error %v and the headers %v, expected status 403 with Access-Control-Allow-Origin", url, err, header)
 		}
 	}
 

@@ -139,8 +139,8 @@ func (m *match) fillEdge() {
 	}
 }
 
+// TestWholeMatch is not parallel, because its 11 pages need more than coresPerTest.
 func TestWholeMatch(t *testing.T) {
-	reserveCores(t)
 	d, cdn := startDeploymentWithCDN(t, matchSlotCount)
 	d.Encoder.Kill()
 	m := newMatch(d)
@@ -192,8 +192,10 @@ func TestWholeMatch(t *testing.T) {
 	newest := slices.MaxFunc(firstClient.listObservations(), func(a, b observation) int { return a.Second - b.Second })
 	m.waitForSecond(newest.Second+int(matchSessionDuration.Seconds())+2, live, absent, joining)
 	m.checkViewers(slices.Concat(live, absent, joining, []matchViewer{liveGateway}), firstHalfSeconds)
-	// On a busy machine, a page can fail over from its path later.
-	for _, page := range slices.Concat(livePages, pausedPages, joiningPages, replayPages) {
+	for _, page := range slices.Concat(livePages, pausedPages, joiningPages) {
+		page.expectTrue(fmt.Sprintf("(player.getStatus().edge === %q ? 'cdn' : player.getStatus().transport) === %q /* %s */", cdn.Address, page.path, page.name))
+	}
+	for _, page := range replayPages {
 		page.expectTrue(fmt.Sprintf("observations.some(({ edge, transport }) => (edge === %q ? 'cdn' : transport) === %q) /* %s */", cdn.Address, page.path, page.name))
 	}
 }

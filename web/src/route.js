@@ -20,8 +20,9 @@ const MAX_PROBE_TIMEOUT_MS = 2400;
 /** The next server is asked too after connectMs without a response, within this range. */
 const MIN_HEDGE_DELAY_MS = 200;
 const MAX_HEDGE_DELAY_MS = 800;
-/** The shortest interval between attempts to extend a session. */
-const EXTENSION_INTERVAL_MS = 4000;
+/** The interval between checks for a new token, and the further delay after an attempt to extend the session with it. */
+const TOKEN_CHECK_INTERVAL_MS = 1000;
+const EXTENSION_DELAY_MS = 3000;
 
 /**
  * EdgeRoute fetches HLS files from whichever edge serves the viewer. It is the player's only failover over HLS: it changes
@@ -43,7 +44,6 @@ export class EdgeRoute {
   #placement;
   /** @type {Edge | undefined} */
   #edge;
-  #nextExtensionTime = 0;
   /** @type {Edge[]} The untried edges of the placement. */
   #backups = [];
   /** @type {string[]} */
@@ -73,6 +73,7 @@ export class EdgeRoute {
     if (previous) {
       [this.#placement, this.#edge, this.#backups, this.#connectMs] = [previous.#placement, previous.#edge, previous.#backups, previous.#connectMs];
     }
+    this.#extendSession().catch(() => {}); // It rejects when signal is aborted.
   }
 
   getEdgeHost() {
@@ -136,11 +137,14 @@ export class EdgeRoute {
     }
   }
 
+  /** Runs for the route's lifetime, because a paused page, or one that waits for the encoder, receives no files. */
   async #extendSession() {
-    const token = await this.#context.tokens.getToken("hls");
-    if (this.#placement && performance.now() >= this.#nextExtensionTime && needsExtension(this.#placement.token, token)) {
-      this.#nextExtensionTime = performance.now() + EXTENSION_INTERVAL_MS;
-      await this.reloadPlacement();
+    for (;;) {
+      await waitForRetry(TOKEN_CHECK_INTERVAL_MS, this.#signal);
+      if (this.#edge && this.#placement && needsExtension(this.#placement.token, await this.#context.tokens.getToken("hls"))) {
+        await this.reloadPlacement().catch(() => {}); // The next check causes another attempt.
+        await waitForRetry(EXTENSION_DELAY_MS, this.#signal);
+      }
     }
   }
 
@@ -228,8 +232,6 @@ export class EdgeRoute {
         [this.condition, this.#fruitlessJoinCount] = [undefined, 0];
         if (reply.headers.has("Spillway-Move")) {
           this.#leaveEdge(edge, undefined, "the edge asked its viewers to move");
-        } else {
-          this.#extendSession().catch(() => {}); // A later file causes another attempt.
         }
         return reply;
       } else if (reply.status === 403 && edge === this.#edge) {
@@ -298,7 +300,8 @@ export class EdgeRoute {
       const probe = deriveController(signal, Math.min(Math.max(2 * this.#connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
       const url = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(url, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
-      if (response?.ok && !response.headers.has("Spillway-Move")) {
+      // Status 403 is an answer too: the ticket has expired since the request began.
+      if ((response?.ok || response?.status === 403) && !response.headers.has("Spillway-Move")) {
         this.#recordAnswer(response.headers);
       } else if (this.#answerTime <= silenceStartTime) {
         return;

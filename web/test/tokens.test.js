@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createLibraryEnvironment, deliverSegment } from "./library.js";
+import { createLibraryEnvironment, deliverSegment, readFile } from "./library.js";
 
 const formatToken = (claims) => `header.${btoa(JSON.stringify(claims)).replaceAll("=", "")}.signature`;
 
@@ -22,18 +22,28 @@ test("a token request that never settles is repeated", async (t) => {
   assert.equal(requestCount, 2);
 });
 
-test("a renewed token extends the session over HLS", async (t) => {
+test("a renewed token extends the session over HLS, although no file is loaded", async (t) => {
   const { deployment, clock, startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
   const [first, second] = [20, 35].map((exp) => formatToken({ exp, session_exp: exp + 5 }));
-  deployment.validToken = first;
-  startPlayer({ getToken: () => (Date.now() < 10_000 ? first : second) });
+  startPlayer({ getToken: () => (deployment.validToken = Date.now() < 10_000 ? first : second) });
   const { hls } = await waitForEngine();
-  await clock.tickAsync(16_000);
-  await loadPlaylist(hls);
-  deployment.validToken = second;
-  await clock.tickAsync(1000);
+  await clock.tickAsync(17_000);
   await loadPlaylist(hls);
   assert.deepEqual(deployment.listJoins().map(({ searchParams }) => searchParams.get("ticket")), [null, first]);
+});
+
+test("a ticket that expires during a blocking reload causes no failover", async (t) => {
+  const { deployment, clock, events, startPlayer, waitForEngine, waitForResult } = createLibraryEnvironment(t);
+  deployment.lastSequence = 100;
+  startPlayer({ getToken: () => deployment.validToken });
+  const { hls } = await waitForEngine();
+  await clock.tickAsync(1000);
+  const reload = readFile(hls, { type: "level", url: "https://e1/hls/first/0/live.m3u8?_HLS_msn=101" });
+  deployment.validToken = "second";
+  await clock.tickAsync(10_000);
+  deployment.lastSequence = Infinity;
+  assert.match(await waitForResult(reload), /101\.ts/);
+  assert.deepEqual(events.notice.filter(({ kind }) => kind === "failover"), []);
 });
 
 test("a denied udp token is replaced, and the viewer starts again", async (t) => {
