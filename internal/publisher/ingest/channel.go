@@ -240,17 +240,26 @@ func (c *channel) submitDue(now time.Time) {
 // detectPause tells the switcher of a time in which no upload was read, which says nothing about any one encoder.
 func (c *channel) detectPause(now time.Time) {
 	isTimerLate := !c.timerDeadline.IsZero() && now.Sub(c.timerDeadline) > maxUploadSkew
-	if c.switcher.hasStandby() && (isTimerLate || now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration)) {
+	if isTimerLate || c.switcher.hasStandby() && now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration) {
 		c.switcher.resumeTime = now
 	}
 	c.lastRunTime, c.timerDeadline = now, time.Time{}
+}
+
+// getTakeoverTime extends the switcher's deadline while uploads wait for the mutex, because they can be from the encoder on air.
+func (c *channel) getTakeoverTime() (time.Time, bool) {
+	deadline, ok := c.switcher.getDeadline()
+	if c.blockedUploadCount.Load() > 0 {
+		deadline = deadline.Add(maxLateness)
+	}
+	return deadline, ok
 }
 
 // switchEncoder replaces an overdue encoder. It does so early if another one has sent more than can be held, as from a file.
 func (c *channel) switchEncoder(now time.Time) {
 	count, length := c.switcher.countStandbySegments()
 	isFull := count > maxPendingCount || c.catalog.measurePending()+length > c.heldMemory.getLimit()
-	if deadline, ok := c.switcher.getDeadline(); ok && (!now.Before(deadline) || isFull && !c.switcher.hasStandby()) {
+	if deadline, ok := c.getTakeoverTime(); ok && (!now.Before(deadline) || isFull && !c.switcher.hasStandby()) {
 		c.switcher.takeOver(now)
 	} else if isFull {
 		c.switcher.held = slices.Delete(c.switcher.held, 0, (count+1)/2)
@@ -262,7 +271,7 @@ func (c *channel) switchEncoder(now time.Time) {
 // getMediaDeadline returns when the next segment that waits is due.
 func (c *channel) getMediaDeadline() (time.Time, bool) {
 	deadline, ok := c.assembler.getDeadline()
-	if takeoverTime, isWaiting := c.switcher.getDeadline(); isWaiting && (!ok || takeoverTime.Before(deadline)) {
+	if takeoverTime, isWaiting := c.getTakeoverTime(); isWaiting && (!ok || takeoverTime.Before(deadline)) {
 		return takeoverTime, true
 	}
 	return deadline, ok
@@ -275,6 +284,10 @@ func (c *channel) getDeadline(now time.Time) (time.Time, bool) {
 	}
 	if expiry, isWaiting := c.assembler.aligner.getAudioExpiry(); isWaiting && (!ok || expiry.Before(deadline)) {
 		deadline, ok = expiry, true
+	}
+	// detectPause needs a timer to tell an encoder's silence from a pause of this process.
+	if overdueTime := c.switcher.leadTime.Add(c.switcher.getTimeout()); overdueTime.After(now) && (!ok || overdueTime.Before(deadline)) {
+		deadline, ok = overdueTime, true
 	}
 	if readyTime, isWaiting := c.catalog.getDeadline(now); isWaiting && (!ok || readyTime.Before(deadline)) {
 		return readyTime, true

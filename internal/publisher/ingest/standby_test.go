@@ -162,3 +162,46 @@ func TestTakeoverNearASpliceLosesNoSegment(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseBeforeAStandbysSecondSegmentCausesNoTakeover(t *testing.T) {
+	for _, delay := range []time.Duration{5 * time.Second, 9 * time.Second} {
+		runScheduled(t, delay, func(t *testing.T, source *encoder) {
+			const pauseOffset, resumeOffset = 66 * tick, 130 * tick
+			segments := cutPeriod("p", 0, 192)
+			uploads := append(scheduleBroadcast(t, cutPeriod("q", 0, 96), testTrack{name: "v", directory: "backup/", delay: delay}), scheduleBroadcast(t, segments, testTrack{name: "v"})...)
+			for index, next := range uploads {
+				if next.offset > pauseOffset {
+					uploads[index].offset = max(next.offset, resumeOffset)
+				}
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.checkLabels(joinNames(segments), "v")
+		})
+	}
+}
+
+func TestTakeoverWaitsForBlockedUploads(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{5 * time.Second: 0, 2 * maxLateness: 1} {
+		runScheduled(t, delay, func(t *testing.T, source *encoder) {
+			uploads := scheduleBroadcast(t, cutPeriod("p", 0, 256), testTrack{name: "v"})
+			for index := 9; index < len(uploads); index++ {
+				uploads[index].offset = max(uploads[index].offset, 5*roundDuration+delay)
+			}
+			source.channel.blockedUploadCount.Store(1)
+			source.pushUploads(uploads, scheduleBroadcast(t, cutPeriod("q", 0, 240), testTrack{name: "v", directory: "backup/", delay: roundDuration - tick}))
+			if count := source.getStatus().TakeoverCount; min(int(count), 1) != expectedCount {
+				t.Errorf("%q has %d takeovers, expected %d", source.formatLabels("v"), count, expectedCount)
+			}
+		})
+	}
+}
+
+// The overtaken segment continues the standby's run, and the standby's own copy then has the same bytes.
+func TestOvertakenSegmentIsSavedBesideAStandbyWithEqualBytes(t *testing.T) {
+	runScheduled(t, "same names", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 192)
+		source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"}), "high/5.seg", 4*time.Second),
+			scheduleBroadcast(t, segments[:8], testTrack{name: "low", delay: 5 * time.Second}, testTrack{name: "high", delay: 5 * time.Second}))
+		source.checkLabels(joinNames(segments), "low", "high")
+	})
+}

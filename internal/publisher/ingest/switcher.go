@@ -190,9 +190,9 @@ func (s *switcher) matchRun(segment trackSegment) (*parsedSegment, *run, error) 
 	}
 	s.chooseTimeSource(parsed)
 	match := s.findContinuedRun(parsed)
-	// A backup that reads the same file repeats the bytes on air, but continues its own run.
+	// A backup that reads the same file repeats the bytes on air, but continues its own run. One of two equal copies of a missed segment is from the encoder on air.
 	for _, candidate := range s.runs[segment.track] {
-		if match == nil && candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir {
+		if match == nil && candidate.digest == parsed.part.digest && candidate.isOnAir == candidate.wasOnAir && s.findMissed(parsed) == nil {
 			return parsed, candidate, nil
 		}
 	}
