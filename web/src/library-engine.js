@@ -154,6 +154,7 @@ export class LibraryEngine {
     // hls.js requests a gap's initialization section. When it turns to another rendition, the abort of that request would end the new one too.
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#expirePlaylists(details));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#discardStalePlaylists(details));
     hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
@@ -185,6 +186,19 @@ export class LibraryEngine {
     for (const { details } of isLive ? [] : this.#hls.levels) {
       if (details?.live && details.endSN < endSN && details.edge < video.currentTime + 2 * FORWARD_BUFFER_SEGMENTS * targetduration) {
         Object.defineProperty(details, "expired", { value: true });
+      }
+    }
+  }
+
+  /**
+   * Makes hls.js align another rendition's next playlist with current. If it has a version that does not overlap, it estimates the
+   * start from the mean segment duration, and would place the first segment after a discontinuity at that wrong time.
+   * @param {LevelDetails} current
+   */
+  #discardStalePlaylists(current) {
+    for (const level of this.#hls.levels) {
+      if (level.details?.live && level.details !== current && level.details.endSN <= current.startSN) {
+        level.details = undefined;
       }
     }
   }

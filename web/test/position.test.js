@@ -104,6 +104,16 @@ test("another rendition's playlist expires once it ends within the buffer of a r
   assert.deepEqual(hls.levels.map(({ details }) => details.expired), [true, false]);
 });
 
+test("another rendition's playlist is discarded once it does not overlap the current one", async (t) => {
+  const { startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
+  startPlayer();
+  const { hls } = await waitForEngine();
+  const { startSN } = hls.latestLevelDetails;
+  Object.defineProperty(hls, "levels", { value: [startSN - 1, startSN + 2].map((endSN) => ({ attrs: {}, details: { live: true, endSN } })) });
+  await loadPlaylist(hls);
+  assert.deepEqual(hls.levels.map(({ details }) => details?.endSN), [undefined, startSN + 2]);
+});
+
 test("the replay window covers segments that are longer than their target duration", async (t) => {
   const { deployment, startPlayer, waitForEngine } = createLibraryEnvironment(t);
   deployment.playlistHeaders = { "Spillway-End": 240_000 };
