@@ -306,10 +306,16 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 	endsBurst := !a.burstTime.Before(pending.creationTime) && pending == a.aligner.slots[len(a.aligner.slots)-1]
 	lacksText := func(listed alternate) bool {
 		queue := a.textQueues[listed.Path]
-		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && (a.lastHeader == nil || a.activeLadder.isEmpty()) || queue != nil && (queue.isUploadImminent(pending) || a.hasMissedText(pending, listed.Path)))
+		return listed.Kind == media.TrackSubtitles && (endsBurst || queue == nil && a.awaitsFirstText() || queue != nil && (queue.isUploadImminent(pending) || a.hasMissedText(pending, listed.Path)))
 	}
 	return !slices.ContainsFunc(tracks.Variants, lacksVariant) && !slices.ContainsFunc(tracks.listAudioTracks(), lacksAudio) &&
 		!slices.ContainsFunc(tracks.Alternates, lacksText) && !a.awaitsLastText(pending, tracks)
+}
+
+// awaitsFirstText reports whether a slot waits for a subtitle track that has had no file in this process.
+func (a *assembler) awaitsFirstText() bool {
+	return a.lastHeader == nil || a.activeLadder.isEmpty() ||
+		a.entryCount == 1 && slices.ContainsFunc(a.catalog.pending, func(file upload) bool { return classifyFile(file) == kindWebVTT })
 }
 
 // hasMissedText reports whether a subtitle track only seems paused, because a listed file has not arrived.

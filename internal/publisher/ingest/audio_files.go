@@ -21,6 +21,8 @@ type fileCursor struct {
 	gapDuration time.Duration
 	// hasLateFile means that the track has not paused since the last slot, but is behind.
 	hasLateFile bool
+	// isTrailing means that its last file has needed a remainder, so the first after the splice will be one entry late too.
+	isTrailing bool
 	// nextSequence is the playlist's number for the next file, if each gap stands for one.
 	nextSequence uint64
 	// hasGap means that a gap has followed the last file.
@@ -31,10 +33,11 @@ type fileCursor struct {
 
 // getFileCursor returns the cursor of track before target.
 func (a *assembler) getFileCursor(target *slot, track string) fileCursor {
-	if cursor, ok := a.fileCursors[track]; ok && cursor.epoch == target.epoch {
+	cursor, ok := a.fileCursors[track]
+	if ok && cursor.epoch == target.epoch {
 		return cursor
 	}
-	return fileCursor{epoch: target.epoch, end: target.start, fileInterval: a.fileCursors[track].fileInterval, nextSequence: a.fileCursors[track].nextSequence}
+	return fileCursor{epoch: target.epoch, end: target.start, fileInterval: cursor.fileInterval, nextSequence: cursor.nextSequence, hasLateFile: cursor.isTrailing && target.isMarked}
 }
 
 func (a *assembler) hasLongEncryptedFiles(source *slot, cursor fileCursor) bool {
@@ -94,7 +97,7 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 	} else if track.InitLength, track.InitKeys = len(cursor.initSection), cursor.initKeys; segment == nil {
 		segment, track.IsDeferred = cursor.initSection, true
 	}
-	cursor.hasLateFile = false
+	cursor.hasLateFile, cursor.isTrailing = false, source.isRemainder && len(files) > 0
 	a.fileCursors[path] = cursor
 	return segment
 }

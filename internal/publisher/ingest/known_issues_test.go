@@ -34,6 +34,10 @@ var knownIssues = map[string]struct {
 		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 56), cutPeriod("x", 0, 32)), testTrack{name: "v"}, testTrack{name: "a"})
 		return append(delayUpload(uploads, "a/2.seg", 5*time.Second), timedUpload{offset: 80 * tick, path: "restart"})
 	}},
+	"unlisted-encrypted-segment": {"v", "|p0 p1 p2", func(t *testing.T) []timedUpload {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEncrypted: true})
+		return append(uploads[:6], timedUpload{2 * pendingTimeout, uploads[0].path, uploads[0].body})
+	}},
 	"init-section-never-received": {"v", "|p1 p2", func(t *testing.T) []timedUpload {
 		return addDowntime(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", width: 160}), "restart", tick, 20*tick)
 	}},

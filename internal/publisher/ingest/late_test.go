@@ -293,3 +293,16 @@ func TestOneLateSubtitleFileDelaysNoLaterCues(t *testing.T) {
 		source.checkLabels("|p0 p1 - p2 p3+p4 p5 p6", "s")
 	})
 }
+
+// Live playlists keep a gap that a late file has filled, and players stall at it.
+func TestTrailingAudioIsNoGapAfterASplice(t *testing.T) {
+	segments := splicePeriods(cutPeriod("p", 8000, 64), cutPeriod("x", 0, 48), cutPeriod("q", 8400, 48))
+	for _, isEncrypted := range []bool{false, true} {
+		runScheduled(t, isEncrypted, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, segments,
+				testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", delay: time.Second, isEncrypted: isEncrypted, isEnded: true}))
+			source.checkAudioFiles(segments)
+			source.checkLabels("|p0 - p1 p2 p3 |- x0 x1 x2 |- q0 q1+q2", "a")
+		})
+	}
+}

@@ -142,3 +142,13 @@ func TestShutdownWaitsForTheAudioOfASegment(t *testing.T) {
 		source.checkLabels("|p0 p1 |p2", "v", "a")
 	})
 }
+
+func TestCueWhosePlaylistPrecedesACrashIsOneEntryLate(t *testing.T) {
+	runScheduled(t, "crash", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v"}, testTrack{name: "s", delay: tick})
+		source.pushUploads(delayUpload(uploads, "s/2.seg", 2*tick), []timedUpload{{offset: 3*roundDuration + 2*tick, path: "crash"}})
+		if labels := strings.Fields(source.formatLabels("s")); !strings.HasPrefix(labels[3], "p2") {
+			t.Errorf("track s is %q, expected p2 in entry 3", labels)
+		}
+	})
+}
