@@ -56,3 +56,15 @@ func TestKnownIssues(t *testing.T) {
 		})
 	}
 }
+
+func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
+	runScheduled(t, "3 s", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleTakeover(t, cutPeriod("p", 0, 96), 3*time.Second, 3*tick, 50*tick))
+		testutil.ExpectFailure(t, "takeover-loses-trailing-audio", func() error {
+			if labels := source.formatLabels("a"); !strings.Contains(labels, "p1") {
+				return fmt.Errorf("track a is %q, which lacks p1", labels)
+			}
+			return nil
+		})
+	})
+}

@@ -189,7 +189,7 @@ func TestTakeoverWaitsForBlockedUploads(t *testing.T) {
 			}
 			source.channel.blockedUploadCount.Store(1)
 			source.pushUploads(uploads, scheduleBroadcast(t, cutPeriod("q", 0, 240), testTrack{name: "v", directory: "backup/", delay: roundDuration - tick}))
-			if count := source.getStatus().TakeoverCount; min(int(count), 1) != expectedCount {
+			if count := source.getStatus().TakeoverCount; min(count, 1) != expectedCount {
 				t.Errorf("%q has %d takeovers, expected %d", source.formatLabels("v"), count, expectedCount)
 			}
 		})
@@ -204,4 +204,30 @@ func TestOvertakenSegmentIsSavedBesideAStandbyWithEqualBytes(t *testing.T) {
 			scheduleBroadcast(t, segments[:8], testTrack{name: "low", delay: 5 * time.Second}, testTrack{name: "high", delay: 5 * time.Second}))
 		source.checkLabels(joinNames(segments), "low", "high")
 	})
+}
+
+// scheduleTakeover returns the uploads of an encoder that fails at failureOffset, and of a backup that ends the stream.
+func scheduleTakeover(t *testing.T, segments []testSegment, audioLag, backupDelay, failureOffset time.Duration) []timedUpload {
+	uploads := scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a", delay: audioLag})
+	return append(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > failureOffset }), scheduleBroadcast(t, segments,
+		testTrack{name: "v", directory: "backup/", delay: backupDelay, isEnded: true}, testTrack{name: "a", directory: "backup/", delay: backupDelay + audioLag, isEnded: true})...)
+}
+
+func TestTakeoverNearASpliceLosesNoTrailingAudio(t *testing.T) {
+	segments := splicePeriods(cutPeriod("p", 8000, 60), cutPeriod("x", 0, 40), cutPeriod("y", 0, 48), cutPeriod("q", 8400, 96))
+	for _, lag := range []time.Duration{tick / 2, 4 * tick, time.Second} {
+		for _, delay := range []time.Duration{3 * tick, 11 * tick} {
+			for failureOffset := 5 * time.Second; failureOffset < 24*time.Second; failureOffset += 700 * time.Millisecond {
+				runScheduled(t, fmt.Sprint(lag, " ", delay, " ", failureOffset), func(t *testing.T, source *encoder) {
+					source.pushUploads(scheduleTakeover(t, segments, lag, delay, failureOffset))
+					for _, track := range []string{"v", "a"} {
+						labels := source.formatLabels(track)
+						if slices.ContainsFunc(segments, func(segment testSegment) bool { return !strings.Contains(labels, segment.name) }) {
+							t.Errorf("track %s lacks a segment: video %q, audio %q", track, source.formatLabels("v"), source.formatLabels("a"))
+						}
+					}
+				})
+			}
+		}
+	}
 }

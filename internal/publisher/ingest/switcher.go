@@ -466,7 +466,17 @@ func (s *parsedSegment) outlastsStartOf(first *parsedSegment) bool {
 		isSameSplice := earlier.listing.hasSplice && (later.listing.spliceSequence == earlier.listing.spliceSequence || spliceTime.Before(earlierSpliceTime))
 		return later.listing.hasSplice && !isSameSplice && spliceTime.After(earlier.clock.originTime.Add(earlier.listing.start+earlier.listing.duration/2))
 	}
-	return isAfterSplice(s, first) || !isAfterSplice(first, s) && s.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan)
+	return isAfterSplice(s, first) || !isAfterSplice(first, s) && !s.trailsSpliceOf(first) && s.part.getEnd() > first.part.start+min(first.part.duration/2, minAudioSpan)
+}
+
+// trailsSpliceOf reports whether s precedes the last splice of first, although its track lags so far that its arrival suggests
+// otherwise. Its playlist then lacks that splice, and its timestamps differ from those of first by more than a lag explains.
+func (s *parsedSegment) trailsSpliceOf(first *parsedSegment) bool {
+	_, spliceTime := first.locateSplice()
+	_, ownSpliceTime := s.locateSplice()
+	lacksSplice := !s.listing.hasSplice || s.listing.spliceSequence != first.listing.spliceSequence && ownSpliceTime.Before(spliceTime)
+	elapsed := s.clock.originTime.Add(s.listing.start).Sub(first.clock.originTime.Add(first.listing.start))
+	return first.listing.hasSplice && lacksSplice && s.part.start-first.part.start-elapsed > max(first.part.duration, first.part.usualDuration)
 }
 
 // markCommonOutage adds gaps for the time in which the uploads of both encoders have failed. Their timestamps are not comparable.
