@@ -69,3 +69,28 @@ func TestLongTagOfAGapIsDelivered(t *testing.T) {
 	s.runFor(20 * second)
 	testutil.ExpectFailure(t, "long-tags-of-skipped-segments", s.checkSkippedTags)
 }
+
+func TestTagsOfSkippedSegmentsPrecedeThoseOfLaterOnes(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(10) {
+			s := create(seed)
+			s.setLink(createLinkClass(20e6, 40*millisecond, 0.3))
+			s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%04d\n", sequence) }
+			s.start()
+			for range 20 {
+				s.runFor(6*second + s.drawDuration(4*second))
+				s.filterDownstream = func([]byte) bool { return false }
+				s.runFor(3*second + s.drawDuration(4*second))
+				s.filterDownstream = func([]byte) bool { return true }
+			}
+			var tags []string
+			for _, event := range s.listEvents(EventSegment) {
+				tags = slices.Concat(tags, event.SkippedTags, strings.Fields(s.getTags(event.Sequence)))
+			}
+			if len(s.listEvents(EventSkip)) == 0 || !slices.IsSorted(tags) {
+				t.Errorf("seed %d: got %d skips and the tags %v, expected a skip and ascending tags", seed, len(s.listEvents(EventSkip)), tags)
+			}
+		}
+	})
+}

@@ -164,6 +164,7 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 		if now < v.getDeliveryTime(segment) {
 			return
 		}
+		p.tags.handleAnnouncement(&segment.Announcement) // It may have arrived before a skip.
 		if !segment.IsComplete() {
 			p.deliverPrefix(now, &segment.Announcement, segment.GetPrefix())
 			return

@@ -119,11 +119,12 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	}
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
-		if t.encoding == nil && t.segment.Tags != "" {
-			announcement.HasTags, announcement.Tags = true, t.segment.earlierTags.AddTags(t.sequence, t.segment.Tags)
-		} else if s.needsTags {
-			announcement.HasTags, announcement.Tags = true, t.segment.earlierTags
+		// A viewer that skips earlier segments can play this one before it has asked for their tags.
+		announcement.Tags = t.segment.earlierTags.TrimBefore(s.tagSequence)
+		if t.encoding == nil {
+			announcement.Tags = announcement.Tags.AddTags(t.sequence, t.segment.Tags)
 		}
+		announcement.HasTags = s.needsTags || announcement.Tags != ""
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))

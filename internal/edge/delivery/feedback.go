@@ -62,10 +62,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if s.getSlack(now, s.nextSequence) < s.segmentDuration {
 		s.controller.RecordLateTransfer()
 	}
-	hasSkipped := feedback.NeedsTags && !s.needsTags
-	if s.needsTags = feedback.NeedsTags; hasSkipped && newest.earlierTags != "" {
-		e.repeatAnnouncements(now, s)
-	}
+	e.applyTagRequest(now, s, feedback.NeedsTags, newest)
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
 			e.restorePlayingRendition(now, s, t)
@@ -85,6 +82,16 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.answerProbe(now, s)
 	}
 	return nil
+}
+
+func (e *Engine) applyTagRequest(now time.Duration, s *session, needsTags bool, newest *Segment) {
+	if !needsTags {
+		s.tagSequence = s.nextSequence
+	}
+	hasSkipped := needsTags && !s.needsTags
+	if s.needsTags = needsTags; hasSkipped && newest.earlierTags != "" {
+		e.repeatAnnouncements(now, s)
+	}
 }
 
 func (e *Engine) applyRenewal(s *session, sealed []byte, channel string) {

@@ -91,6 +91,8 @@ type session struct {
 	waitList              *waitList
 	readyIndex, waitIndex int32
 
+	// The viewer is known to need no tags of the segments before tagSequence.
+	tagSequence uint64
 	// codecSegment is the latest segment with the lowest rendition that canDecode has checked.
 	codecSegment *Segment
 

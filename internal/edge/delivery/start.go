@@ -93,6 +93,9 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 		s.sendSequence = findLiveStart(now, s.computeStartAge(recent, prior), recent).Sequence
 	}
 	s.nextSequence, s.start = s.sendSequence, start
+	if attach.Bitrate == 0 { // The viewer has played nothing.
+		s.tagSequence = s.sendSequence
+	}
 	for index := range newest.Renditions {
 		if newest.Renditions[index].Bitrate <= attach.Bitrate {
 			s.rendition, s.linkRendition = uint8(index), uint8(index)

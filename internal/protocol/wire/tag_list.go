@@ -26,6 +26,18 @@ func (l TagList) AddTags(sequence uint64, tags string) TagList {
 	return l
 }
 
+// TrimBefore returns l without the lines of the entries before first.
+func (l TagList) TrimBefore(first uint64) TagList {
+	for line := range strings.Lines(string(l)) {
+		number, _, _ := strings.Cut(line, " ")
+		if sequence, err := strconv.ParseUint(number, 10, 64); err == nil && sequence >= first {
+			break
+		}
+		l = l[len(line):]
+	}
+	return l
+}
+
 // SelectTags returns the lines of the entries from first to last, inclusive.
 func (l TagList) SelectTags(first, last uint64) (tags []string) {
 	for line := range strings.Lines(string(l)) {
