@@ -74,7 +74,7 @@ func (c *testCDN) startNginx(t *testing.T, directory secrets.Directory, edgeAddr
 		"CDN_CERTIFICATE", string(directory)+"/viewer.crt", "CDN_PRIVATE_KEY", string(directory)+"/viewer.key",
 		"SIGNING_KEY", c.SigningKey, "PULL_KEY", c.PullKey, "EDGE_CERTIFICATE_NAME", "localhost", "EDGE_AUTHORITIES", directory.GetTrustPath(),
 	).Replace(template)
-	configuration := `daemon off; master_process off; pid nginx.pid; events {} http { log_format cache "$upstream_cache_status $status $http_origin"; access_log access.log cache;
+	configuration := `daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; } http { log_format cache "$upstream_cache_status $status $http_origin"; access_log access.log cache;
 		client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;` + "\n" + server + "}"
 	testutil.RequireSuccess(t, os.WriteFile(c.directory+"/nginx.conf", []byte(configuration), 0o600))
 	command := exec.Command("nginx", "-p", c.directory, "-c", "nginx.conf", "-e", "stderr")
