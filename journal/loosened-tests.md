@@ -53,4 +53,17 @@ The test had let the operator help also when the suspended replica itself was th
 | The matrix's mixed fMP4 ladder (f9e5130) | It no longer changes the sample rate, at which plain servers freeze too. | A narrower workload, accepted by a second model |
 | The overload benchmark (9a14800) | Viewers join 7 s after the publisher's start, so HLS players are not the last to be admitted. | Favourable |
 
+## What the checks still allow
+
+| Check | Allowance | Reason |
+|---|---|---|
+| Campaign: `failover`, `progress` | Overload, or two faulty nodes of one role | The guarantees exclude them. |
+| Campaign: `rebalancing` | A stall or lower rendition during a fault of a publisher, replica or shield | The record cannot tell the move's cost from the fault's. |
+| Campaign: `ingest` | Timestamps of encrypted segments and separate tracks | They are not parsed. |
+| Campaign: `resources` | 20% of growth in the last third | Steady growth from zero gives 67%. A slower leak passes. |
+| Campaign: slow readers | No time bounds | The record has only the times at which they read. |
+| Campaign: pages | No `order` for the requests of hls.js | It repeats them by design. `picture` checks what is shown. |
+| `test/hosts` | A start up to 20 segments old, a minute for a read, and any skip as `late` | Its segments last 250 ms, and it shares its cores. The campaign checks the times. |
+| Benchmarks | Silence or a slow failover while no steering node is alive | **Weaker** than the promise of a notice under any fault, which only the campaign checks |
+
 Deleted tests went with their code or have a successor. The other changed assertions are as strict.

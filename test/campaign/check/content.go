@@ -179,10 +179,14 @@ func (c *checker) checkOrder(session *record.Session) {
 	}
 }
 
+func claimsNoMedia(skip record.Event) bool {
+	return skip.Detail == record.SkipGap || skip.Detail == record.SkipEnd
+}
+
 // checkAbsence requires that no viewer is told that a saved segment is a gap or has expired, and that a replay loses nothing else.
 func (c *checker) checkAbsence(session *record.Session) {
 	for _, skip := range listEvents(session, record.EventSkip) {
-		if skip.Detail != record.SkipGap && skip.Detail != record.SkipExpired && session.ReplayOffset == 0 {
+		if !claimsNoMedia(skip) && skip.Detail != record.SkipExpired && session.ReplayOffset == 0 {
 			continue
 		}
 		for sequence := skip.Sequence; sequence <= skip.LastSequence; sequence++ {

@@ -175,3 +175,20 @@ func TestRebalancingOfAPageNeedsAReason(t *testing.T) {
 		{"no gain", applyAll(movePage, func(run *record.Record) { run.EdgeRegions["edge-1"] = "home" }), []string{check.Rebalancing}},
 	})
 }
+
+func TestJumpOfAFrozenPageCountsByItsDistance(t *testing.T) {
+	// The picture is 5.9 s behind at each save, and stands still from 19 s to 21 s.
+	jumpBy := func(distance time.Duration) func(*record.Record) {
+		getDelay := func(now time.Duration) time.Duration {
+			if now < 21*time.Second {
+				return 3900 * time.Millisecond
+			}
+			return 1900 * time.Millisecond
+		}
+		return applyAll(showPicture(getDelay), editSession(func(session *record.Session) {
+			session.Parts = slices.DeleteFunc(session.Parts, func(part record.Event) bool { return part.Time > 19*time.Second && part.Time < 21*time.Second })
+			session.Events = slices.Insert(session.Events, 10, record.Event{Time: 20 * time.Second, Type: record.EventJump, Distance: distance})
+		}))
+	}
+	runRecordCases(t, []recordCase{{"far enough", jumpBy(segmentDuration), nil}, {"too short", jumpBy(100 * time.Millisecond), []string{check.LiveLag}}})
+}

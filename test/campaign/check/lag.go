@@ -22,6 +22,8 @@ type playhead struct {
 	bufferEnd            time.Duration
 	hasStarted, isFrozen bool
 	slowRanges           slowRanges
+	// hasRelativeJumps is set for a page, which reports only the distance of a jump.
+	hasRelativeJumps bool
 }
 
 func (p *playhead) advanceTo(now time.Duration) {
@@ -33,6 +35,9 @@ func (p *playhead) applyEvent(event record.Event) {
 	p.advanceTo(event.Time)
 	start := p.positions.getStart(event.Sequence)
 	if event.Type == record.EventJump {
+		if p.hasRelativeJumps {
+			start = p.position + event.Distance
+		}
 		p.position, p.slowRanges = max(p.position, start+event.Offset), nil
 		return
 	}
@@ -64,7 +69,7 @@ func (c *checker) checkLiveLag(session *record.Session) {
 	events := slices.Concat(listPlayedMedia(session), listEvents(session, record.EventJump))
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
 	acknowledgements := c.timeline.acknowledgementsByChannel[session.Channel]
-	head := playhead{positions: newPositions(acknowledgements, c.run.SegmentDuration)}
+	head := playhead{positions: newPositions(acknowledgements, c.run.SegmentDuration), hasRelativeJumps: session.Host == record.HostBrowser}
 	var newestSequence uint64
 	for _, instant := range listLagInstants(session, acknowledgements) {
 		for ; len(acknowledgements) > 0 && acknowledgements[0].Time <= instant; acknowledgements = acknowledgements[1:] {

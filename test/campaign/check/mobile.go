@@ -9,7 +9,7 @@ import (
 )
 
 // splitAtBackgrounds returns one session for each period in the foreground. After a return,
-// it omits the segments that were still in the gateway, and the skip of those that were missed.
+// it omits the segments that were still in the gateway, and the skip of those that were missed or have left its playlist.
 func splitAtBackgrounds(session *record.Session) []*record.Session {
 	if len(session.Backgrounds) == 0 {
 		return []*record.Session{session}
@@ -22,7 +22,7 @@ func splitAtBackgrounds(session *record.Session) []*record.Session {
 		hasEdge, hasSegment, edges := index == 0, index == 0, map[string]bool{}
 		for _, event := range events {
 			isEarlierMedia := event.Type == record.EventSegment && !hasSegment && !edges[event.Edge] ||
-				event.Type == record.EventSkip && !hasEdge || !hasSegment && event.Detail == record.SkipMissed
+				event.Type == record.EventSkip && !hasEdge || !hasSegment && (event.Detail == record.SkipMissed || event.Detail == record.SkipWindow)
 			if event.Time >= foreground.Start && event.Time <= foreground.End && !isEarlierMedia {
 				foreground.Events = append(foreground.Events, event)
 				edges[event.Edge] = edges[event.Edge] || event.Type == record.EventEdge

@@ -104,7 +104,7 @@ func (c *checker) checkMoveEffects(session *record.Session, move record.Event) {
 	starts := newPositions(c.timeline.acknowledgementsByChannel[session.Channel], c.run.SegmentDuration)
 	for index := firstIndex; index > 0 && index < len(events) && events[index].Time <= period.End; index++ {
 		previous, next := events[index-1], events[index]
-		if previous.Type == record.EventSkip || next.Detail == record.SkipGap {
+		if previous.Type == record.EventSkip || claimsNoMedia(next) {
 			return
 		}
 		remaining := starts.getStart(previous.Sequence+1) - starts.getStart(previous.Sequence) - previous.Offset

@@ -94,7 +94,7 @@ func (c *checker) checkContinuity(session *record.Session) {
 		c.CaseCounts[Continuity]++
 		// A page reports no reason for a skip.
 		saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, event.Sequence}]
-		isGap := event.Detail == record.SkipGap || session.Host == record.HostBrowser && (hasGap(saved) || !hasMedia(saved, 0))
+		isGap := claimsNoMedia(event) || session.Host == record.HostBrowser && (hasGap(saved) || !hasMedia(saved, 0))
 		if event.Type != record.EventSegment && !isGap {
 			c.addTimeViolation(Continuity, period, c.run.SegmentDuration,
 				"%s skipped segment %d as %q under faults %v", describeSession(session), event.Sequence, event.Detail, faults)

@@ -93,6 +93,12 @@ const (
 	SkipExpired = "expired"
 )
 
+// SkipWindow is the Event.Detail of a skip that a player causes, by falling out of the live playlist.
+const SkipWindow = "window"
+
+// SkipEnd is the Event.Detail with which a gateway marks the end of an earlier stream.
+const SkipEnd = "end"
+
 // SkipMissed is the Event.Detail with which a gateway marks the segments of a period in the background.
 const SkipMissed = "missed"
 

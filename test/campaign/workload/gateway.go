@@ -135,7 +135,7 @@ func (p *loopbackPlayer) fetchSegment(ctx context.Context, httpClient *http.Clie
 	}
 	events := append(slices.Clone(entry.skips), segment)
 	if entry.sequence > p.nextIndex && p.nextSequence > 0 {
-		events = slices.Insert(events, 0, record.Event{Type: record.EventSkip, Sequence: p.nextSequence, LastSequence: events[0].Sequence - 1, Detail: skipWindow})
+		events = slices.Insert(events, 0, record.Event{Type: record.EventSkip, Sequence: p.nextSequence, LastSequence: events[0].Sequence - 1, Detail: record.SkipWindow})
 	}
 	for _, event := range events {
 		event.Time = p.workload.recorder.GetTime()

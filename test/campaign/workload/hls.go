@@ -16,11 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-const (
-	playlistPollInterval = time.Second
-	// skipWindow is the detail of a skip that the player causes, by falling out of the live playlist.
-	skipWindow = "window"
-)
+const playlistPollInterval = time.Second
 
 // errProtocol marks a response that no correct server sends.
 var errProtocol = errors.New("protocol violation")
@@ -125,7 +121,7 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 		if p.nextSequence == 0 {
 			p.nextSequence = entries[len(entries)-1].sequence
 		} else if first := entries[0].sequence; p.nextSequence < first {
-			p.addEvent(record.Event{Type: record.EventSkip, Edge: edge, Sequence: p.nextSequence, LastSequence: first - 1, Detail: skipWindow})
+			p.addEvent(record.Event{Type: record.EventSkip, Edge: edge, Sequence: p.nextSequence, LastSequence: first - 1, Detail: record.SkipWindow})
 			p.nextSequence = first
 		}
 		for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.sequence < p.nextSequence }) {

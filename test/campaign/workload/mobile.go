@@ -68,9 +68,6 @@ func (a *application) OnEvent(received *mobile.Event) {
 	default:
 		event.Detail = received.Detail
 	}
-	if received.Kind == mobile.KindSkip && received.Detail == "end" {
-		event.Detail = record.SkipGap // The check of absence then requires that the entry has no media.
-	}
 	if received.Kind != mobile.KindTracks && received.Kind != mobile.KindEnd {
 		a.addCallback(event)
 	}

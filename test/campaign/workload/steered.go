@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// steeredRequestTimeout is that of hls.js with default settings, so only the manifest ends the wait for a silent edge in time.
-	steeredRequestTimeout = 10 * time.Second
+	// These are the default timeouts of hls.js for a playlist, so only the manifest ends the wait for a silent edge in time.
+	steeredHeaderTimeout, steeredRequestTimeout = 10 * time.Second, 20 * time.Second
 	// pathwayPenalty is how long the player avoids a pathway after an error.
 	pathwayPenalty = 10 * time.Second
 )
@@ -49,6 +49,7 @@ type steeredPlayback struct {
 func (w *Workload) playSteeredHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
 	joinClient := newHTTPClient(w.viewerTLS)
 	defer joinClient.CloseIdleConnections()
+	joinClient.Transport.(*http.Transport).ResponseHeaderTimeout = steeredHeaderTimeout
 	if viewer.Choice >= 1<<15 {
 		joinClient = &http.Client{Timeout: joinClient.Timeout, Transport: scriptTransport{joinClient.Transport}}
 	}
