@@ -126,6 +126,12 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 		}
 		for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.sequence < p.nextSequence }) {
 			event, err := p.fetchSegment(ctx, variants, index, entry)
+			if errors.Is(err, errAudioNotListed) {
+				// A backlog can push the segment out of both playlists between the two requests.
+				if current, reloadErr := fetchEntries(ctx, p.httpClient, variants[index]); reloadErr == nil && current[0].sequence > entry.sequence {
+					break
+				}
+			}
 			if err != nil {
 				return fmt.Errorf("%s: segment %d: %w", edge, entry.sequence, err)
 			}
