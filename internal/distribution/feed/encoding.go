@@ -46,7 +46,7 @@ func parseUpdate(payload []byte, getSendTime func(sendOffset time.Duration) time
 	if age := readDuration(&reader); age < maxAge {
 		update.ConfirmedTime = sendTime.Add(-age)
 	}
-	for count := reader.ReadUvarint(MaxChannelCount * (WindowLength + maxRevisionCount + maxDateRangeCount + maxStreamEndCount)); count > 0 && reader.Err() == nil; count-- {
+	for count := reader.ReadUvarint(MaxChannelCount * (WindowLength + maxRevisionCount + maxDateRangeCount + MaxStreamEndCount)); count > 0 && reader.Err() == nil; count-- {
 		savedTime := sendTime.Add(-readDuration(&reader))
 		dueTime := savedTime.Add(-readDuration(&reader))
 		update.Records = append(update.Records, Record{SavedTime: savedTime, DueTime: dueTime, Entry: readEntry(&reader)})

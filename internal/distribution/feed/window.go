@@ -15,8 +15,8 @@ const (
 	// WindowLength is the number of entries that a Window keeps per channel.
 	// It covers a live HLS playlist and the segments that have just left it.
 	WindowLength = 16
-	// maxStreamEndCount is the number of ends of streams that a Window keeps per channel.
-	maxStreamEndCount = 16
+	// MaxStreamEndCount is the number of ends of streams that a Window keeps per channel.
+	MaxStreamEndCount = 16
 	// MaxChannelCount bounds a Window. One more channel evicts the one whose newest entry was saved first.
 	MaxChannelCount = 4096
 	// HeartbeatInterval is the longest silence on a healthy timeline stream.
@@ -368,7 +368,7 @@ func (c *channelWindow) addOlderRecord(record Record) bool {
 
 // addStreamEnd reports whether record ends a stream that c did not know, and c has kept it.
 func (c *channelWindow) addStreamEnd(record Record) bool {
-	return record.Entry.IsEnd && insertBounded(&c.streamEnds, record, maxStreamEndCount)
+	return record.Entry.IsEnd && insertBounded(&c.streamEnds, record, MaxStreamEndCount)
 }
 
 // listOlderStreamEnds returns those that precede c.records. A relay that starts needs them for a restored origin, and to number replays.

@@ -36,6 +36,8 @@ type Channel struct {
 	Discontinuity uint32
 	// StreamEndSequence is as in upload.ChannelStatus.
 	StreamEndSequence uint64
+	// ExpiredEnds holds the latest ends of streams that have expired, by which replays stay numbered. It is replaced, never modified.
+	ExpiredEnds []*media.Entry
 	// LostTrackOffsets is set from a Loss until the next entry, since the lost entries may have had other tracks than their gaps.
 	LostTrackOffsets *upload.TrackOffsets
 	// TimelineID, unless 0, is the earlier timeline whose sequence numbers the channel continues.
@@ -91,8 +93,11 @@ func (c *Channel) ListEntries(from uint64, count int) (entries []*media.Entry) {
 
 // ListFeedEntries returns what an empty feed.Window needs, in the order of a feed.Update.
 func (c *Channel) ListFeedEntries() []*media.Entry {
+	if len(c.Entries) == 0 {
+		return nil
+	}
 	olderCount := max(0, len(c.Entries)-feed.WindowLength)
-	entries := slices.Concat(c.Entries[olderCount:], c.ListEntries(c.StreamEndSequence, 1))
+	entries := slices.Concat(c.Entries[olderCount:], c.ListEntries(c.StreamEndSequence, 1), c.ExpiredEnds)
 	for _, entry := range c.Entries[:olderCount] {
 		if feed.IsKeptWhenOlder(entry) && entry.Sequence != c.StreamEndSequence {
 			entries = append(entries, entry)
@@ -261,6 +266,9 @@ func (c *Channel) expireEntries(cutoff time.Duration, change *Change) {
 	expiredCount, _ := slices.BinarySearch(c.SaveClocks, cutoff)
 	for _, entry := range c.Entries[:expiredCount] {
 		change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
+		if entry.IsEnd {
+			c.ExpiredEnds = append(slices.Clip(c.ExpiredEnds[max(0, len(c.ExpiredEnds)+1-feed.MaxStreamEndCount):]), entry)
+		}
 	}
 	clear(c.Entries[:expiredCount])
 	c.Entries, c.SaveClocks = c.Entries[expiredCount:], c.SaveClocks[expiredCount:]

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // newEntry has one rendition per element of segments; an empty one is a gap.
@@ -286,6 +287,29 @@ func TestFileNumbersOfATrackHaveNoHoles(t *testing.T) {
 	}
 	if expected := []int64{1, 1, 1, 4, 5, 1, 6}; !reflect.DeepEqual(numbers, expected) {
 		t.Errorf("the first files have the numbers %v, expected %v", numbers, expected)
+	}
+}
+
+func TestSnapshotKeepsTheLatestExpiredEnds(t *testing.T) {
+	const endCount = feed.MaxStreamEndCount + 2
+	var entries []upload.Entry
+	for sequence := uint64(1); sequence <= 2*endCount; sequence++ {
+		entries = append(entries, newEntry(1, sequence, ""))
+		entries[sequence-1].IsEnd = sequence%2 == 0
+	}
+	state := newState(t, entries...)
+	state.Apply(&Command{ID: 2, Elapsed: time.Hour, Retention: time.Minute})
+	if listed := state.Channels["match"].ListFeedEntries(); len(listed) > 0 {
+		t.Fatalf("expected no entry of an expired channel, got %d", len(listed))
+	}
+	state.Apply(new(NewCommand(3, []upload.Entry{newEntry(1, 2*endCount+1, "")}, time.Minute)))
+	window := feed.NewWindow()
+	for _, entry := range testutil.RequireValue(Decode(testutil.RequireValue(state.Encode()))).Channels["match"].ListFeedEntries() {
+		window.Publish(1, feed.Record{Entry: entry})
+	}
+	ends, recent := window.ListStreamEnds("match"), window.ListRecent("match")
+	if len(ends) != feed.MaxStreamEndCount || ends[len(ends)-1].Sequence != 2*endCount || len(recent) != 1 {
+		t.Errorf("expected the latest %d ends and 1 recent entry, got %d and %d", feed.MaxStreamEndCount, len(ends), len(recent))
 	}
 }
 
