@@ -1,0 +1,62 @@
+package publisher
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// checkSegmentCounts returns an error if a segment below count is missing, or more than one is repeated.
+func (o *simulatedOrigin) checkSegmentCounts(count int) error {
+	time.Sleep(time.Minute)
+	labels, isSaved := o.listLabels(), map[string]bool{}
+	for _, label := range labels {
+		isSaved[label[1:]] = true
+	}
+	if len(isSaved) != count || len(labels) > count+1 {
+		return fmt.Errorf("expected %d segments and at most 1 repeat, got %v", count, labels)
+	}
+	return nil
+}
+
+func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		go a.submitLabels(listSegmentLabels("a", 0, 10)...)
+		time.Sleep(800 * time.Millisecond)
+		b.submitLabels(listSegmentLabels("b", 3, 20)...)
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(20) })
+	})
+}
+
+func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
+	const stallDuration, stallCount, standbyIndex = 1500 * time.Millisecond, 4, 8
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, func(index int) time.Duration { return time.Duration(min(index, stallCount)) * stallDuration })
+		time.Sleep(standbyIndex*segmentDuration + stallCount*stallDuration + 800*time.Millisecond)
+		b.submitLabels(listSegmentLabels("b", standbyIndex, 20)...)
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(20) })
+	})
+}
+
+func TestRestartAfterASpoolDiskRefusedEveryWrite(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		directory := a.options.SpoolDirectory
+		a.submitLabels("a0")
+		a.setLinkCut(true)
+		testutil.RequireSuccess(origin, os.Rename(directory, directory+".offline"))
+		a.submitWithError(ErrNotSynced, "a1", "a2")
+		a.stop()
+		testutil.RequireSuccess(origin, os.Rename(directory+".offline", directory))
+		a.restartAfter(0).submitLabels("a3")
+		testutil.ExpectFailure(origin, "unwritable-spool-leaves-no-gaps", func() error {
+			if actual := strings.Join(origin.listLabels(), " "); actual != "a0 gap gap a3" {
+				return fmt.Errorf("expected 2 gaps between a0 and a3, got %q", actual)
+			}
+			return nil
+		})
+	})
+}
