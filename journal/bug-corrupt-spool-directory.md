@@ -3,6 +3,6 @@
 - **Found by** a model that tested the publisher independently.
 - **Symptom.** Three waiting segments vanished from the timeline.
 - **Cause.** Their number was known only from that directory.
-- **Fix.** A publisher that stops writes the number beside the channel's known end.
-- **Cost.** After a crash, the number is not known.
-- **Test.** `TestDamagedChannelDirectoryLeavesGaps`.
+- **Fix.** Each submission and acknowledgement writes the number beside the channel's known end. The first fix wrote it only at a clean stop.
+- **Cost.** One more synced file for each segment of an encoder, in parallel with its upload.
+- **Test.** `TestDamagedChannelDirectoryLeavesGaps`, `TestDamagedChannelDirectoryLeavesGapsAfterACrash`.

@@ -12,9 +12,6 @@ import (
 // The spool remembers where each channel ended, and every upload repeats that. An origin that has lost entries
 // then skips their sequence numbers. See journal/origin-loss.md.
 
-// maxRestartDuration is the time after which a restarted publisher no longer assumes that its encoder has the same lag.
-const maxRestartDuration = time.Minute
-
 // knownState is the file knownName/CHANNEL.
 type knownState struct {
 	upload.ChannelStatus
@@ -22,7 +19,7 @@ type knownState struct {
 	Lag        time.Duration `json:"lag,omitempty"`
 	SubmitTime time.Time     `json:"submit_time,omitzero"`
 	SourceTime time.Time     `json:"source_time,omitzero"`
-	// WaitingCount counts the entries that were not saved when the process stopped. It outlasts damage to their directory.
+	// WaitingCount counts the entries that are not saved yet. It outlasts damage to their directory.
 	WaitingCount uint64 `json:"waiting_count,omitempty"`
 	lagComparison
 }
@@ -33,30 +30,46 @@ func (q *channelQueue) timeRecord(stored *record) {
 	defer q.mutex.Unlock()
 	previous := q.lastRecord
 	switch {
+	case previous != nil && !q.hasTimedRecord && !stored.resumesSource:
+		// A new encoder does not inherit the lag of a spooled record.
+		previous = &record{Entry: upload.Entry{Program: previous.Entry.Program}, SubmitTime: previous.SubmitTime, SourceTime: previous.SourceTime.Add(previous.Lag)}
 	case previous != nil || stored.Entry.BeginsEncoder || q.known.SubmitTime.After(stored.SubmitTime):
 	case stored.resumesSource && !q.known.SourceTime.IsZero():
 		previous = &record{SubmitTime: q.known.SubmitTime, SourceTime: q.known.SourceTime, Lag: discardJitter(q.known.Lag, stored)}
-	case stored.SubmitTime.Sub(q.known.SubmitTime) < maxRestartDuration:
-		stored.Lag = discardJitter(q.known.Lag, stored)
 	}
+	q.hasTimedRecord = true
 	assignSourceTime(previous, stored)
 	if q.known.Lag, q.known.SubmitTime, q.known.SourceTime = stored.Lag, stored.SubmitTime, stored.SourceTime; stored.Entry.IsEnd {
 		q.known.Lag, q.known.SourceTime = 0, time.Time{}
 	}
 }
 
-// recordWaitingCount runs when the process stops. The caller holds the mutex.
-func (q *channelQueue) recordWaitingCount() {
-	state := q.known
-	state.WaitingCount = 0
+// countWaitingEntries returns the current knownState.WaitingCount. The caller holds the mutex.
+func (q *channelQueue) countWaitingEntries() (count uint64) {
 	for _, stored := range q.records {
-		if !stored.IsPinned && !stored.Entry.IsLate && !stored.Entry.IsEnd {
-			state.WaitingCount++
+		if stored.Index > q.acknowledgedIndex && !stored.IsPinned && !stored.Entry.IsLate && !stored.Entry.IsEnd {
+			count++
 		}
 	}
-	if state.WaitingCount != q.known.WaitingCount {
-		q.writeKnownState(state)
+	return count
+}
+
+// recordWaitingCount runs when the process stops, since a discarded record causes no write. The caller holds the mutex.
+func (q *channelQueue) recordWaitingCount() {
+	if count := q.countWaitingEntries(); count != q.known.WaitingCount {
+		q.known.WaitingCount = count
+		q.writeKnownState(q.known)
 	}
+}
+
+func (q *channelQueue) syncKnownState() {
+	q.knownMutex.Lock()
+	defer q.knownMutex.Unlock()
+	q.mutex.Lock()
+	q.known.WaitingCount = q.countWaitingEntries()
+	state := q.known
+	q.mutex.Unlock()
+	q.writeKnownState(state)
 }
 
 func (q *channelQueue) loadKnownStatus() {
@@ -76,7 +89,7 @@ func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
 }
 
 // recordKnownStatus syncs status if it is the latest, or from a new log. Only uploadRecords calls it, before it removes the acknowledged records.
-func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
+func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus, acknowledged ...*record) {
 	known := q.getKnownStatus()
 	// A log that has never had the channel takes over the known numbering.
 	isNewLog := status.LastSequence > 0 && (status.TimelineID != known.TimelineID || status.LogID != known.LogID)
@@ -84,10 +97,12 @@ func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus) {
 		return
 	}
 	q.mutex.Lock()
-	q.known.ChannelStatus, q.known.WaitingCount = status, 0
-	state := q.known
+	q.known.ChannelStatus = status
+	for _, saved := range acknowledged {
+		q.acknowledgedIndex = max(q.acknowledgedIndex, saved.Index)
+	}
 	q.mutex.Unlock()
-	q.writeKnownState(state)
+	q.syncKnownState()
 }
 
 func (q *channelQueue) writeKnownState(state knownState) {

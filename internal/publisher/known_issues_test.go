@@ -33,10 +33,10 @@ func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
 }
 
 func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
-	const stallDuration, stallCount, standbyIndex = 1500 * time.Millisecond, 4, 8
+	const standbyIndex = 8
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, func(index int) time.Duration { return time.Duration(min(index, stallCount)) * stallDuration })
-		time.Sleep(standbyIndex*segmentDuration + stallCount*stallDuration + 800*time.Millisecond)
+		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, getStallDelay)
+		time.Sleep(standbyIndex*segmentDuration + getStallDelay(standbyIndex) + 800*time.Millisecond)
 		b.submitLabels(listSegmentLabels("b", standbyIndex, 20)...)
 		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(20) })
 	})
@@ -58,5 +58,13 @@ func TestRestartAfterASpoolDiskRefusedEveryWrite(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels(listSegmentLabels("a", 0, 10)...)
+		b.submitBurst(listSegmentLabels("b", 0, 10)...)
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(10) })
 	})
 }

@@ -9,10 +9,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"os"
 	"path"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -29,17 +31,18 @@ const segmentDuration = 2 * time.Second
 type simulatedOrigin struct {
 	*testing.T
 	// mutex also guards the links.
-	mutex      sync.Mutex
-	state      *timeline.State
-	startTime  time.Time
-	retention  time.Duration
-	omitsLease bool
-	contents   map[media.Digest]string
-	saved      []*media.Entry
+	mutex        sync.Mutex
+	state        *timeline.State
+	startTime    time.Time
+	retention    time.Duration
+	omitsLease   bool
+	contents     map[media.Digest]string
+	saved        []*media.Entry
+	standbyPolls timeline.StandbyPolls
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
-	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
+	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}, standbyPolls: timeline.StandbyPolls{}}
 }
 
 // getReplicaTime returns clocks that differ by hours.
@@ -151,7 +154,10 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 		case l.omitsLease:
 			reply = l.state.GetChannelStatus(channel)
 		default:
-			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: l.state.GetLease(channel, getReplicaTime)}
+			lease := l.state.GetLease(channel, getReplicaTime)
+			// Each replica knows only of its own polls.
+			l.standbyPolls.RecordPoll(request.URL.Host+"/"+channel, request.URL.Query().Get(upload.PublisherParameter), lease)
+			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: lease}
 		}
 	})
 	if err != nil {
@@ -190,6 +196,14 @@ func (p *simulatedPublisher) restartAfter(downtime time.Duration) *simulatedPubl
 	p.stop()
 	time.Sleep(downtime)
 	return p.link.startPublisher(p.options.SpoolDirectory, p.options.MaxSpoolSize)
+}
+
+// copySpool returns a directory with what a crash would leave.
+func (p *simulatedPublisher) copySpool() string {
+	synctest.Wait()
+	directory := p.link.TempDir()
+	testutil.RequireSuccess(p.link, os.CopyFS(directory, os.DirFS(p.options.SpoolDirectory)))
+	return directory
 }
 
 func (p *simulatedPublisher) setLinkCut(isCut bool) {

@@ -31,7 +31,7 @@ const maxTakeoverDelay = 1500 * time.Millisecond
 // assignSourceTime sets the earliest time at which the source can have produced next, and the lag of its encoder.
 func assignSourceTime(previous, next *record) {
 	if previous == nil {
-		next.SourceTime = next.SubmitTime.Add(-next.Lag)
+		next.SourceTime = next.SubmitTime
 		return
 	}
 	delay := max(0, next.SubmitTime.Sub(previous.SourceTime)-next.Entry.Duration)

@@ -113,6 +113,15 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 	return nil
 }
 
+// isGapBesideStandby reports whether oldest begins gaps that this publisher would save while a standby may have segments.
+func (q *channelQueue) isGapBesideStandby(ctx context.Context, oldest *record) bool {
+	return oldest.isFirstSourceGap && q.origin.hasStandby(ctx, q.name)
+}
+
+func hasSegments(entry *upload.Entry) bool {
+	return len(upload.AppendSegments(nil, entry.Renditions, entry.Tracks...)) > 0
+}
+
 // yieldLease waits until this publisher's lease has ended, and a standby has had time to take over.
 func (q *channelQueue) yieldLease(ctx context.Context) error {
 	for takeoverDelay := time.Duration(0); ; takeoverDelay = maxTakeoverDelay {
@@ -133,7 +142,7 @@ func (q *channelQueue) yieldLease(ctx context.Context) error {
 // isGapForSavedTime reports whether stored is a backdated gap before the channel's end, as from a source with an older copy of its state.
 func isGapForSavedTime(stored *record, lease *upload.Lease) bool {
 	entry := &stored.Entry
-	return entry.HoldDuration > 0 && !entry.IsEnd && !entry.IsLate && len(upload.AppendSegments(nil, entry.Renditions, entry.Tracks...)) == 0 &&
+	return entry.HoldDuration > 0 && !entry.IsEnd && !entry.IsLate && !hasSegments(entry) &&
 		stored.SubmitTime.Add(-entry.Duration/2).UnixNano() <= lease.SourceUnixNanos
 }
 

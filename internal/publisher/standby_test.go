@@ -315,7 +315,10 @@ func (p *simulatedPublisher) submitWithDelays(labels []string, restartIndex int,
 		if time.Sleep(time.Until(startTime.Add(time.Duration(index)*segmentDuration + getDelay(index)))); index == restartIndex {
 			p = p.restartAfter(0)
 		}
-		p.submitBurst(label)
+		submission := newLiveSubmission(label)
+		submission.ResumesSource = index == restartIndex
+		testutil.RequireValue(p.Submit(p.link.Context(), submission))
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -508,4 +511,64 @@ func TestStandbyReplacesTheEndOrTheGapsOfABacklog(t *testing.T) {
 			origin.requireWholeStream(15)
 		})
 	}
+}
+
+func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
+	for _, gapCount := range []int{1, 3} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			labels := listSegmentLabels("a", 0, 12)
+			clear(labels[4 : 4+gapCount])
+			go a.submitLabels(labels...)
+			time.Sleep(300 * time.Millisecond)
+			b.origin.preferredIndex.Store(2)
+			b.submitLabels(append(listSegmentLabels("b", 0, 12), "end")...)
+			if labels := origin.listLabels(); slices.Contains(labels, "gap") {
+				origin.Fatalf("expected no gap, got %v", labels)
+			}
+			origin.requireWholeStream(12)
+		})
+	}
+}
+
+func TestGapIsNotDelayedAfterTheStandbyHasStopped(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		time.AfterFunc(time.Second, func() { b.submitLabels("b0") })
+		a.submitLabels(listSegmentLabels("a", 0, 20)...)
+		a.submitBurst("")
+		if labels := origin.listLabels(); labels[len(labels)-1] != "gap" {
+			t.Errorf("expected the gap within 10 ms, got %v", labels)
+		}
+	})
+}
+
+// getStallDelay is the delay of an encoder whose first four segments each stall for less than the lease.
+func getStallDelay(index int) time.Duration {
+	return time.Duration(min(index, 4)) * 1500 * time.Millisecond
+}
+
+func TestNewEncoderOfARestartedPublisherHasNoLag(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			time.AfterFunc(800*time.Millisecond, func() { b.submitLabels(listSegmentLabels("b", 0, 25)...) })
+			a.submitWithDelays(listSegmentLabels("a", 0, 10), -1, getStallDelay)
+			time.Sleep(segmentDuration)
+			a.setLinkCut(hasBacklog)
+			a.submitBurst("a10")
+			a = a.restartAfter(time.Until(origin.startTime.Add(20 * segmentDuration)))
+			a.submitLabels(append(listSegmentLabels("a", 20, 32), "end")...)
+			origin.requireWholeStream(32)
+		})
+	}
+}
+
+func TestStandbyKeepsTheLagOfItsEncoderThroughACrash(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		go a.submitLabels(listSegmentLabels("a", 0, 20)...)
+		time.Sleep(800 * time.Millisecond)
+		b.submitWithDelays(listSegmentLabels("b", 0, 12), -1, getStallDelay)
+		b = origin.startPublisher(b.copySpool(), 0)
+		time.Sleep(segmentDuration)
+		b.submitWithDelays(append(listSegmentLabels("b", 12, 24), "end"), 0, func(int) time.Duration { return 0 })
+		origin.requireWholeStream(24)
+	})
 }

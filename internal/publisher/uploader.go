@@ -32,7 +32,7 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
 	oldest := batch[0]
-	if oldest.yieldsLease && time.Since(q.yieldTime) > minYieldInterval {
+	if time.Since(q.yieldTime) > minYieldInterval && (oldest.yieldsLease || q.isGapBesideStandby(ctx, oldest)) {
 		if err := q.yieldLease(ctx); err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	if newest := batch[len(batch)-1]; result.Outcome == upload.Saved && !newest.Entry.IsLate {
 		q.compareLag(newest.SourceTime, result.End, newest.Entry.TargetDuration)
 	}
-	q.recordKnownStatus(result.ChannelStatus)
+	q.recordKnownStatus(result.ChannelStatus, batch[:result.SavedCount]...)
 	for index, saved := range batch[:result.SavedCount] {
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
 		q.removeOldest()
