@@ -52,16 +52,17 @@ func (c *Client) waitForSteering(ctx context.Context, deployment *config.Config,
 
 // canSpill reports whether steering nodes with statuses can place viewers of sourceRegion in targetRegion.
 func canSpill(statuses []NodeStatus, sourceRegion, targetRegion string) bool {
-	var hasUnreachableNode, hasReachableNode bool
+	isReachable := map[string]bool{}
 	isTarget := func(region placement.RegionStatus) bool { return region.Name == targetRegion }
 	for _, status := range statuses {
-		if status.Region == targetRegion {
-			hasUnreachableNode, hasReachableNode = hasUnreachableNode || status.Error != "", hasReachableNode || status.Error == ""
-		} else if status.Region == sourceRegion && status.Steering != nil && !slices.ContainsFunc(status.Steering.Regions, isTarget) {
+		isReachable[status.Region] = isReachable[status.Region] || status.Error == ""
+		if status.Region == sourceRegion && status.Steering != nil && !slices.ContainsFunc(status.Steering.Regions, isTarget) {
 			return false
 		}
 	}
-	return hasReachableNode || !hasUnreachableNode
+	return !slices.ContainsFunc(statuses, func(status NodeStatus) bool {
+		return (status.Region == sourceRegion || status.Region == targetRegion) && !isReachable[status.Region]
+	})
 }
 
 // countFreeSlots returns how many viewers with the mean floor of source's viewers fit on edges.

@@ -91,8 +91,8 @@ func TestRestartCutsOffPinnedViewersOnlyIfForced(t *testing.T) {
 }
 
 func TestRestartCountsOnlyEdgesOnWhichSteeringCanPlaceViewers(t *testing.T) {
-	for name, testCase := range map[string]struct{ hasSummary, hasRemoteSteering bool }{
-		"no summary": {false, true}, "no remote steering": {true, false}, "both": {true, true},
+	for name, testCase := range map[string]struct{ hasSummary, hasRemoteSteering, hasLocalSteering bool }{
+		"no summary": {false, true, true}, "no remote steering": {true, false, true}, "no local steering": {false, true, false}, "all": {true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			deployment := nodetest.NewDeployment(t, nodetest.Layout{RegionCount: 2, SteeringCount: 1, EdgeCount: 1})
@@ -106,7 +106,9 @@ func TestRestartCountsOnlyEdgesOnWhichSteeringCanPlaceViewers(t *testing.T) {
 			if testCase.hasRemoteSteering {
 				startNode("steering-2", placement.Status{})
 			}
-			startNode("steering-1", localStatus)
+			if testCase.hasLocalSteering {
+				startNode("steering-1", localStatus)
+			}
 			startNode("edge-1", loadreport.Report{ViewerCount: 10})
 			startNode("edge-2", loadreport.Report{MaxViewers: 30, Capacity: 1e9})
 			err := newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, "edge-1"), RestartOptions{})
