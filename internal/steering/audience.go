@@ -15,6 +15,9 @@ import (
 // maxCurrentReportAge is the age beyond which a load report no longer describes an edge's viewers.
 const maxCurrentReportAge = loadreport.Interval * 3 / 2
 
+// unansweredTicketDuration is the least that a viewer waits for silent candidates once it has fully backed off.
+const unansweredTicketDuration = 2880 * time.Millisecond
+
 // AudienceStatus is what one steering node knows of its region's viewers.
 type AudienceStatus struct {
 	// Playback adds up the current reports of the region's edges.
@@ -86,6 +89,14 @@ func (s *server) recordDetachedViewer(now time.Time, request *wire.JoinRequest, 
 		change := qoe.Summary{Totals: qoe.Totals{DetachedMilliseconds: retryAfter.Milliseconds()}}
 		s.joins.Add(now.Sub(s.startTime), qoe.Key{Channel: request.Channel, Player: wire.PlayerNative.String()}, &change)
 	}
+}
+
+// recordUnreachableEdges counts the time for which a viewer that has lost its edge waits for candidates that are down.
+// That time grows with the viewer's search, so one whose candidates are only cut off from this node adds almost none.
+func (s *server) recordUnreachableEdges(now time.Time, request *wire.JoinRequest) {
+	milliseconds := min(request.WaitTime/5, unansweredTicketDuration).Milliseconds()
+	change := qoe.Summary{Totals: qoe.Totals{RetryMilliseconds: milliseconds, DetachedMilliseconds: milliseconds}}
+	s.joins.Add(now.Sub(s.startTime), qoe.Key{Channel: request.Channel, Player: wire.PlayerNative.String()}, &change)
 }
 
 func (s *server) registerAudienceMetrics() {

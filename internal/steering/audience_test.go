@@ -42,3 +42,27 @@ func TestCopiesOfARefusedRequestCountOnce(t *testing.T) {
 		t.Errorf("counted %d refusals, expected %d", sum.RefusalCount, requestCount)
 	}
 }
+
+func TestViewerWithATicketForUnreachableEdgesCountsAsDetached(t *testing.T) {
+	for _, test := range []struct {
+		isReachable        bool
+		reason             wire.JoinReason
+		waitTime, expected time.Duration
+	}{
+		{false, wire.ReasonFailover, 20 * time.Second, 2880 * time.Millisecond},
+		{false, wire.ReasonFailover, 0, 0},
+		{false, wire.ReasonJoin, 20 * time.Second, 0},
+		{true, wire.ReasonFailover, 20 * time.Second, 0},
+	} {
+		s, credential := newServerWithOneEdge(t, 0)
+		s.placer.HandleProbe(time.Minute, "edge-1", test.isReachable)
+		handler := joinHandler{server: s}
+		join := testutil.RequireValue(auth.NewJoin(credential, wire.JoinRequest{Session: 1, Channel: "final", Reason: test.reason, WaitTime: test.waitTime}))
+		for range 3 {
+			handler.handleDatagram(s.startTime.Add(time.Minute), netip.MustParseAddr("127.0.0.1"), join.AppendCopy(nil, 0, 0), false)
+		}
+		if sum := qoe.SumGroups(s.joins.ListCumulative(time.Minute)); sum.DetachedMilliseconds != test.expected.Milliseconds() || sum.RefusalCount > 0 {
+			t.Errorf("%+v: counted %d ms without an edge and %d refusals", test, sum.DetachedMilliseconds, sum.RefusalCount)
+		}
+	}
+}

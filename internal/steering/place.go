@@ -38,7 +38,11 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	if join.Reason == wire.ReasonRebalance && len(h.candidates) > 0 && !h.isHLSMove {
 		h.candidates = s.placer.AppendFailoverCandidates(h.candidates, address)
 	}
+	isUnreachable := decision.HasOnlyUnreachableEdges()
 	s.mutex.Unlock()
+	if isUnreachable && !decision.IsRepeat && join.Reason == wire.ReasonFailover && join.WaitTime > 0 {
+		s.recordUnreachableEdges(now, join)
+	}
 	h.mayBeRefused = decision.MayBeRefused || len(h.candidates) == 0
 	h.isRepeat = decision.IsRepeat
 	s.counters.countDecision(join.Reason, &decision, len(h.candidates))

@@ -66,6 +66,11 @@ type Decision struct {
 	edges     [wire.MaxCandidateCount]*edge
 }
 
+// HasOnlyUnreachableEdges reports whether there are candidates, and each has failed a probe. It needs the lock of AppendCandidates.
+func (d *Decision) HasOnlyUnreachableEdges() bool {
+	return d.edgeCount > 0 && !slices.ContainsFunc(d.edges[:d.edgeCount], func(e *edge) bool { return !e.health.isUnreachable })
+}
+
 // AppendCandidates appends the chosen edges in order of preference; none for a
 // refusal. It reads the Placer's state, so the same lock must guard both.
 func (d *Decision) AppendCandidates(candidates []wire.Candidate, viewer netip.Addr) []wire.Candidate {
