@@ -33,6 +33,8 @@ type StockPlayer struct {
 	report  wire.PlaybackReport
 	// modelTime is the time that the model has reached. The player has left once absenceTimeout has passed since requestEndTime.
 	modelTime, requestEndTime, absenceTimeout time.Duration
+	// lateAcknowledgementTime replaces requestEndTime while the kernel is still sending the response.
+	lateAcknowledgementTime time.Duration
 	// estimatedStartTime is 0 unless playback started on this edge.
 	estimatedStartTime time.Duration
 	// startDelay is the start time that the player has stated, or 0.
@@ -151,6 +153,28 @@ func (p *StockPlayer) EndRequest(now time.Duration, request *Request, delivery *
 	return isStart
 }
 
+// RecordAcknowledgement notes that the player has acknowledged bytes. A request ends once its response is in the
+// socket's send buffer, so an acknowledgement a target duration later shows that the newest segment is still downloading.
+func (p *StockPlayer) RecordAcknowledgement(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	targetDuration := time.Duration(float64(p.absenceTimeout) / absenceFactor)
+	if p.isClosed || p.pendingCount > 0 || now < p.requestEndTime+targetDuration {
+		return
+	}
+	p.lateAcknowledgementTime = now
+	if p.watchDuration == 0 { // The wait for the first segment is start time.
+		p.modelTime = now
+	}
+	undelivered := min(p.bufferedDuration, targetDuration)
+	p.bufferedDuration, p.pendingSegmentCount = p.bufferedDuration-undelivered, 1
+	p.advanceModel(now)
+	p.bufferedDuration, p.pendingSegmentCount = p.bufferedDuration+undelivered, 0
+	p.confirmStall()
+	p.session.RecordContact(now)
+	p.sendReport(now)
+}
+
 func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart bool) {
 	entry := delivery.Entry
 	end := entry.GetEnd()
@@ -192,7 +216,7 @@ func (p *StockPlayer) Tick(now time.Duration) {
 	defer p.mutex.Unlock()
 	p.session.ExcludeIfStale(now)
 	// A player in trouble backs off, and must not vanish from the figures.
-	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > p.requestEndTime+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
+	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > max(p.requestEndTime, p.lateAcknowledgementTime)+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
 		p.recordDeparture(now)
 	}
 	if p.pendingCount > 0 && now > p.modelTime+p.bufferedDuration {
@@ -207,7 +231,7 @@ func (p *StockPlayer) recordDeparture(now time.Duration) {
 		return
 	}
 	p.session.setPresence(now, false)
-	if excess := now - p.requestEndTime - time.Duration(float64(p.absenceTimeout)/absenceFactor/2); excess > 0 && p.requestEndTime > 0 {
+	if excess := now - max(p.requestEndTime, p.lateAcknowledgementTime) - time.Duration(float64(p.absenceTimeout)/absenceFactor/2); excess > 0 && p.requestEndTime > 0 {
 		p.session.collector.Add(now, p.session.key, &qoe.Summary{Totals: qoe.Totals{DepartedMilliseconds: excess.Milliseconds()}})
 	}
 }

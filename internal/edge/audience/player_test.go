@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 const segmentDuration = 2 * time.Second
@@ -173,4 +175,56 @@ func TestStallDuringADownloadCountsOnceThePlayerShowsThatItIsThere(t *testing.T)
 			t.Errorf("a player that %s added a stall of %d ms, expected %d", ending, actual, expected)
 		}
 	}
+}
+
+func TestPlayerFreezesWhileItsSegmentIsInTheSendBuffer(t *testing.T) {
+	s := startPlayer("")
+	for s.now = time.Second; s.now < 10*time.Second; s.now += time.Second {
+		s.RecordAcknowledgement(s.now)
+		s.Tick(s.now)
+	}
+	// Segments 8 and 9 last until 4.3 s, and the last byte of segment 10 is acknowledged at 9 s.
+	if sum := sumCumulative(&s.collector, s.now); sum.ViewerCount != 1 || sum.FrozenCount != 1 || sum.StallMilliseconds != 4700 {
+		t.Errorf("during the download, the totals are %+v", sum)
+	}
+	if sum := s.sendRequest(0, 0, ""); sum.FrozenCount != 0 || sum.StallMilliseconds != 4700 || sum.StallCount != 1 {
+		t.Errorf("after the download, the totals are %+v", sum)
+	}
+}
+
+func TestSlowFirstSegmentIsNoStall(t *testing.T) {
+	s := &playerScript{newest: 10}
+	s.StockPlayer = NewStockPlayer(s.collector.OpenSession(0, testTicket, wire.PlayerHLS), wire.ReasonJoin)
+	for s.sendRequest(8, time.Millisecond, ""); s.now < 10*time.Second; s.now += time.Second {
+		s.RecordAcknowledgement(s.now)
+		s.Tick(s.now)
+	}
+	if sum := sumCumulative(&s.collector, s.now); sum.ViewerCount != 1 || sum.StallCount != 0 {
+		t.Errorf("got the totals %+v, expected 1 viewer without a stall", sum)
+	}
+}
+
+func TestDepartedPlayerLeavesTheAudienceAtOnce(t *testing.T) {
+	s := startPlayer("")
+	s.Tick(segmentDuration)
+	testutil.ExpectFailure(t, "departed-players-count-as-audience", func() error {
+		if sum := sumCumulative(&s.collector, segmentDuration); sum.ViewerCount > 0 {
+			return fmt.Errorf("the audience is %d after the only player has left", sum.ViewerCount)
+		}
+		return nil
+	})
+}
+
+func TestPlayerThatVanishesDuringADownloadIsNotFrozen(t *testing.T) {
+	s := startPlayer("")
+	s.BeginRequest(s.now, &Request{Newest: newEntry(11), IsSegment: true})
+	for s.now = time.Second; s.now < 10*time.Second; s.now += time.Second {
+		s.Tick(s.now)
+	}
+	testutil.ExpectFailure(t, "vanished-players-count-as-frozen", func() error {
+		if sum := sumCumulative(&s.collector, s.now); sum.FrozenCount > 0 || sum.StallCount > 0 {
+			return fmt.Errorf("got %d frozen viewers and %d stalls, expected none", sum.FrozenCount, sum.StallCount)
+		}
+		return nil
+	})
 }

@@ -65,11 +65,12 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	now := s.options.Edge.GetTime()
 	// The kernel still sends the end of a response after its handler has returned.
 	if measurement.AcknowledgedLength > 0 {
 		s.lastSendTime = time.Now()
+		s.player.RecordAcknowledgement(now)
 	}
-	now := s.options.Edge.GetTime()
 	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
 	s.pacer.Charge(now, measurement.RetransmittedLength)
 	s.options.Ledger.RecordPath(now, s.admission, s.path.AddMeasurement(&measurement))
