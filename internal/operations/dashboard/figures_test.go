@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"math"
 	"regexp"
 	"strings"
@@ -107,5 +108,34 @@ func TestRegionWithoutEdgesGivesNoEstimateOfItsDetachedViewers(t *testing.T) {
 	s.expectVerdict(t, overview.SeverityCritical, "Missing edges had 1,000 viewers, and no other has room.")
 	if text := s.formatStatus(t); strings.Contains(text, "About") || strings.Contains(text, "Edges refuse") {
 		t.Errorf("expected no estimate, and no refusals by edges, in\n%s", text)
+	}
+}
+
+func TestFewViewersWithoutAnEdgeRaiseAnAlarm(t *testing.T) {
+	s, window := newSimulation(1, 1), qoe.Window.Milliseconds()
+	s.refuseViewers(qoe.Totals{RefusalCount: 6, RetryMilliseconds: window, DetachedMilliseconds: window})
+	s.expectVerdict(t, overview.SeverityCritical, "3 of 1,003 viewers are frozen. About 3 lost their edge")
+}
+
+func TestLoadWithoutReportedViewersIsNoEmptyAudience(t *testing.T) {
+	for load, expected := range map[int64]string{0: "No viewer is connected.", 1e6: "No edge reports a viewer yet."} {
+		s := newSimulation(1, 2)
+		s.viewerCount, s.editEdge = 0, func(edge *placement.EdgeStatus) { edge.Load = load }
+		s.expectVerdict(t, overview.SeverityGood, expected)
+	}
+}
+
+func TestViewersOfADeadEdgeCountAsFrozenUntilTheyResume(t *testing.T) {
+	for _, deadEdges := range [][]string{{"region-1-edge-1"}, {"region-1-edge-1", "region-1-edge-2"}} {
+		s := newSimulation(2, 2)
+		s.runPoll()
+		s.stopEdges(deadEdges...)
+		s.runPolls(10)
+		testutil.ExpectFailure(t, "viewers-without-room-are-not-frozen", func() error {
+			if actual, expected := int(s.runPoll().getLatest().Frozen), len(deadEdges)*s.viewerCount; actual < expected {
+				return fmt.Errorf("%d viewers count as frozen, expected the %d that have not resumed", actual, expected)
+			}
+			return nil
+		})
 	}
 }

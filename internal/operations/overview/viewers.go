@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // assessViewers returns the most severe finding as the second sentence of the headline, or "".
@@ -19,7 +20,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 	figures := ComputeFigures(&o.Summary, o.IsUnknown())
 	viewerCount, frozenCount := o.EstimateAudience()
 	names, location := o.locateFrozenViewers()
-	isFrozen := len(names) > 0 || hasManyFrozen(&o.Summary)
+	isFrozen := len(names) > 0 || hasManyFrozen(&o.Summary) || o.hasDetachedViewers()
 	if isFrozen {
 		addFinding(Alarm{Name: "stalls", Severity: SeverityCritical, Location: location, magnitude: Figure(frozenCount)},
 			fmt.Sprintf("%s of %s frozen.", addMark("At least ", o.MissingEdgeCount > 0, FormatCount(frozenCount)), formatViewerSubject(viewerCount)), o.describeFrozenViewers(names))
@@ -31,7 +32,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 			alarm.longestWait, details = longestWait, describeWait(longestWait)
 		}
 		addFinding(alarm, fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
-	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) && o.EstimateDetachedCount() == 0 {
+	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) && !o.hasDetachedViewers() {
 		addFinding(Alarm{Name: "refused", Severity: SeverityWarning, magnitude: figures.Refusals}, fmt.Sprintf("Edges refuse %.0f viewers a second.", figures.Refusals), "")
 	}
 	if figures.StallRatio >= stallRatioThreshold && !isFrozen {
@@ -61,6 +62,8 @@ func (o *Overview) describeAudience(severity Severity, isComplete bool) string {
 	switch viewerCount, _ := o.EstimateAudience(); {
 	case o.IsUnknown(), viewerCount == 0 && !isComplete:
 		return "The state of the viewers is unknown."
+	case viewerCount == 0 && o.hasUnreportedPlacements():
+		return "No edge reports a viewer yet."
 	case viewerCount == 0:
 		return "No viewer is connected."
 	case severity == SeverityCritical || o.WatchMilliseconds == 0:
@@ -68,6 +71,20 @@ func (o *Overview) describeAudience(severity Severity, isComplete bool) string {
 	default:
 		return formatViewerSubject(viewerCount) + " playing smoothly."
 	}
+}
+
+// hasUnreportedPlacements reports whether steering has placed viewers on an edge after its latest report.
+func (o *Overview) hasUnreportedPlacements() bool {
+	return slices.ContainsFunc(o.Regions, func(region Region) bool {
+		return slices.ContainsFunc(region.Edges, func(edge Edge) bool { return edge.Status.Load > edge.Status.Demand })
+	})
+}
+
+// hasDetachedViewers requires only one app, which steering has refused. A stock player that one edge refuses may find another.
+func (o *Overview) hasDetachedViewers() bool {
+	return o.EstimateDetachedCount() >= minFrozenCount || slices.ContainsFunc(o.Groups, func(group qoe.Group) bool {
+		return group.Player != wire.PlayerHLS.String() && group.EstimateDetachedCount() > 0
+	})
 }
 
 func hasManyFrozen(summary *qoe.Summary) bool {
@@ -103,7 +120,7 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 	}
 	switch count := o.EstimateDetachedCount(); {
 	case count == 0:
-	// Steering then names its dead edges as a last resort, and no node counts the viewers that wait for those.
+	// Steering then names its dead edges as a last resort, and no node counts the stock players that wait for those.
 	case o.MissingViewerCount > 0 && slices.ContainsFunc(o.Regions, func(region Region) bool { return region.IsUnknown() }):
 		text += fmt.Sprintf("Missing edges had %s, and no other has room.", FormatViewers(o.MissingViewerCount))
 	default:
