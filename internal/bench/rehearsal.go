@@ -16,6 +16,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 )
 
+// maxBitrateRatio allows for viewers that play one rendition above the one that the scenario expects of their links.
+const maxBitrateRatio = 3
+
 // RehearsalOptions describes one machine's part in playing a scenario's audience against a running deployment.
 type RehearsalOptions struct {
 	// Generator needs Scenario, TokenKey, TrustedAuthorities and MachineIndex.
@@ -86,6 +89,9 @@ func MergeRehearsal(plan *scenario.Scenario, partials []*Partial) (*report.Repor
 				group.RemoteViewerRatio = nil
 			}
 		}
+	}
+	if ratio := result.Windows[report.WholeRun].BitrateRatio; ratio != nil && *ratio > maxBitrateRatio {
+		result.Invalidate(fmt.Sprintf("viewers played %.1f times the scenario's bitrate; its renditions must be those of the channel", *ratio))
 	}
 	if expected := partials[0].Run.MachineCount; len(partials) != expected {
 		result.Invalidate(fmt.Sprintf("there are results of %d of %d machines", len(partials), expected))
