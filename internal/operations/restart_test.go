@@ -6,6 +6,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
@@ -41,4 +43,10 @@ func TestRestartTakesSteeringAfterTheEdgesOfAllRegions(t *testing.T) {
 	for _, name := range []string{"edge-1", "edge-2"} {
 		requireError(t, newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, "steering-1", name), RestartOptions{}), name)
 	}
+}
+
+func TestOriginRestartsBesideTwoFullDisks(t *testing.T) {
+	details := origin.Status{HasQuorum: true, UploadError: replica.ErrDiskFull.Error(), Status: replica.Status{Phase: replica.PhaseActive}}
+	peers := []NodeStatus{{Status: node.Status{Name: "origin-2"}, Origin: &details}, {Status: node.Status{Name: "origin-3"}, Origin: &details}}
+	testutil.ExpectFailure(t, "restart-refused-beside-full-disks", func() error { return checkPeersAllowRestart(peers) })
 }
