@@ -221,7 +221,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if !isValid {
 		return errNotFound
 	}
-	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, file.Playlist != "") {
+	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, &file) {
 		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}

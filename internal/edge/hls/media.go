@@ -45,6 +45,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	player := hlsformat.ClassifyPlayer(r.Header)
 	if player.NeedsNewEntry {
+		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
 	}
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
@@ -69,7 +70,6 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		return "", text, err
 	}
 	header, newest := r.writer.Header(), r.getNewestEntry()
-	r.session.recordListing(r.file.Stream, newest.Sequence)
 	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
@@ -86,6 +86,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			return "", text, err
 		}
 	}
+	r.session.recordListing(r.file.Stream, playlist.Entries[len(playlist.Entries)-1].Sequence)
 	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
 		return "", text, err
 	}
@@ -118,9 +119,9 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	}
 	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
 	player := hlsformat.ClassifyPlayer(r.Header)
-	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position)
+	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position, liveEnd)
 	playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
-	if followsPlayhead && !r.session.hasStarted(r.file.Stream) {
+	if followsPlayhead && !r.session.hasStarted(r.file.Stream) && !r.URL.Query().Has(startedParameter) {
 		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
 	} else if followsPlayhead && player.NeedsNewEntry {
 		// The first reload must have a new entry too.
@@ -138,6 +139,23 @@ func (s *session) hasStarted(stream hlsformat.Stream) bool {
 		hasRequested = s.hasRequestedTrack.Load()
 	}
 	return hasRequested || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
+}
+
+// waitForPlayhead blocks a reload that would repeat a replay playlist which setReplayEntries has clipped to the playhead.
+// The next entry of that is due by the clock, also while the live stream is late or has ended.
+func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hlsformat.Route) {
+	if r.file.Playlist != hlsformat.ReplayPlaylist || route.LiveEnd == 0 {
+		return
+	}
+	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
+	if err != nil {
+		return
+	}
+	playhead := route.LiveEnd - route.ReplayOffset + time.Since(r.session.ticket.IssuedAt)
+	entries := history[hlsformat.FindPosition(history, playhead):]
+	if len(entries) > media.MaxLiveLagSegments+1 && r.session.hasListed(r.file.Stream, entries[media.MaxLiveLagSegments].Sequence) {
+		time.Sleep(min(entries[1].Start-playhead, r.getNewestEntry().TargetDuration))
+	}
 }
 
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.

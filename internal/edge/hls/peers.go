@@ -39,6 +39,9 @@ type Status struct {
 	Reason wire.JoinReason         `json:"reason,omitempty"`
 	Moves  map[wire.SessionID]Move `json:"moves,omitempty"`
 	IsFull bool                    `json:"full,omitempty"`
+	// FreeSlotCount and FreeFloor, in bits per second, are the room for pinned players. An edge of version 0.5.0 omits both.
+	FreeSlotCount int     `json:"free_slots,omitempty"`
+	FreeFloor     float64 `json:"free_floor,omitempty"`
 	// Arrivals holds the sessions that joined within arrivalLifetime, in ascending order. It is nil if they are unknown or too many.
 	Arrivals []wire.SessionID `json:"arrivals,omitzero"`
 	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
@@ -78,6 +81,7 @@ func (h *Handler) GetStatus() Status {
 	status, load := *h.sessionStatus.Load(), h.options.Ledger.GetLoad()
 	status.HasManyManifests = h.manifestCount.Load() >= int64(load.MaxViewers)
 	status.IsFull = max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= fullLoadFraction
+	status.FreeSlotCount, status.FreeFloor = load.MaxViewers-load.ViewerCount, maxPinnedFloorFraction*load.FloorCapacity-load.Floor
 	return status
 }
 

@@ -54,6 +54,13 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if err := h.store.checkTrack(ctx, r.recent, file.Stream); err != nil && !h.expiredTrackLimiter.Allow() {
 		return err
 	}
+	if file.JoinTime != 0 && time.Since(time.Unix(file.JoinTime, 0)) > maxFirstCandidateTicketAge {
+		// The player has started. A window would leave it behind during a pause. The location is relative, because the CDN's path differs.
+		hlsformat.SetPlaylistHeaders(writer.Header())
+		writer.Header().Set("Location", file.FormatSharedReplayName())
+		writer.WriteHeader(http.StatusFound)
+		return nil
+	}
 	text, err := h.getPulledPlaylist(ctx, r)
 	if err != nil {
 		return err
@@ -82,7 +89,11 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 		playlist.SetReplayEntries(history, startIndex)
 		playhead := time.Since(time.Unix(r.file.Epoch, 0))
 		if r.file.Epoch != 0 {
-			playlist.Entries = playlist.Entries[max(0, hlsformat.FindPosition(playlist.Entries, playhead)-media.MaxLiveLagSegments):]
+			position := playhead
+			if r.file.JoinTime != 0 {
+				position = time.Unix(r.file.JoinTime, 0).Sub(time.Unix(r.file.Epoch, 0))
+			}
+			playlist.Entries = playlist.Entries[max(0, hlsformat.FindPosition(playlist.Entries, position)-media.MaxLiveLagSegments):]
 		}
 		playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
 		if r.file.Epoch != 0 {

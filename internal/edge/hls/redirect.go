@@ -1,13 +1,17 @@
 package hls
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -17,30 +21,67 @@ const (
 	redirectTimeout = time.Second
 	// moveCountParameter makes the URL of each move differ, because a cached redirect would otherwise form a loop when a player returns.
 	moveCountParameter = "moves"
+	// startedParameter tells the new edge that a replay's player has chosen its first segment.
+	startedParameter = "started"
+	// moveReportDelay covers a player's connection to its new edge, and the next poll of that edge.
+	moveReportDelay = 2 * time.Second
+	// segmentSearchInterval after a search has timed out, no segment that this edge can serve waits for another.
+	segmentSearchInterval = 5 * time.Second
 )
 
 // redirectTable keeps each viewer's new edge, because most players ask their first edge again for every reload.
 type redirectTable struct {
 	mutex     sync.Mutex
 	redirects map[wire.SessionID]redirect
+	// timeoutTime is when a search for an edge last took redirectTimeout, or nil.
+	timeoutTime atomic.Pointer[time.Time]
 }
 
 type redirect struct {
-	edge       wire.Candidate
-	expiryTime time.Time
+	edge wire.Candidate
+	// moveTime is when edge was chosen. firstMoveTime is when the viewer was first redirected.
+	moveTime, firstMoveTime, expiryTime time.Time
+	// wireRate is what the viewer's rendition needs, in bits per second, or 0 if that is unknown.
+	wireRate float64
 }
 
-func (t *redirectTable) findEdge(id wire.SessionID) (wire.Candidate, bool) {
+// findRedirect returns the zero value and false if the session with id has no current redirect.
+func (t *redirectTable) findRedirect(id wire.SessionID) (redirect, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.redirects[id].edge, time.Now().Before(t.redirects[id].expiryTime)
+	if value := t.redirects[id]; time.Now().Before(value.expiryTime) {
+		return value, true
+	}
+	return redirect{}, false
 }
 
-// storeRedirect adds nothing to a table with maxCount current elements.
-func (t *redirectTable) storeRedirect(id wire.SessionID, value redirect, maxCount int) {
-	if _, isKnown := t.findEdge(id); isKnown || len(t.listSessions()) < maxCount {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
+// addRedirect returns false if the edge of value has no room for it beside the recent moves, which its status may not show yet.
+// It stores nothing in a table with maxCount current elements.
+func (t *redirectTable) addRedirect(id wire.SessionID, value redirect, status *Status, maxCount int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	moveCount, wireRate := 1, value.wireRate
+	for otherID, other := range t.redirects {
+		if !value.moveTime.Before(other.expiryTime) {
+			delete(t.redirects, otherID)
+		} else if otherID != id && other.edge.ID == value.edge.ID && value.moveTime.Sub(other.moveTime) < moveReportDelay {
+			moveCount, wireRate = moveCount+1, wireRate+other.wireRate
+		}
+	}
+	if status.IsFull || status.FreeSlotCount > 0 && (moveCount > status.FreeSlotCount || wireRate > status.FreeFloor) {
+		return false
+	}
+	if _, isKnown := t.redirects[id]; isKnown || len(t.redirects) < maxCount {
+		t.redirects[id] = value
+	}
+	return true
+}
+
+func (t *redirectTable) extendRedirect(id wire.SessionID, expiryTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if value, isKnown := t.redirects[id]; isKnown {
+		value.expiryTime = expiryTime
 		t.redirects[id] = value
 	}
 }
@@ -55,8 +96,13 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 }
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
-// Only a playlist begins a move, so that no segment waits for a search that fails.
-func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, isPlaylist bool) bool {
+// A segment can begin a move too, because a player never reloads a playlist that has ended.
+func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, file *hlsformat.File) bool {
+	// Chromium's own player fails at a redirected segment. It keeps its slot for those that its earlier playlists have listed.
+	isChromium := hlsformat.ClassifyPlayer(request.Header).NeedsNewEntry
+	if isChromium && file.Playlist == "" {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), redirectTimeout)
 	defer cancel()
 	r, err := h.parseManifestRequest(request.WithContext(ctx))
@@ -64,27 +110,59 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 		return false
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
-	r.route.Primary = r.self
-	edge, isFound := h.redirects.findEdge(r.ticket.Session)
-	if !isFound && !isPlaylist {
+	s := h.sessions.getSession(newSessionKey(&r.ticket))
+	target, isFound := h.redirects.findRedirect(r.ticket.Session)
+	if timeoutTime := h.redirects.timeoutTime.Load(); !isFound && file.Playlist == "" && s != nil && s.hasSlot() && timeoutTime != nil && time.Since(*timeoutTime) < segmentSearchInterval {
 		return false
 	}
-	if !isFound || h.peers.waitForStatus(ctx, edge.ID, time.Time{}).Reason != wire.ReasonJoin {
-		edge, isFound = h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{})
-		// A refusal would stop the player.
-		if !isFound || edge.HTTPSHost == "" || h.peers.waitForStatus(ctx, edge.ID, time.Time{}).IsFull || ctx.Err() != nil {
+	if s != nil && r.newest != nil && !isFound {
+		target.wireRate = getWireRate(r.newest, hlsformat.ClampRenditionIndex(r.newest, s.getSegmentIndex()))
+	}
+	target.expiryTime = time.Now().Add(idleSegmentCount * r.getTargetDuration())
+	if !isFound || h.peers.waitForStatus(ctx, target.edge.ID, time.Time{}).Reason != wire.ReasonJoin {
+		if !h.chooseRedirectEdge(r, &target) {
 			return false
 		}
-		h.metrics.moves.WithLabelValues(wire.ReasonLeave.String()).Inc()
 	}
-	h.redirects.storeRedirect(r.ticket.Session, redirect{edge, time.Now().Add(idleSegmentCount * r.getTargetDuration())}, h.options.Ledger.GetLoad().MaxViewers)
-	h.sessions.releaseSession(newSessionKey(&r.ticket))
+	h.redirects.extendRedirect(r.ticket.Session, target.expiryTime)
+	if !isChromium {
+		h.sessions.releaseSession(newSessionKey(&r.ticket))
+	}
 	query := request.URL.Query()
 	moveCount, _ := strconv.Atoi(query.Get(moveCountParameter)) // 0 if it is absent
 	query.Set(moveCountParameter, strconv.Itoa(moveCount+1))
+	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Stream) || target.moveTime.After(target.firstMoveTime)) {
+		query.Set(startedParameter, "1")
+	}
 	writer.Header().Set("Cache-Control", "private, max-age=86400")
-	http.Redirect(writer, request, "https://"+edge.HTTPSHost+request.URL.EscapedPath()+"?"+query.Encode(), http.StatusMovedPermanently)
+	http.Redirect(writer, request, "https://"+target.edge.HTTPSHost+request.URL.EscapedPath()+"?"+query.Encode(), http.StatusMovedPermanently)
 	return true
+}
+
+// chooseRedirectEdge gives target another edge, and stores it. Without one that has room, it reports whether the previous edge of target still answers.
+func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool {
+	r.route.Primary = r.self
+	if edge, isFound := h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{}); isFound && edge.HTTPSHost != "" {
+		status, next := h.peers.waitForStatus(r.Context(), edge.ID, time.Time{}), *target
+		next.edge, next.moveTime = edge, time.Now()
+		next.firstMoveTime = cmp.Or(next.firstMoveTime, next.moveTime)
+		// A refusal would stop the player.
+		if r.Context().Err() == nil && h.redirects.addRedirect(r.ticket.Session, next, &status.Status, h.options.Ledger.GetLoad().MaxViewers) {
+			h.metrics.moves.WithLabelValues(wire.ReasonLeave.String()).Inc()
+			*target = next
+			return true
+		}
+	}
+	if errors.Is(r.Context().Err(), context.DeadlineExceeded) {
+		h.redirects.timeoutTime.Store(new(time.Now()))
+	}
+	return target.edge.ID != 0 && h.peers.waitForStatus(r.Context(), target.edge.ID, time.Time{}).Reason == wire.ReasonLeave && !r.URL.Query().Has(moveCountParameter)
+}
+
+func (s *session) getSegmentIndex() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.segmentIndex
 }
 
 // CountPinnedViewers returns the number of players without failover that still send their requests to this edge.

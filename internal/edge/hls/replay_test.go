@@ -334,3 +334,43 @@ func TestPullOfARenamedTrackOutlastsTheReplayWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayOfChromiumFollowsTheClockWhileTheLiveStreamIsLateOrHasEnded(t *testing.T) {
+	for _, hasEnd := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(12, media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket, target := edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=24s", 0, chromiumFields...))
+			edge.expectStatus(ticket, "0/1.ts", http.StatusOK)
+			if hasEnd {
+				appendStream(source, media.ContainerMPEGTS, 1)
+			}
+			startTime := time.Now()
+			for _, expected := range []string{"", " 5.ts", " 5.ts 6.ts"} {
+				expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, target, chromiumFields...), ""), "MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 4.ts"+expected)
+			}
+			if duration := time.Since(startTime); duration > 2*feedtest.SegmentDuration {
+				t.Errorf("hasEnd %t: two further entries took %s", hasEnd, duration)
+			}
+		})
+	}
+}
+
+func TestReplayOfAPinnedPlayerOnTheCDNKeepsItsEntriesDuringAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newTestSource(40, media.ContainerMPEGTS))
+		edge.isDraining.Store(true)
+		pullPath := findPullPath(edge.getPlacedPlaylist("replay=70s", 0, "User-Agent", "libmpv"))
+		edge.isDraining.Store(false)
+		for _, expectedLastName := range []string{"8.ts", "18.ts", "40.ts"} {
+			response := edge.sendPull(pullPath)
+			if response.Code == http.StatusFound {
+				response = edge.sendPull(pullPath[:strings.LastIndex(pullPath, "/")+1] + response.Header().Get("Location"))
+			}
+			if text := response.Body.String(); !strings.Contains(text, "\n6.ts\n") || !strings.HasSuffix(text, "\n"+expectedLastName+"\n") {
+				t.Errorf("expected the entries from 6.ts to %s, got\n%s", expectedLastName, text)
+			}
+			time.Sleep(20 * time.Second)
+		}
+	})
+}

@@ -43,6 +43,13 @@ func (t *sessionTable) findSession(key sessionKey, now time.Time) *session {
 	return nil
 }
 
+// getSession returns the session of key, which can be idle or evicted, or nil.
+func (t *sessionTable) getSession(key sessionKey) *session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.sessions[key]
+}
+
 // admitSession admits the evicted or idle session of key again, or else created. It returns
 // nil if the edge is full. Concurrent requests with one ticket are admitted once.
 func (t *sessionTable) admitSession(key sessionKey, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
@@ -118,10 +125,7 @@ func (h *Handler) IsAdmitted(ticketText string) bool {
 	if err != nil {
 		return false
 	}
-	t := &h.sessions
-	t.mutex.RLock()
-	s := t.sessions[newSessionKey(&ticket)]
-	t.mutex.RUnlock()
+	s := h.sessions.getSession(newSessionKey(&ticket))
 	if s == nil {
 		return false
 	}

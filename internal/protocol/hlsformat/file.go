@@ -69,6 +69,8 @@ type File struct {
 	LiveDiscontinuity uint32
 	// Epoch, unless 0, is the Unix time at which that player would have played media time 0. Its playlist is a live window around its playhead.
 	Epoch int64
+	// JoinTime, unless 0, is the Unix time of the join of a player that needs that window only to start.
+	JoinTime int64
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -88,7 +90,7 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
 		file.Playlist, file.HasStart = ReplayPlaylist, true
-		_, _ = fmt.Sscanf(rest, "%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch) // After an invalid number the names differ.
+		_, _ = fmt.Sscanf(rest, "%d-%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch, &file.JoinTime) // After an invalid number the names differ.
 		return file, name == file.formatReplayName()
 	}
 	name, file.IsInit = strings.CutPrefix(name, initPrefix)
@@ -191,8 +193,15 @@ func (f *File) formatReplayName() string {
 	case !f.HasStart:
 		return string(ReplayPlaylist)
 	case f.Epoch == 0:
-		return fmt.Sprintf("%s%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity)
-	default:
+		return f.FormatSharedReplayName()
+	case f.JoinTime == 0:
 		return fmt.Sprintf("%s%d-%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity, f.Epoch)
+	default:
+		return fmt.Sprintf("%s%d-%d-%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity, f.Epoch, f.JoinTime)
 	}
+}
+
+// FormatSharedReplayName returns the name of the replay playlist without Epoch and JoinTime.
+func (f *File) FormatSharedReplayName() string {
+	return fmt.Sprintf("%s%d-%d.m3u8", replayPrefix, f.Number, f.LiveDiscontinuity)
 }

@@ -79,6 +79,9 @@ func (m *Multivariant) SetPlayer(player Player) {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition
 		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()
+		if !player.NeedsNewEntry {
+			m.replayFile.JoinTime = time.Now().Unix()
+		}
 	}
 	if !player.CanFailOver && len(m.Edges) > 0 {
 		m.Edges, m.OverflowURL = m.Edges[:1], ""

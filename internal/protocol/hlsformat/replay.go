@@ -31,10 +31,11 @@ func (p *MediaPlaylist) SetReplayEntries(history []*media.Entry, startIndex int)
 }
 
 // ClipToStart makes a player that ignores EXT-X-START begin at position, and reports whether it also needs ClipToPlayhead.
-// Such a player begins at the first entry of a playlist that has ended.
-func (p *MediaPlaylist) ClipToStart(position time.Duration) (isLive bool) {
+// Such a player begins at the first entry of a playlist that has ended, but one that ends after liveEnd, the live point of its join, stays live for it.
+func (p *MediaPlaylist) ClipToStart(position, liveEnd time.Duration) (isLive bool) {
 	p.Entries = p.Entries[FindPosition(p.Entries, position):]
-	return !p.hasEnded && !p.Entries[len(p.Entries)-1].IsEnd
+	last := p.Entries[len(p.Entries)-1]
+	return !p.hasEnded && !last.IsEnd || last.GetEnd() > liveEnd
 }
 
 // ClipToPlayhead lists count entries from the one at playhead, and none later. Chromium skips to the last

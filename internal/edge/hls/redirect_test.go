@@ -1,0 +1,82 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+var ffmpegFields = []string{"User-Agent", "Lavf/59", "Origin", ""}
+
+func startEdgeWithPeer(t *testing.T, peerCapacity float64) *testEdge {
+	source := newTestSource(12, media.ContainerMPEGTS)
+	edge := startTestEdge(t, source, ampleCapacity)
+	edge.peer = startEdgeWithID(t, source, peerCapacity, backupID)
+	return edge
+}
+
+func TestRedirectedReplayContinuesAfterItsFirstEntries(t *testing.T) {
+	for hasStarted, expectedLastName := range map[bool]string{false: "3.ts", true: "12.ts"} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, ampleCapacity)
+			ticket := edge.issueTicket()
+			if hasStarted {
+				edge.expectStatus(ticket, "0/5.ts", http.StatusOK, ffmpegFields...)
+			}
+			edge.isDraining.Store(true)
+			response := edge.expectStatus(ticket, "0/replay.m3u8?replay=24s", http.StatusMovedPermanently, ffmpegFields...)
+			_, target, _ := strings.Cut(response.Header().Get("Location"), ticket+"/")
+			if text := edge.peer.getText(ticket, target, ffmpegFields...); !strings.HasSuffix(text, "\n"+expectedLastName+"\n") {
+				t.Errorf("hasStarted %t: expected %s as the last entry, got\n%s", hasStarted, expectedLastName, text)
+			}
+		})
+	}
+}
+
+func TestLeavingEdgeRedirectsSegmentsExceptThoseOfChromium(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		ffmpegTicket, chromiumTicket := edge.issueTicket(), edge.issueTicket()
+		edge.expectStatus(ffmpegTicket, "0/11.ts", http.StatusOK, ffmpegFields...)
+		edge.expectStatus(chromiumTicket, "0/11.ts", http.StatusOK, chromiumFields...)
+		edge.isDraining.Store(true)
+		edge.expectStatus(ffmpegTicket, "0/12.ts", http.StatusMovedPermanently, ffmpegFields...)
+		edge.expectStatus(chromiumTicket, "0/live.m3u8", http.StatusMovedPermanently, chromiumFields...)
+		edge.expectStatus(chromiumTicket, "0/12.ts", http.StatusOK, chromiumFields...)
+	})
+}
+
+func TestLeavingEdgeRedirectsNoMorePlayersThanFit(t *testing.T) {
+	for _, peerCapacity := range []float64{ampleCapacity, 5e6} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, peerCapacity)
+			for range 5 {
+				edge.peer.getNewViewerText("0/live.m3u8")
+			}
+			tickets := make([]string, testMaxViewers)
+			for index := range tickets {
+				tickets[index] = edge.issueTicket()
+				edge.expectStatus(tickets[index], "0/12.ts", http.StatusOK, ffmpegFields...)
+			}
+			// A newer ticket would count as a join, whose rate has its own limit.
+			time.Sleep(3 * time.Second)
+			edge.isDraining.Store(true)
+			var redirectedTickets []string
+			for _, ticket := range tickets {
+				if status := edge.sendRequest(ticket, "0/live.m3u8", ffmpegFields...).Code; status != http.StatusOK {
+					redirectedTickets = append(redirectedTickets, ticket)
+				}
+			}
+			if len(redirectedTickets) < 20 {
+				t.Errorf("peerCapacity %g: %d players were redirected, expected at least 20", peerCapacity, len(redirectedTickets))
+			}
+			for _, ticket := range redirectedTickets {
+				edge.peer.expectStatus(ticket, "0/live.m3u8", http.StatusOK, ffmpegFields...)
+			}
+		})
+	}
+}
