@@ -301,7 +301,7 @@ func (l *Ledger) GetLoad() Load {
 func (l *Ledger) GetExcess() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return 1 - min(1, l.load.Capacity/l.load.Floor, float64(l.load.MaxViewers)/float64(l.load.ViewerCount))
+	return 1 - min(1, l.getSessionCapacity()/l.load.Floor, float64(l.load.MaxViewers)/float64(l.load.ViewerCount))
 }
 
 // accountSession adds s to the totals if sign is 1, and removes it if sign is -1.

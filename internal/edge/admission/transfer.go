@@ -51,14 +51,28 @@ func (l *Ledger) getUnreservedRate() float64 {
 
 // computeFloorCapacity returns the part of capacity that admission may reserve as floors.
 func (l *Ledger) computeFloorCapacity(capacity float64) float64 {
-	return floorFraction * (capacity - min(l.transfers.maxLivePullRate, maxPullReserveFraction*capacity))
+	return floorFraction * (capacity - l.computePullReserve(capacity))
+}
+
+func (l *Ledger) computePullReserve(capacity float64) float64 {
+	return min(l.transfers.maxLivePullRate, maxPullReserveFraction*capacity)
+}
+
+// getLivePullLimit returns at least the reserve, which the floors can enter after admission if they grow or the capacity falls.
+func (l *Ledger) getLivePullLimit() float64 {
+	return max(l.getUnreservedRate(), l.computePullReserve(l.load.Capacity))
+}
+
+// getSessionCapacity returns the capacity without the part of the reserve that live pulls use.
+func (l *Ledger) getSessionCapacity() float64 {
+	return l.load.Capacity - min(l.transfers.livePullRate, l.computePullReserve(l.load.Capacity))
 }
 
 func (l *Ledger) advanceTransfers(interval time.Duration) {
 	t, seconds := &l.transfers, interval.Seconds()
 	replayRate := max(replayPullFraction*l.getUnreservedRate(), grantFraction*l.load.Capacity-l.load.Demand-t.livePullRate)
 	t.totalBits = max(t.totalBits-l.getUnreservedRate()*seconds, 0)
-	t.livePullBits = max(t.livePullBits-l.getUnreservedRate()*seconds, 0)
+	t.livePullBits = max(t.livePullBits-l.getLivePullLimit()*seconds, 0)
 	t.replayPullBits = max(t.replayPullBits-replayRate*seconds, 0)
 	t.livePullRate *= math.Exp(-seconds / livePullAveragingTime.Seconds())
 }
@@ -80,7 +94,7 @@ func (l *Ledger) ReserveTransfer(kind TransferKind, bitCount float64) bool {
 		}
 		t.replayPullBits += bitCount
 	case TransferLivePull:
-		if t.livePullBits >= limit {
+		if t.livePullBits >= l.getLivePullLimit()*maxTransferLead.Seconds() {
 			return false
 		}
 		t.livePullBits += bitCount

@@ -67,3 +67,23 @@ func TestReserveForLivePullsTakesNothingFromAdmittedViewers(t *testing.T) {
 		t.Errorf("%v bit/s are granted without a pull, expected at least 33e6", granted)
 	}
 }
+
+func TestLivePullsAreServedAfterTheFloorsHaveEnteredTheirReserve(t *testing.T) {
+	const loweredCapacity, pullRate, segmentDuration = 30e6, 4e6, 2 * time.Second
+	ledger := NewLedger(40e6, 100)
+	ledger.SetMaxLivePullRate(pullRate)
+	admitViewers(ledger, 100, Request{Floor: 1e6})
+	ledger.SetLimits(loweredCapacity, 100)
+	for index := range 20 {
+		for range segmentDuration / ObservationInterval {
+			ledger.AdvanceTime(ObservationInterval)
+			ledger.Evict(ledger.GetExcess(), wire.RefusalFull)
+		}
+		if !ledger.ReserveTransfer(TransferLivePull, pullRate*segmentDuration.Seconds()) {
+			t.Fatalf("pull %d was refused", index)
+		}
+	}
+	if floor := ledger.GetLoad().Floor; floor > loweredCapacity-pullRate || floor < loweredCapacity-pullRate-1e6 {
+		t.Errorf("the floors are %v bit/s, expected within one viewer below %v", floor, loweredCapacity-pullRate)
+	}
+}
