@@ -82,6 +82,8 @@ type CapacityEstimator struct {
 	provisionalCutCount                 int
 	wasLossy, wasSaturated, isConfirmed bool
 	wasCutForLoss                       bool
+	// hasDisputedRise is set while a queue stands that rose during a dispute, which can outlast the viewers' reports of the rise.
+	hasDisputedRise bool
 	// hadFewPrefixes and undoneCutCount are those of the observation that caused the latest cut.
 	hadFewPrefixes bool
 	undoneCutCount int
@@ -132,7 +134,9 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	isObserved := observation.ViewerCount >= minObservedViewers ||
 		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
 	isLossy := delivered < (1-maxViewerLinkLoss)*sent || e.fraction < 1 && delivered < (1-maxUnexplainedLoss)*sent
-	hasSignal := (isLossy || e.hasCongestedMajority(observation)) && !observation.isDisputed
+	hasMajority := e.hasCongestedMajority(observation)
+	e.hasDisputedRise = hasMajority && (e.hasDisputedRise || observation.isDisputed)
+	hasSignal := (isLossy || hasMajority) && !observation.isDisputed
 	// Flows that back off from heavy loss send less, but still fill the uplink.
 	isSending := e.isNearPeak(e.sentRates) || isLossy && e.isNearPeak(e.deliveredRates)
 	if isObserved && hasSignal && isSending {
@@ -164,7 +168,7 @@ func (e *CapacityEstimator) isNearPeak(rates []float64) bool {
 
 func (e *CapacityEstimator) hasCongestedMajority(observation Observation) bool {
 	count := observation.CongestedCount
-	if e.fraction < 1 {
+	if e.fraction < 1 || e.hasDisputedRise {
 		// An uplink queue that has stayed full shows no rise any more.
 		count = max(count, observation.QueuedCount)
 	}
@@ -222,7 +226,7 @@ func (e *CapacityEstimator) lowerEstimate(isLossy bool) {
 		e.fraction = e.fractionBeforeCuts
 	}
 	e.fraction = max(e.fraction, minFraction)
-	e.cutRate, e.observationsSinceCut, e.wasCutForLoss = rate, 0, isLossy
+	e.cutRate, e.observationsSinceCut, e.wasCutForLoss, e.hasDisputedRise = rate, 0, isLossy, false
 }
 
 func areSimilar(rate, otherRate float64) bool {

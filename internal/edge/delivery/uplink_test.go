@@ -221,3 +221,21 @@ func TestPausesWithLossLeaveTheCapacityOfAHealthyUplink(t *testing.T) {
 	testutil.RequireSuccess(t, checkPausesWithLoss(t, 60, uint64(*uplinkSeedCount)))
 	testutil.ExpectFailure(t, "host-pauses-cut-capacity", func() error { return checkPausesWithLoss(t, 1, 100) })
 }
+
+func TestEdgeWithManyPrefixesFindsASlightlyNarrowUplink(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		s := newSimulation(t, 185e6, 100, fullLadder[:3]...)
+		s.random, s.prefixCount = random, 60
+		viewers, uplink := s.addViewers(60, 4*time.Second, broadbandLinks), newDropTailQueue(136e6, 50*time.Millisecond)
+		s.runUntil(10 * time.Second)
+		for _, viewer := range viewers {
+			viewer.sharedLink = uplink
+		}
+		requireAtLeast(t, "cuts within 6 s", len(s.recordCuts(16*time.Second)), 1)
+		result := s.measurePlayback(26*time.Second, viewers...)
+		requireAtMost(t, "stall ratio", result.stallRatio, 0)
+		requireAtMost(t, "overhead ratio", result.overheadRatio, 0.15)
+	}, 1, 2, 3)
+}
