@@ -74,7 +74,9 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
-		s.waitAtGate(request)
+		if !s.waitAtGate(writer, request) {
+			return
+		}
 		if request.Context().Err() != nil {
 			panic(http.ErrAbortHandler) // The viewer has left meanwhile. Returning would send status 200.
 		}
@@ -87,17 +89,19 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	})
 }
 
-// waitAtGate closes the connection of a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.
-func (s *httpsService) waitAtGate(request *http.Request) {
+// waitAtGate returns false after it has refused a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.
+func (s *httpsService) waitAtGate(writer http.ResponseWriter, request *http.Request) bool {
 	ticket, file, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
 	if s.env.ViewerGate.IsClosed.Load() && file != hlsformat.SteeringFileName && !s.handler.IsAdmitted(ticket) {
-		panic(http.ErrAbortHandler)
+		s.handler.RefuseRequest(writer, request)
+		return false
 	}
 	s.shared.QueuedRequestCount.Add(1)
 	defer s.shared.QueuedRequestCount.Add(-1)
 	if s.env.ViewerGate.Wait() {
 		s.hasDelayedRequest.Store(true)
 	}
+	return true
 }
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.

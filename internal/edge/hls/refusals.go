@@ -2,6 +2,7 @@ package hls
 
 import (
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -10,6 +11,12 @@ import (
 
 // refusalLifetime outlasts the Retry-After of a refusal, so that a player which keeps asking stays listed.
 const refusalLifetime = 2*minRetryAfter + overdueMargin
+
+// RefuseRequest answers that the edge is full, and closes the connection, so that a retry costs no CPU time.
+func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Connection", "close")
+	h.writeError(writer, request, errFull)
+}
 
 // recordRefusal remembers that the edge had no slot for the session with id. The caller holds t.mutex.
 func (t *sessionTable) recordRefusal(id wire.SessionID, now time.Time) {
