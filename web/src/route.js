@@ -223,7 +223,7 @@ export class EdgeRoute {
       signal.throwIfAborted();
       if (!reply) {
         this.#leaveEdge(edge, "unreachable", "the edge does not answer");
-      } else if (reply.status === 503) {
+      } else if (reply.status === 503 && !reply.headers.has("Spillway-Move")) {
         await waitForRetry(drawBackoffMs(0), signal);
       } else if (reply.status === 400 && url.includes("_HLS_msn")) {
         // This edge is further behind than a blocking reload may ask.

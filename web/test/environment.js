@@ -23,7 +23,7 @@ function sleep(delayMs, signal) {
 
 /** Deployment has the steering nodes s1 to s3, the edges e1 to e4, and a channel that has 100 segments at time 0. */
 class Deployment {
-  /** Maps a host to "hung", "dead" or an HTTP status. */
+  /** Maps a host to "hung", "dead", "isolated" or an HTTP status. */
   faults = {};
   /** The sequence number after which the encoder has stopped, and whether it has ended its stream. */
   lastSequence = Infinity;
@@ -67,6 +67,8 @@ class Deployment {
       await sleep(Infinity, signal);
     } else if (fault === "dead") {
       throw new TypeError("connection refused");
+    } else if (fault === "isolated") {
+      return new Response("", { status: 503, headers: { "Spillway-Move": "1" } });
     } else if (fault || credential !== this.validToken) {
       return new Response("", { status: fault ?? 403, headers: { "Retry-After": "2" } });
     }

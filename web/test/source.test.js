@@ -28,6 +28,7 @@ async function openSource(t, options, missingByteCount) {
 for (const [name, faults, expectedEdge, expectedJoinCount] of [
   ["a dead edge", { e1: "dead" }, "e2", 1],
   ["a hung edge", { e1: "hung" }, "e2", 1],
+  ["an edge without shields", { e1: "isolated" }, "e2", 1],
   ["a full edge", { e1: 429 }, "e2", 1],
   ["a silent region", { e1: "hung", e2: "hung", s1: "hung", s2: "hung" }, "e3", 4],
 ]) {

@@ -236,7 +236,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
-	segment, err := h.options.Timeline.GetSegment(ctx, entry, location.SegmentIndex, priority)
+	segment, err := h.getSegment(ctx, r, entry, location.SegmentIndex, priority)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,39 @@
+package hls
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// departureCheckInterval exceeds a fetch from a working shield, so a draining edge still answers its last requests.
+const departureCheckInterval = time.Second
+
+// errFetchPending is not a 429. hls.js may have changed its pathway since the request, and would then avoid the new one for 5 minutes.
+// After a 503 it repeats the request on its current pathway.
+var errFetchPending = &statusError{http.StatusServiceUnavailable, "leaving", "the edge is draining or behind its peers, and lacks the segment"}
+
+// getSegment is Timeline.GetSegment, except that a script player stops waiting once the edge is leaving. The fetch itself continues.
+func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.Entry, segmentIndex int, priority feed.Priority) ([]byte, error) {
+	if r.session == nil || !viewerhttp.IsFromScript(r.Request) {
+		return h.options.Timeline.GetSegment(ctx, entry, segmentIndex, priority)
+	}
+	for {
+		intervalContext, cancel := context.WithTimeout(ctx, departureCheckInterval)
+		segment, err := h.options.Timeline.GetSegment(intervalContext, entry, segmentIndex, priority)
+		isPending := errors.Is(err, context.DeadlineExceeded) && intervalContext.Err() != nil
+		cancel()
+		if isPending && h.options.Edge.ShouldViewersMove() {
+			r.writer.Header().Set(HeaderMove, "1")
+			return nil, errFetchPending
+		}
+		if !isPending || ctx.Err() != nil {
+			return segment, err
+		}
+	}
+}
