@@ -29,7 +29,7 @@ func TestRehearsalWithALowerLadderThanTheChannelIsInvalid(t *testing.T) {
 	testutil.SkipIfShort(t)
 	w := newWorkspace(t)
 	testutil.RequireSuccess(t, os.WriteFile(w.getPath("small.yaml"), []byte(smallRehearsal), 0o600))
-	output, exitCode := w.runCommand(append(w.startTwoRegions("--renditions", "800kbps,1Mbps"), "small.yaml")...)
+	output, exitCode := w.runCommand(append(w.startTwoRegions("--renditions", "2Mbps,2500kbps"), "small.yaml")...)
 	if exitCode == 0 || !strings.Contains(output, "renditions must be those of the channel") {
 		t.Errorf("got the exit code %d, expected an invalid run that names the renditions:\n%s", exitCode, output)
 	}
