@@ -4,5 +4,7 @@
 - **Symptom.** After a SIGSTOP of 8 s on busy cores, the standby went on air, and renditions had gaps although no upload had failed.
 - **Cause.** A pause was detected only once the standby had sent two segments. And the 1 s of grace could pass while complete uploads of the encoder on air still waited for the channel's mutex behind slow syncs. Replaying 30 recorded channels showed both.
 - **Fix.** A timer runs until the encoder is overdue, so its lateness shows any pause. A takeover waits for blocked uploads, for at most 10 s.
+- **First attempt.** With only those changes, an encoder that had restarted during the pause lost its whole backlog if the old process's last segment was read after it. A takeover now orders a backlog by when its segments were due (`TestEncoderThatRestartsDuringAPauseKeepsItsBacklog`).
+- **Remaining.** If that backlog is itself out of order, it forms several runs, and only the newest goes on air (`encoder-restart-in-pause`).
 - **Cost.** An overloaded publisher takes over up to 10 s later.
 - **Test.** `TestPauseBeforeAStandbysSecondSegmentCausesNoTakeover`, `TestTakeoverWaitsForBlockedUploads`.

@@ -68,3 +68,17 @@ func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
 		})
 	})
 }
+
+func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
+	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
+		uploads := scheduleRestartInPause(t)
+		slices.Reverse(uploads)
+		source.pushUploads(uploads)
+		testutil.ExpectFailure(t, "encoder-restart-in-pause", func() error {
+			if labels := source.formatLabels("v"); !strings.Contains(labels, "p7 |q0 q1 q2 q3") {
+				return fmt.Errorf("track v is %q, expected p7 and q0 to q3 in it", labels)
+			}
+			return nil
+		})
+	})
+}

@@ -231,3 +231,22 @@ func TestTakeoverNearASpliceLosesNoTrailingAudio(t *testing.T) {
 		}
 	}
 }
+
+// scheduleRestartInPause returns a backlog in which an encoder's last segment, p7, follows four segments of its next process.
+func scheduleRestartInPause(t *testing.T) []timedUpload {
+	const pauseOffset, resumeOffset = 120 * tick, 220 * tick
+	uploads := append(scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", delay: 150 * tick}), scheduleBroadcast(t, cutPeriod("p", 0, 128), testTrack{name: "v"})...)
+	for index, next := range uploads {
+		if next.offset > pauseOffset {
+			uploads[index].offset = max(next.offset, resumeOffset)
+		}
+	}
+	return append(uploads, timedUpload{offset: pauseOffset, path: "pause"})
+}
+
+func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
+	runScheduled(t, "in order", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleRestartInPause(t))
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
+	})
+}

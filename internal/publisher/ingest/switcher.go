@@ -425,7 +425,7 @@ func (s *switcher) takeOver(now time.Time) {
 		isOutdated := len(runs) == 0 || held.run.arrivalTime.Before(slices.MaxFunc(runs, compareArrivals).arrivalTime.Add(-reorderWindow))
 		return held.run != candidate.run && (isOutdated || s.catalog.findMultivariant(held.track) != playlist)
 	})
-	first := held[slices.IndexFunc(held, func(held heldSegment) bool { return held.run == candidate.run && !held.arrivalTime.Before(s.leadTime) })]
+	first := held[slices.IndexFunc(held, func(held heldSegment) bool { return held.run == candidate.run && s.followsLead(held) })]
 	isBackup := candidate.run.creationTime.Before(s.leadTime)
 	if isBackup {
 		s.takeoverCount++
@@ -456,6 +456,17 @@ func (s *switcher) takeOver(now time.Time) {
 			s.passSegment(now, segment)
 		}
 	}
+}
+
+// followsLead reports whether held was sent after the last segment on air. The backlog of a pause
+// arrives in any order, so in it each segment counts as sent when it was due by its encoder's pace.
+func (s *switcher) followsLead(held heldSegment) bool {
+	if !held.arrivalTime.Before(s.leadTime) {
+		return true
+	}
+	slots, age := s.assembler.aligner.slots, time.Duration(held.run.sequence-held.listing.sequence)*held.part.duration
+	isBacklog := len(slots) > 0 && !held.arrivalTime.Before(s.resumeTime) && s.leadTime.Sub(s.resumeTime) <= reorderWindow
+	return isBacklog && held.run.arrivalTime.Add(-age).After(slots[len(slots)-1].dueTime)
 }
 
 // outlastsStartOf reports whether s has media from the start of first on. Across a splice, only their playlists relate them.
