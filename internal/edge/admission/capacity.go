@@ -135,7 +135,7 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
 	isLossy := delivered < (1-maxViewerLinkLoss)*sent || e.fraction < 1 && delivered < (1-maxUnexplainedLoss)*sent
 	hasMajority := e.hasCongestedMajority(observation)
-	e.hasDisputedRise = hasMajority && (e.hasDisputedRise || observation.isDisputed)
+	e.updateDisputedRise(hasMajority, observation.isDisputed)
 	hasSignal := (isLossy || hasMajority) && !observation.isDisputed
 	// Flows that back off from heavy loss send less, but still fill the uplink.
 	isSending := e.isNearPeak(e.sentRates) || isLossy && e.isNearPeak(e.deliveredRates)
@@ -160,6 +160,10 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 		e.raiseEstimate()
 	}
 	e.wasLossy = isLossy
+}
+
+func (e *CapacityEstimator) updateDisputedRise(hasMajority, isDisputed bool) {
+	e.hasDisputedRise = hasMajority && (e.hasDisputedRise || isDisputed)
 }
 
 func (e *CapacityEstimator) isNearPeak(rates []float64) bool {
