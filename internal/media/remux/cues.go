@@ -2,10 +2,14 @@ package remux
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/abema/go-mp4"
 )
 
 var timestampMapLine = regexp.MustCompile(`X-TIMESTAMP-MAP=.*\n`)
@@ -19,6 +23,30 @@ func (t *Text) WithHeader(header []byte, delay time.Duration) *Text {
 		converted.Cues = append(converted.Cues, Cue{cue.Start + delay, cue.End + delay, cue.FormatPayload(cue.Offset - shift), cue.Offset - shift + delay})
 	}
 	return converted
+}
+
+// DelayFMP4Cues returns a copy of the fragments in body whose WebVTT cues are later by delay. TTML, whose documents state their own times, is unchanged.
+func DelayFMP4Cues(initSection, body []byte, delay time.Duration) ([]byte, error) {
+	codecs, timeScale := readTextFormat(initSection)
+	if codecs != "wvtt" {
+		return body, nil
+	}
+	delayed := bytes.Clone(body)
+	for _, box := range extractBoxes(body, "moof/traf/tfdt") {
+		if payload, ok := box.Payload.(*mp4.Tfdt); ok {
+			decodeTime := uint64(max(0, int64(payload.GetBaseMediaDecodeTime())+convertToTicks(delay, timeScale)))
+			// The time follows the flags, and has 4 bytes in version 0 and 8 in version 1.
+			switch field := delayed[box.Info.Offset+box.Info.HeaderSize+4:]; {
+			case payload.GetVersion() == 1:
+				binary.BigEndian.PutUint64(field, decodeTime)
+			case payload.GetVersion() == 0 && decodeTime <= math.MaxUint32:
+				binary.BigEndian.PutUint32(field, uint32(decodeTime))
+			default:
+				return nil, fmt.Errorf("decode time %d of a subtitle fragment does not fit a tfdt box of version %d", decodeTime, payload.GetVersion())
+			}
+		}
+	}
+	return delayed, nil
 }
 
 // ReplaceTimestampMap returns a WebVTT header whose cue time 0 is the media time origin.

@@ -101,10 +101,9 @@ func parseWebVTTTime(text string) time.Duration {
 	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond)
 }
 
-// ParseFMP4Text reads a segment of WebVTT or TTML in fMP4. The result is nil if initSection describes other media.
-func ParseFMP4Text(initSection, body []byte) (*Text, error) {
+// readTextFormat returns empty codecs unless initSection describes WebVTT or TTML.
+func readTextFormat(initSection []byte) (codecs string, timeScale int64) {
 	var handlers []string
-	var timeScale int64
 	for _, box := range extractBoxes(initSection, "moov/trak/mdia/hdlr", "moov/trak/mdia/mdhd") {
 		switch payload := box.Payload.(type) {
 		case *mp4.Hdlr:
@@ -113,8 +112,13 @@ func ParseFMP4Text(initSection, body []byte) (*Text, error) {
 			timeScale = int64(payload.Timescale)
 		}
 	}
-	codecs, isText := map[string]string{"text": "wvtt", "subt": "stpp.ttml.im1t"}[strings.Join(handlers, ",")]
-	if !isText {
+	return map[string]string{"text": "wvtt", "subt": "stpp.ttml.im1t"}[strings.Join(handlers, ",")], timeScale
+}
+
+// ParseFMP4Text reads a segment of WebVTT or TTML in fMP4. The result is nil if initSection describes other media.
+func ParseFMP4Text(initSection, body []byte) (*Text, error) {
+	codecs, timeScale := readTextFormat(initSection)
+	if codecs == "" {
 		return nil, nil
 	}
 	if timeScale == 0 {

@@ -123,10 +123,16 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	if slices.ContainsFunc(track.Files, func(file client.File) bool { return len(file.Keys) > 0 }) {
 		return errors.New("the subtitle track is encrypted, so it cannot be written")
 	}
-	text := &remux.Text{Header: track.Data[:track.InitLength], Cues: []remux.Cue{{Payload: string(track.Data[track.InitLength:])}}}
+	text := &remux.Text{Header: track.Data[:track.InitLength]}
 	if track.Container == client.ContainerWebVTT {
 		text = remux.ParseWebVTT(track.Data, 0)
 		text = text.WithHeader(r.chooseHeader(text), r.cueDelay)
+	} else {
+		fragments, err := remux.DelayFMP4Cues(text.Header, track.Data[track.InitLength:], r.cueDelay)
+		if err != nil {
+			return err
+		}
+		text.Cues = []remux.Cue{{Payload: string(fragments)}}
 	}
 	var output string
 	if r.lastText == nil {

@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -140,16 +141,28 @@ func TestAudioThatIsNotMultiplexedFailsTheRecording(t *testing.T) {
 	}
 }
 
-// recordRestart returns the subtitles of three segments of 2 s with the given bytes, each from a new encoder.
-func recordRestart(t *testing.T, data []byte) string {
+// recordRestart returns the subtitles of three segments of 2 s with the given bytes and track, each from a new encoder.
+func recordRestart(t *testing.T, data []byte, track client.Track) string {
 	var output strings.Builder
 	recorder := newRecorder(&Settings{Subtitles: &output})
 	for index := range uint32(3) {
 		segment := client.Segment{Sequence: uint64(index + 1), Data: data, Container: client.ContainerMPEGTS, Discontinuity: index, Duration: 2 * time.Second}
-		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n01:00.500 --> 01:01.000\ngoal")}}
+		segment.Tracks = []client.Track{track}
 		testutil.RequireSuccess(t, recorder.writeSegment(&segment))
 	}
 	return output.String()
+}
+
+// encodeFMP4WebVTT returns the boxes that give the format and the times of WebVTT in fMP4.
+func encodeFMP4WebVTT(startMilliseconds ...int) (initSection, fragments string) {
+	encodeField := func(value int) string { return string(binary.BigEndian.AppendUint32(nil, uint32(value))) }
+	encodeBox := func(contents string) string { return encodeField(4+len(contents)) + contents }
+	zero := encodeField(0)
+	for _, start := range startMilliseconds {
+		fragments += encodeBox("moof" + encodeBox("traf"+encodeBox("tfdt"+encodeField(1<<24)+zero+encodeField(start))))
+	}
+	header, handler := encodeBox("mdhd"+zero+zero+zero+encodeField(1000)+zero+zero), encodeBox("hdlr"+zero+zero+"text"+zero+zero+zero+"\x00")
+	return encodeBox("moov" + encodeBox("trak"+encodeBox("mdia"+header+handler))), fragments
 }
 
 func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
@@ -158,13 +171,21 @@ func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 	}
 	checkTimes := func(data []byte) error {
 		const expected = "MPEGTS:5400000\n\n00:00:00.500 --> 00:00:01.000\ngoal\n\n00:00:02.500 --> 00:00:03.000\ngoal\n\n00:00:04.500 --> 00:00:05.000\ngoal\n\n"
-		if actual := recordRestart(t, data); !strings.HasSuffix(actual, expected) {
+		track := client.Track{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n01:00.500 --> 01:01.000\ngoal")}
+		if actual := recordRestart(t, data, track); !strings.HasSuffix(actual, expected) {
 			return fmt.Errorf("got %q, expected the suffix %q", actual, expected)
 		}
 		return nil
 	}
 	encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -output_ts_offset 60 -muxdelay 0 -f mpegts -")...)
-	testutil.RequireSuccess(t, checkTimes(testutil.RequireValue(encoder.Output())))
+	video := testutil.RequireValue(encoder.Output())
+	testutil.RequireSuccess(t, checkTimes(video))
+	initSection, fragment := encodeFMP4WebVTT(60_000)
+	_, expected := encodeFMP4WebVTT(60_000, 62_000, 64_000)
+	track := client.Track{Kind: client.TrackSubtitles, Container: client.ContainerFMP4, Data: []byte(initSection + fragment), InitLength: len(initSection)}
+	if actual := recordRestart(t, video, track); actual != initSection+expected {
+		t.Errorf("got the fMP4 subtitles %q, expected %q", actual, initSection+expected)
+	}
 	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", func() error { return checkTimes([]byte("ciphertext")) })
 }
 
