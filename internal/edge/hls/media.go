@@ -19,7 +19,7 @@ const (
 	// HLS allows a blocking reload maxSequenceLead entries ahead, for up to waitSegmentCount target durations.
 	maxSequenceLead  = 2
 	waitSegmentCount = 3
-	// maxReloadHold bounds waitForNewEntry for a live playlist.
+	// maxReloadHold bounds waitForNewEntry.
 	maxReloadHold = 5 * time.Minute
 	// Blocking reloads end over a part of the segment interval that is spreadPerUtilization times the edge's utilization.
 	spreadPerUtilization = 1.5
@@ -159,6 +159,7 @@ func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hl
 }
 
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.
+// After an outage it waits briefly for a second entry.
 // After maxReloadHold, or if the edge is leaving, it is sent unchanged, because an error status ends playback.
 func (h *Handler) waitForNewEntry(r *mediaRequest) {
 	newest := r.getNewestEntry()
@@ -167,10 +168,17 @@ func (h *Handler) waitForNewEntry(r *mediaRequest) {
 	if newest.IsEnd || hasShorterAudio || !r.session.hasListed(r.file.Stream, newest.Sequence) {
 		return
 	}
-	for deadline := time.Now().Add(maxReloadHold); time.Now().Before(deadline); {
+	lastSequence := newest.Sequence + 1
+	for deadline, sequence := time.Now().Add(maxReloadHold), lastSequence; sequence <= lastSequence && time.Now().Before(deadline); {
 		ctx, cancel := context.WithTimeout(r.Context(), (waitSegmentCount-1)*newest.TargetDuration)
-		_, err := h.getEntry(ctx, r, newest.Sequence+1)
-		if cancel(); !errors.Is(err, errStreamLate) || h.options.Edge.ShouldViewersMove() || r.file.Playlist == hlsformat.ReplayPlaylist {
+		entry, err := h.getEntry(ctx, r, sequence)
+		switch cancel(); {
+		case err == nil && !entry.IsEnd:
+			sequence++
+		case errors.Is(err, errStreamLate) && sequence == newest.Sequence+1 && !h.options.Edge.ShouldViewersMove():
+			// With a buffer of one entry the player stalls again, and can then return to the start of its playback.
+			lastSequence = newest.Sequence + 2
+		default:
 			return
 		}
 	}

@@ -374,3 +374,17 @@ func TestReplayOfAPinnedPlayerOnTheCDNKeepsItsEntriesDuringAPause(t *testing.T) 
 		}
 	})
 }
+
+func TestReplayOfChromiumAtTheLivePointWaitsThroughAnEncoderOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket, target := edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=5s", 0, chromiumFields...))
+		edge.expectStatus(ticket, "0/4.ts", http.StatusOK)
+		edge.getText(ticket, target, chromiumFields...)
+		for _, delay := range []time.Duration{21 * time.Second, 23 * time.Second} {
+			time.AfterFunc(delay, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		}
+		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, target, chromiumFields...), ""), "MEDIA-SEQUENCE:4 4.ts 5.ts 6.ts 7.ts 8.ts")
+	})
+}
