@@ -3,6 +3,6 @@
 - **Found by** a model that tested the publisher independently.
 - **Symptom.** Three waiting segments vanished from the timeline.
 - **Cause.** Their number was known only from that directory.
-- **Fix.** Each submission and acknowledgement writes the number beside the channel's known end. The first fix wrote it only at a clean stop.
-- **Cost.** One more synced file for each segment of an encoder, in parallel with its upload.
-- **Test.** `TestDamagedChannelDirectoryLeavesGaps`, `TestDamagedChannelDirectoryLeavesGapsAfterACrash`.
+- **Fix.** An acknowledgement and a clean stop write the number beside the channel's known end.
+- **Failed attempt.** Writing it at each submission covered crashes too, but a publisher whose syncs took 250 ms then fell behind without bound.
+- **Test.** `TestDamagedChannelDirectoryLeavesGaps`. `TestDamagedChannelDirectoryLeavesGapsAfterACrash` is expected to fail.

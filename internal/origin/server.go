@@ -19,7 +19,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
-	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -53,11 +52,10 @@ type server struct {
 	requestStop context.CancelCauseFunc
 
 	// mutex guards the fields below, and is held during every replica.Host call.
-	mutex        sync.Mutex
-	replica      *replica.Replica
-	isStopped    bool
-	logQueue     logQueue
-	standbyPolls timeline.StandbyPolls
+	mutex     sync.Mutex
+	replica   *replica.Replica
+	isStopped bool
+	logQueue  logQueue
 	// diskError, archiveCount and lastMaintenanceTime are the results of the last disk maintenance.
 	diskError           error
 	archiveCount        int
@@ -80,7 +78,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	defer cancel()
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
-		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), standbyPolls: timeline.StandbyPolls{},
+		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(),
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)

@@ -59,7 +59,6 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	s.updateReplica(func() {
 		timelines, channel := s.replica.GetServedTimelines(), request.PathValue("channel")
 		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.getReplicaTime)}
-		s.standbyPolls.RecordPoll(channel, request.URL.Query().Get(upload.PublisherParameter), reply.Lease)
 	})
 	httpcall.WriteJSON(writer, reply)
 }

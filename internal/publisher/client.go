@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +25,9 @@ const maxReplyLength = 4096
 
 // originClient speaks the upload protocol to whichever replica answers.
 type originClient struct {
-	publisherID uint64
-	addresses   []string
-	httpClient  *http.Client
-	logger      *slog.Logger
+	addresses  []string
+	httpClient *http.Client
+	logger     *slog.Logger
 	// preferredIndex selects the replica at which calls begin.
 	preferredIndex atomic.Int64
 	healthStates   []atomic.Uint32
@@ -58,36 +56,11 @@ func (c *originClient) getChannelStatus(ctx context.Context, channel string) (up
 }
 
 func (c *originClient) getChannelReply(ctx context.Context, channel string) (channelReply, error) {
-	return callReplicas(ctx, c, func(ctx context.Context, address string) (channelReply, error) {
-		return c.fetchChannelReply(ctx, address, channel)
+	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply channelReply, err error) {
+		reply.requestTime = time.Now()
+		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &reply)
+		return reply, err
 	})
-}
-
-func (c *originClient) fetchChannelReply(ctx context.Context, address, channel string) (reply channelReply, err error) {
-	reply.requestTime = time.Now()
-	path := fmt.Sprintf("%s%s?%s=%d", upload.ChannelsPath, channel, upload.PublisherParameter, c.publisherID)
-	err = c.sendRequest(ctx, http.MethodGet, address, path, nil, &reply)
-	return reply, err
-}
-
-// hasStandby asks all healthy replicas, because a standby polls only one of them.
-func (c *originClient) hasStandby(ctx context.Context, channel string) bool {
-	ctx, cancel := context.WithTimeout(ctx, standbyInterval)
-	defer cancel()
-	var isFound atomic.Bool
-	var requests sync.WaitGroup
-	for index, address := range c.addresses {
-		if c.getHealth(index) != healthy {
-			continue
-		}
-		requests.Go(func() {
-			if reply, err := c.fetchChannelReply(ctx, address, channel); err == nil && reply.Lease != nil && reply.Lease.HasStandby {
-				isFound.Store(true)
-			}
-		})
-	}
-	requests.Wait()
-	return isFound.Load()
 }
 
 // encodeManifest returns the manifest of entries for an attempt that begins elapsed after their Source.Age was measured.

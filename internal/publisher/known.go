@@ -62,9 +62,8 @@ func (q *channelQueue) recordWaitingCount() {
 	}
 }
 
+// syncKnownState is called only by uploadRecords, so that a slow disk delays no submission.
 func (q *channelQueue) syncKnownState() {
-	q.knownMutex.Lock()
-	defer q.knownMutex.Unlock()
 	q.mutex.Lock()
 	q.known.WaitingCount = q.countWaitingEntries()
 	state := q.known

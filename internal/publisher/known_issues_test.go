@@ -3,6 +3,8 @@ package publisher
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,4 +69,49 @@ func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
 		b.submitBurst(listSegmentLabels("b", 0, 10)...)
 		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(10) })
 	})
+}
+
+func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
+	for _, gapCount := range []int{1, 3} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			labels := listSegmentLabels("a", 0, 12)
+			clear(labels[4 : 4+gapCount])
+			go a.submitLabels(labels...)
+			time.Sleep(300 * time.Millisecond)
+			b.origin.preferredIndex.Store(2)
+			b.submitLabels(append(listSegmentLabels("b", 0, 12), "end")...)
+			testutil.ExpectFailure(origin, "gaps-replace-standby-segments", func() error {
+				if labels := origin.listLabels(); slices.Contains(labels, "gap") {
+					return fmt.Errorf("expected no gap, got %v", labels)
+				}
+				return origin.checkSegmentCounts(12)
+			})
+		})
+	}
+}
+
+func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
+	for waitingCount, expected := range []string{"a0 a4", "a0 gap a4", "a0 gap gap a4"} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			a.submitLabels("a0")
+			a.setLinkCut(true)
+			a.submitLabels(listSegmentLabels("a", 1, 1+waitingCount)...)
+			crashedDirectory := a.copySpool()
+			testutil.RequireSuccess(origin, os.RemoveAll(filepath.Join(crashedDirectory, channelsName, "match")))
+			a = origin.startPublisher(crashedDirectory, 0)
+			// A corrupt directory is still listed.
+			testutil.RequireSuccess(origin, a.loadChannel("match"))
+			a.submitLabels("a4")
+			if waitingCount == 0 {
+				origin.requireLabels(expected)
+				return
+			}
+			testutil.ExpectFailure(origin, "crash-with-corrupt-spool-leaves-no-gaps", func() error {
+				if actual := strings.Join(origin.listLabels(), " "); actual != expected {
+					return fmt.Errorf("expected %q, got %q", expected, actual)
+				}
+				return nil
+			})
+		})
+	}
 }

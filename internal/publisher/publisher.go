@@ -97,7 +97,6 @@ func (p *Publisher) loadSpool() (err error) {
 	if p.publisherID, err = p.spool.loadPublisherID(); err != nil {
 		return err
 	}
-	p.origin.publisherID = p.publisherID
 	if err := disk.CreateDirectory(p.spool.GetPath(knownName)); err != nil {
 		p.options.Logger.Warn("the spool cannot record where channels end", "error", err)
 	}

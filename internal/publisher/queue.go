@@ -79,8 +79,6 @@ type channelQueue struct {
 	hasTimedRecord bool
 	// acknowledgedIndex is the highest index that known includes, even while its record is still queued.
 	acknowledgedIndex uint64
-	// knownMutex orders the writes of known. It is locked before the Publisher's mutex.
-	knownMutex sync.Mutex
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
 	// pinnedProgress tells it where the channel ended when a record was discarded because its number was taken.
@@ -160,9 +158,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		return nil
 	}
 	stored.Index = q.lastIndex + q.damagedCount + 1
-	stored.isFirstSourceGap = !stored.Entry.IsEnd && !hasSegments(&stored.Entry) && (q.lastRecord == nil || hasSegments(&q.lastRecord.Entry))
 	q.timeRecord(stored)
-	defer q.syncKnownState()
 	// The source has restarted with this process.
 	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
 	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {
@@ -288,7 +284,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 		// A late record goes first in its batch, where an outdated numbering is detected.
 		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			q.followsTakeover(batch[0]) || next.yieldsLease || next.isFirstSourceGap || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
+			q.followsTakeover(batch[0]) || next.yieldsLease || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}
 		batch, length = append(batch, next), length+next.getLength()

@@ -31,18 +31,17 @@ const segmentDuration = 2 * time.Second
 type simulatedOrigin struct {
 	*testing.T
 	// mutex also guards the links.
-	mutex        sync.Mutex
-	state        *timeline.State
-	startTime    time.Time
-	retention    time.Duration
-	omitsLease   bool
-	contents     map[media.Digest]string
-	saved        []*media.Entry
-	standbyPolls timeline.StandbyPolls
+	mutex      sync.Mutex
+	state      *timeline.State
+	startTime  time.Time
+	retention  time.Duration
+	omitsLease bool
+	contents   map[media.Digest]string
+	saved      []*media.Entry
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
-	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}, standbyPolls: timeline.StandbyPolls{}}
+	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
 }
 
 // getReplicaTime returns clocks that differ by hours.
@@ -155,8 +154,6 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 			reply = l.state.GetChannelStatus(channel)
 		default:
 			lease := l.state.GetLease(channel, getReplicaTime)
-			// Each replica knows only of its own polls.
-			l.standbyPolls.RecordPoll(request.URL.Host+"/"+channel, request.URL.Query().Get(upload.PublisherParameter), lease)
 			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: lease}
 		}
 	})

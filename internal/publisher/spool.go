@@ -68,8 +68,6 @@ type record struct {
 	resumesSource bool
 	// yieldsLease marks an end or a gap in place of which a standby may have segments.
 	yieldsLease bool
-	// isFirstSourceGap marks a submission without segments that follows one with segments. It yields the lease only to a standby that polls.
-	isFirstSourceGap bool
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.

@@ -113,11 +113,6 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 	return nil
 }
 
-// isGapBesideStandby reports whether oldest begins gaps that this publisher would save while a standby may have segments.
-func (q *channelQueue) isGapBesideStandby(ctx context.Context, oldest *record) bool {
-	return oldest.isFirstSourceGap && q.origin.hasStandby(ctx, q.name)
-}
-
 func hasSegments(entry *upload.Entry) bool {
 	return len(upload.AppendSegments(nil, entry.Renditions, entry.Tracks...)) > 0
 }
@@ -188,6 +183,7 @@ func (q *channelQueue) waitAsStandby(ctx context.Context, records []*record, rep
 			}
 			q.discardRecord(covered, reasonCovered)
 		}
+		q.syncKnownState() // No spooled record may be left that has the encoder's lag.
 		return false, nil
 	}
 	if lease.Remaining > 0 {

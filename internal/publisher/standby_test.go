@@ -513,34 +513,6 @@ func TestStandbyReplacesTheEndOrTheGapsOfABacklog(t *testing.T) {
 	}
 }
 
-func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
-	for _, gapCount := range []int{1, 3} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-			labels := listSegmentLabels("a", 0, 12)
-			clear(labels[4 : 4+gapCount])
-			go a.submitLabels(labels...)
-			time.Sleep(300 * time.Millisecond)
-			b.origin.preferredIndex.Store(2)
-			b.submitLabels(append(listSegmentLabels("b", 0, 12), "end")...)
-			if labels := origin.listLabels(); slices.Contains(labels, "gap") {
-				origin.Fatalf("expected no gap, got %v", labels)
-			}
-			origin.requireWholeStream(12)
-		})
-	}
-}
-
-func TestGapIsNotDelayedAfterTheStandbyHasStopped(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-		time.AfterFunc(time.Second, func() { b.submitLabels("b0") })
-		a.submitLabels(listSegmentLabels("a", 0, 20)...)
-		a.submitBurst("")
-		if labels := origin.listLabels(); labels[len(labels)-1] != "gap" {
-			t.Errorf("expected the gap within 10 ms, got %v", labels)
-		}
-	})
-}
-
 // getStallDelay is the delay of an encoder whose first four segments each stall for less than the lease.
 func getStallDelay(index int) time.Duration {
 	return time.Duration(min(index, 4)) * 1500 * time.Millisecond

@@ -32,7 +32,7 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
 	oldest := batch[0]
-	if time.Since(q.yieldTime) > minYieldInterval && (oldest.yieldsLease || q.isGapBesideStandby(ctx, oldest)) {
+	if oldest.yieldsLease && time.Since(q.yieldTime) > minYieldInterval {
 		if err := q.yieldLease(ctx); err != nil {
 			return err
 		}

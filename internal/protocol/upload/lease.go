@@ -27,12 +27,7 @@ type Lease struct {
 	Duration time.Duration `json:"duration,omitempty"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
-	// HasStandby is true if another publisher has recently polled the channel at the replica that answers.
-	HasStandby bool `json:"has_standby,omitempty"`
 }
-
-// PublisherParameter is the optional query parameter with the publisher's ID in a request at ChannelsPath.
-const PublisherParameter = "publisher"
 
 // ChannelReply is a replica's reply at ChannelsPath.
 type ChannelReply struct {
