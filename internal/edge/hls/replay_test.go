@@ -388,3 +388,16 @@ func TestReplayOfChromiumAtTheLivePointWaitsThroughAnEncoderOutage(t *testing.T)
 		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, target, chromiumFields...), ""), "MEDIA-SEQUENCE:4 4.ts 5.ts 6.ts 7.ts 8.ts")
 	})
 }
+
+func TestReplayOfGStreamerOnTheCDNGainsNoEarlierEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newTestSource(40, media.ContainerMPEGTS))
+		edge.isDraining.Store(true)
+		pullPath := findPullPath(edge.getPlacedPlaylist("replay=70s", 0, "User-Agent", "GStreamer"))
+		edge.isDraining.Store(false)
+		time.Sleep(40 * time.Second)
+		if response := edge.sendPull(pullPath); response.Code != http.StatusOK || strings.Contains(response.Body.String(), "\n1.ts\n") {
+			t.Errorf("expected a playlist without 1.ts, got status %d and\n%s", response.Code, response.Body)
+		}
+	})
+}

@@ -79,7 +79,7 @@ func (m *Multivariant) SetPlayer(player Player) {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition
 		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()
-		if !player.NeedsNewEntry {
+		if !player.NeedsNewEntry && !player.KeepsListedPosition {
 			m.replayFile.JoinTime = time.Now().Unix()
 		}
 	}

@@ -28,6 +28,8 @@ type Player struct {
 	IgnoresStart bool
 	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
 	EndsAtLastGap bool
+	// KeepsListedPosition is set for GStreamer, which counts its position in an ended playlist from the first listed entry.
+	KeepsListedPosition bool
 }
 
 // CanSubstitute reports whether the player decodes another rendition's segments of container in its playlist.
@@ -40,11 +42,12 @@ func ClassifyPlayer(header http.Header) Player {
 	isChromiumElement := header.Get("Sec-Fetch-Dest") == "video" && strings.Contains(header.Get("User-Agent"), "Chrome/")
 	isPinned := singlePathwayAgents.MatchString(header.Get("User-Agent")) || isChromiumElement
 	return Player{
-		CanFailOver:   !isPinned,
-		CanChangeInit: header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
-		IsApple:       strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
-		NeedsNewEntry: isChromiumElement,
-		IgnoresStart:  isPinned,
-		EndsAtLastGap: strings.Contains(header.Get("User-Agent"), "VLC/"),
+		CanFailOver:         !isPinned,
+		CanChangeInit:       header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
+		IsApple:             strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
+		NeedsNewEntry:       isChromiumElement,
+		IgnoresStart:        isPinned,
+		EndsAtLastGap:       strings.Contains(header.Get("User-Agent"), "VLC/"),
+		KeepsListedPosition: strings.Contains(header.Get("User-Agent"), "GStreamer"),
 	}
 }
