@@ -20,7 +20,7 @@ const (
 	HealthPath = "/upload/v3/health"
 )
 
-// ReceiptHeader, with any value, asks for status 102 once the replica has stored the segments of an upload.
+// ReceiptHeader with any value asks for status 102 once the replica has stored the segments of an upload.
 const ReceiptHeader = "Spillway-Confirm-Receipt"
 
 const (
