@@ -21,7 +21,7 @@ func getSavedTime(sequence uint64) time.Duration { return time.Duration(sequence
 // newCorrectRecord returns a run in which one viewer plays every segment 1 s after it is saved.
 // Event i of its session delivers sequence number i.
 func newCorrectRecord() *record.Record {
-	run := &record.Record{SegmentDuration: segmentDuration, Retention: time.Hour, MaxViewers: 1}
+	run := &record.Record{SegmentDuration: segmentDuration, Retention: time.Hour, MaxViewers: 1, MaxCapacity: 10 * bitrate}
 	session := &record.Session{Interval: record.Interval{End: getSavedTime(segmentCount)}, Channel: "a", Transport: "udp"}
 	for sequence := range uint64(segmentCount) {
 		saved, digest := getSavedTime(sequence), fmt.Sprint("digest", sequence)

@@ -57,6 +57,8 @@ func TestRebalancingNeedsAReasonAndHasNoCost(t *testing.T) {
 		{"source is idle", moveWithinRegion, violation},
 		{"source is at 81%", applyAll(moveWithinRegion, func(run *record.Record) { addEgress(run, 0.81) }), violation},
 		{"source is full", applyAll(moveWithinRegion, func(run *record.Record) { addEgress(run, 0.9) }), nil},
+		{"viewers of the source need 79%", applyAll(moveWithinRegion, func(run *record.Record) { run.MaxCapacity = bitrate / 0.79 }), violation},
+		{"viewers of the source need 81%", applyAll(moveWithinRegion, func(run *record.Record) { run.MaxCapacity = bitrate / 0.81 }), nil},
 		{"another edge has just died", applyAll(moveWithinRegion, func(run *record.Record) { addFault(run, record.RoleEdge, "edge-3") }), violation},
 		{"stall", applyAll(stall, move), violation},
 		{"lower rendition", applyAll(lowerRendition, move), violation},

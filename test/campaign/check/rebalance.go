@@ -18,8 +18,10 @@ const (
 	effectSegmentCount, renditionSegmentCount = 3, 2
 	// minStallTime exceeds the rounding of the play times that a host reports.
 	minStallTime = 10 * time.Millisecond
-	// fullUtilization is what an edge sends at a demand of 95% of its capacity, if its segments are 5% below their nominal size.
+	// An edge grants renditions up to 88% of its capacity. So it is full if it sends fullUtilization, but it can be full with less.
 	fullUtilization = 0.9
+	// fullDemand is the share of the capacity in media that takes those 88% with 10% for headers and repair.
+	fullDemand = 0.8
 )
 
 // deaths lists the faults after which neither steering nor viewers hear from an edge.
@@ -72,9 +74,37 @@ func (c *checker) hasRebalancingReason(session *record.Session, source string, m
 	isFull := slices.ContainsFunc(c.listEgressUsage(source), func(window egressUsage) bool {
 		return window.Start >= period.Start && window.Start < period.End && window.utilization >= fullUtilization
 	})
+	for instant := period.Start; instant < period.End && !isFull; instant += maxMoveDuration {
+		isFull = c.computeDemand(source, instant) > fullDemand*c.run.MaxCapacity
+	}
 	return isReturn || isFull || slices.ContainsFunc(c.listFaults(period), func(fault record.Fault) bool {
 		return fault.Node == source && !slices.Contains(deaths, fault.Kind)
 	})
+}
+
+// computeDemand returns the bitrate that the viewers of edge at instant would need for the highest renditions of their channels.
+func (c *checker) computeDemand(edge string, instant time.Duration) (demand float64) {
+	bitratesByChannel := map[string]int64{}
+	for _, upload := range c.run.Uploads {
+		if upload.Time <= instant && len(upload.Renditions) > 0 {
+			bitratesByChannel[upload.Channel] = upload.Renditions[len(upload.Renditions)-1].Bitrate
+		}
+	}
+	for _, session := range c.run.Sessions {
+		if instant < session.Start || instant > session.End {
+			continue
+		}
+		var currentEdge string
+		for _, event := range listEvents(session, record.EventEdge, record.EventSegment) {
+			if event.Time <= instant {
+				currentEdge = event.Edge
+			}
+		}
+		if currentEdge == edge {
+			demand += float64(bitratesByChannel[session.Channel])
+		}
+	}
+	return demand
 }
 
 func (c *checker) checkMoveTime(session *record.Session, source string, move record.Event) {
