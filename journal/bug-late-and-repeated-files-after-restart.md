@@ -5,5 +5,5 @@
 - **Cause.** Recent uploads and open gaps were only in memory, and subtitles were not compared with recent uploads.
 - **Fix.** The state has the digests of each track's last 32 files, and the entries of the last 30 s that have gaps. A shutdown also waits for an entry's audio, as it did for its renditions.
 - **Cost.** About 2.5 KB of state per track.
-- **Remaining.** The origin fills a track once. If a shutdown submits one of two late audio files of an entry, the other stays a gap (`TestKnownIssues/late-audio-split-by-shutdown`). Leaving both to the next process would lose both if none starts, and waiting for the second would stall every channel, because uploads to the origin stop at the signal.
+- **Related.** [A shutdown between two late audio files](bug-late-audio-split-by-shutdown.md).
 - **Test.** `TestLateAndRepeatedFilesKeepTheirEntriesThroughARestart`, `TestRandomBroadcasts`.

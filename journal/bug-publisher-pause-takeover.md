@@ -5,6 +5,6 @@
 - **Cause.** A pause was detected only once the standby had sent two segments. And the 1 s of grace could pass while complete uploads of the encoder on air still waited for the channel's mutex behind slow syncs. Replaying 30 recorded channels showed both.
 - **Fix.** A timer runs until the encoder is overdue, so its lateness shows any pause. A takeover waits for blocked uploads, for at most 10 s.
 - **First attempt.** With only those changes, an encoder that had restarted during the pause lost its whole backlog if the old process's last segment was read after it. A takeover now orders a backlog by when its segments were due (`TestEncoderThatRestartsDuringAPauseKeepsItsBacklog`).
-- **Remaining.** If that backlog is itself out of order, it forms several runs, and only the newest goes on air (`encoder-restart-in-pause`).
+- **Related.** [A backlog that is itself out of order](bug-encoder-restart-in-pause.md).
 - **Cost.** An overloaded publisher takes over up to 10 s later.
 - **Test.** `TestPauseBeforeAStandbysSecondSegmentCausesNoTakeover`, `TestTakeoverWaitsForBlockedUploads`.

@@ -5,5 +5,5 @@
 - **Cause.** The takeover related the backup's tracks by their arrivals, so the last audio file before the splice counted as after it. The track then counted that splice again, and stayed one period ahead of its video.
 - **Fix.** A file is also before the splice if its playlist lacks the splice, and its timestamps are over one segment ahead of the video's.
 - **Cost.** None known.
-- **Remaining.** Audio that trails by more than a segment loses a file at any takeover: the failed encoder has sent only that time's video, and the backup's timestamps are not comparable with it (`takeover-loses-trailing-audio`). No fix was attempted.
+- **Related.** [Audio that trails by more than a segment](bug-takeover-loses-trailing-audio.md).
 - **Test.** `TestTakeoverNearASpliceLosesNoTrailingAudio`.

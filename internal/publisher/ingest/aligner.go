@@ -49,6 +49,8 @@ type trackPart struct {
 	followsDowntime bool
 	// isPostponed means that a slot has left the part to the next one.
 	isPostponed bool
+	// isSplit means that its upload has further parts.
+	isSplit bool
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -73,7 +75,9 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 	if p.isEncrypted() {
 		return []trackPart{p}
 	}
-	for index, clip := range p.clip.Split(partDuration, getMaxDuration(partDuration)) {
+	clips := p.clip.Split(partDuration, getMaxDuration(partDuration))
+	p.isSplit = p.isSplit || len(clips) > 1
+	for index, clip := range clips {
 		next := p.withClip(clip)
 		next.start += p.start - p.clip.GetStart()
 		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan

@@ -32,6 +32,8 @@ type assembler struct {
 	minPartCount int
 	fileGaps     []*fileGaps
 	savedEntries []savedEntry
+	// isRestorable is nil before a shutdown. It reports whether the next process will find an upload.
+	isRestorable func(*upload) bool
 
 	// declaredLadder is from the encoder's multivariant playlist. The other fields describe the last Submission.
 	declaredLadder, activeLadder ladder

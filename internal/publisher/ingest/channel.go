@@ -35,6 +35,8 @@ type channel struct {
 	switcher  *switcher
 	assembler *assembler
 	timer     *time.Timer
+	// backlog is nil unless the uploads of a pause are being read.
+	backlog *backlog
 	// lastRunTime is that of the last call of submitDue, and timerDeadline that of the next, or zero.
 	lastRunTime, timerDeadline time.Time
 	// endedTracks holds the tracks whose last playlist had EXT-X-ENDLIST, with its arrival time.
@@ -105,14 +107,26 @@ func (c *channel) addUpload(file upload) error {
 	defer c.mutex.Unlock()
 	c.blockedUploadCount.Add(-1)
 	c.catalog.endUpload(file.path)
-	var err error
+	c.detectPause(time.Now())
+	if c.backlog != nil {
+		c.backlog.lastUploadTime = time.Now()
+	}
+	err := c.acceptUpload(file)
+	c.submitDue(time.Now())
+	return err
+}
+
+// acceptUpload gives file to the catalog, or to the backlog.
+func (c *channel) acceptUpload(file upload) (err error) {
 	switch classifyFile(file) {
 	case kindPlaylist:
 		err = c.addPlaylist(file)
 	case kindInitSection:
 		err = c.addInitSection(file)
 	case kindMPEGTS, kindFMP4, kindSelfInitializing, kindPackedAudio, kindWebVTT, kindCiphertext:
-		c.catalog.addSegment(file)
+		if !c.catalog.listings[file.path].isUsed || !c.backlog.deferSegment(file) {
+			c.catalog.addSegment(file)
+		}
 	case kindSideFile:
 		c.reporter.reportOmissions(c.name, []string{"files of the type " + path.Ext(file.path)})
 	case kindContentKey:
@@ -123,7 +137,6 @@ func (c *channel) addUpload(file upload) error {
 	for _, initSection := range c.catalog.takeEncryptedInits() {
 		err = errors.Join(err, c.addInitSection(initSection))
 	}
-	c.submitDue(time.Now())
 	return err
 }
 
@@ -136,6 +149,9 @@ func (c *channel) addPlaylist(file upload) error {
 		return c.addMultivariant(file)
 	}
 	parsed, err := parseMediaPlaylist(file)
+	if err == nil && c.deferPlaylist(file, parsed.segments) {
+		return nil
+	}
 	c.reporter.reportOmissions(c.name, parsed.omissions)
 	// An earlier version's state does not say whether its stream has ended. One that begins has no players yet.
 	if c.assembler.lastHeader == nil && len(parsed.segments) == 1 && parsed.segments[0].sequence == 0 {
@@ -200,13 +216,10 @@ func (c *channel) submitDue(now time.Time) {
 	defer c.recoverFromPanic()
 	c.detectPause(now)
 	c.assembler.embedsAudio = c.embedsAudio
-	segments, dropped := c.catalog.takeSegments(now, c.heldMemory.getLimit())
-	for _, err := range dropped {
-		c.reporter.reportError(c.name, err)
+	if c.backlog != nil && !now.Before(c.getReleaseTime()) {
+		c.releaseBacklog(now)
 	}
-	for _, segment := range segments {
-		c.switcher.addSegment(now, segment)
-	}
+	c.passSegments(now)
 	c.switchEncoder(now)
 	c.switcher.updateLadder(c.assembler.aligner.getOldestAudioTrack())
 	c.submitOutputs(now)
@@ -237,11 +250,23 @@ func (c *channel) submitDue(now time.Time) {
 	}
 }
 
+// passSegments gives the switcher the segments that the catalog has matched with their playlists.
+func (c *channel) passSegments(now time.Time) {
+	segments, dropped := c.catalog.takeSegments(now, c.heldMemory.getLimit())
+	for _, err := range dropped {
+		c.reporter.reportError(c.name, err)
+	}
+	for _, segment := range segments {
+		c.switcher.addSegment(now, segment)
+	}
+}
+
 // detectPause tells the switcher of a time in which no upload was read, which says nothing about any one encoder.
 func (c *channel) detectPause(now time.Time) {
 	isTimerLate := !c.timerDeadline.IsZero() && now.Sub(c.timerDeadline) > maxUploadSkew
 	if isTimerLate || c.switcher.hasStandby() && now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration) {
 		c.switcher.resumeTime = now
+		c.beginBacklog(now)
 	}
 	c.lastRunTime, c.timerDeadline = now, time.Time{}
 }
@@ -265,7 +290,7 @@ func (c *channel) switchEncoder(now time.Time) {
 		c.switcher.held = slices.Delete(c.switcher.held, 0, (count+1)/2)
 	}
 	_, length = c.switcher.countStandbySegments()
-	c.heldMemory.setLength(c.catalog.measurePending() + length)
+	c.heldMemory.setLength(c.catalog.measurePending() + c.backlog.measureLength() + length)
 }
 
 // getMediaDeadline returns when the next segment that waits is due.
@@ -284,6 +309,9 @@ func (c *channel) getDeadline(now time.Time) (time.Time, bool) {
 	}
 	if expiry, isWaiting := c.assembler.aligner.getAudioExpiry(); isWaiting && (!ok || expiry.Before(deadline)) {
 		deadline, ok = expiry, true
+	}
+	if c.backlog != nil && (!ok || c.getReleaseTime().Before(deadline)) {
+		deadline, ok = c.getReleaseTime(), true
 	}
 	// detectPause needs a timer to tell an encoder's silence from a pause of this process.
 	if overdueTime := c.switcher.leadTime.Add(c.switcher.getTimeout()); overdueTime.After(now) && (!ok || overdueTime.Before(deadline)) {
@@ -368,6 +396,7 @@ func (c *channel) awaitsRendition() bool {
 func (c *channel) closeChannel() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.assembler.isRestorable = c.isRestorable
 	c.flushSegments()
 	c.isClosed = true
 	if err := c.saveState(); err != nil {
@@ -388,6 +417,9 @@ func (c *channel) removeChannel() error {
 }
 
 func (c *channel) flushSegments() {
+	if c.backlog != nil {
+		c.submitDue(slices.MaxFunc([]time.Time{time.Now(), c.getReleaseTime()}, time.Time.Compare))
+	}
 	// A standby encoder's segments repeat those on air.
 	if c.switcher.hasStandby() {
 		c.switcher.held = nil

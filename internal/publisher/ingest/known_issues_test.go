@@ -30,10 +30,6 @@ var knownIssues = map[string]struct {
 		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 800, 48), cutPeriod("x", 0, 48)), testTrack{name: "s"}, testTrack{name: "v"})
 		return delayUpload(uploads, "s/2.seg", 3500*time.Millisecond)
 	}},
-	"late-audio-split-by-shutdown": {"a", "|p0 p1 - p2+p3 |x0 x1", func(t *testing.T) []timedUpload {
-		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 56), cutPeriod("x", 0, 32)), testTrack{name: "v"}, testTrack{name: "a"})
-		return append(delayUpload(uploads, "a/2.seg", 5*time.Second), timedUpload{offset: 80 * tick, path: "restart"})
-	}},
 	"unlisted-encrypted-segment": {"v", "|p0 p1 p2", func(t *testing.T) []timedUpload {
 		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEncrypted: true})
 		return append(uploads[:6], timedUpload{2 * pendingTimeout, uploads[0].path, uploads[0].body})
@@ -55,30 +51,4 @@ func TestKnownIssues(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
-	runScheduled(t, "3 s", func(t *testing.T, source *encoder) {
-		source.pushUploads(scheduleTakeover(t, cutPeriod("p", 0, 96), 3*time.Second, 3*tick, 50*tick))
-		testutil.ExpectFailure(t, "takeover-loses-trailing-audio", func() error {
-			if labels := source.formatLabels("a"); !strings.Contains(labels, "p1") {
-				return fmt.Errorf("track a is %q, which lacks p1", labels)
-			}
-			return nil
-		})
-	})
-}
-
-func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
-	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
-		uploads := scheduleRestartInPause(t)
-		slices.Reverse(uploads)
-		source.pushUploads(uploads)
-		testutil.ExpectFailure(t, "encoder-restart-in-pause", func() error {
-			if labels := source.formatLabels("v"); !strings.Contains(labels, "p7 |q0 q1 q2 q3") {
-				return fmt.Errorf("track v is %q, expected p7 and q0 to q3 in it", labels)
-			}
-			return nil
-		})
-	})
 }

@@ -21,6 +21,8 @@ type fileGaps struct {
 	lateFiles []trackPart
 	// deadline is when they are submitted, or zero before the first has arrived.
 	deadline time.Time
+	// isRetained means that a shutdown has left lateFiles to the next process.
+	isRetained bool
 }
 
 // postponeOvertakers keeps the gap of a listed, missing file fillable. The files after it move to the
@@ -64,7 +66,7 @@ func (g *fileGaps) withholdFiles(submission *publisher.Submission) {
 
 func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publisher.Submission, withheldTracks []string) {
 	a.fileGaps = slices.DeleteFunc(a.fileGaps, func(gaps *fileGaps) bool {
-		return gaps.deadline.IsZero() && !slices.Contains(a.aligner.slots, gaps.owner)
+		return gaps.deadline.IsZero() && !gaps.isRetained && !slices.Contains(a.aligner.slots, gaps.owner)
 	})
 	owner := source
 	if source.isRemainder {
@@ -140,6 +142,10 @@ func (a *assembler) fillFileGap(now time.Time, gaps *fileGaps, index int, file t
 func (a *assembler) submitLateAudio(now time.Time) {
 	for _, gaps := range a.fileGaps {
 		if gaps.deadline.IsZero() || now.Before(gaps.deadline) {
+			continue
+		}
+		if a.isRestorable != nil && gaps.canResume(a.isRestorable) {
+			gaps.deadline, gaps.isRetained = time.Time{}, true
 			continue
 		}
 		submission := newGapSubmission(&gaps.slot.submission.header)

@@ -152,3 +152,21 @@ func TestCueWhosePlaylistPrecedesACrashIsOneEntryLate(t *testing.T) {
 		}
 	})
 }
+
+func TestShutdownBetweenTwoLateAudioFilesOfAnEntryLosesNeither(t *testing.T) {
+	const restartOffset = 80 * tick
+	uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 56), cutPeriod("x", 0, 32)), testTrack{name: "v"}, testTrack{name: "a"})
+	delayUpload(uploads, "a/2.seg", 5*time.Second)
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		runScheduled(t, restartCount, func(_ *testing.T, source *encoder) {
+			source.pushUploads(uploads, slices.Repeat([]timedUpload{{offset: restartOffset, path: "restart"}}, restartCount))
+			source.checkLabels("|p0 p1 - p2+p3 |x0 |x1", "a")
+		})
+	}
+	runScheduled(t, "downtime of an hour", func(_ *testing.T, source *encoder) {
+		time.AfterFunc(restartOffset, source.channel.closeChannel)
+		source.pushUploads(slices.DeleteFunc(slices.Clone(uploads), func(next timedUpload) bool { return next.offset > restartOffset }),
+			[]timedUpload{{offset: time.Hour, path: "crash"}})
+		source.checkLabels("|p0 p1 - p3 |x0", "a")
+	})
+}

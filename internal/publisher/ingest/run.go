@@ -81,6 +81,12 @@ func (r *run) isContinuedBy(segment *parsedSegment) bool {
 		isNear(r.end, segment.part.start, min(r.duration, segment.part.duration)) && (r.continuityCount < minContinuityCount || r.hasCountersOf(segment.body))
 }
 
+// isPredecessorOf reports whether head, the first held segment of its run, has begun that run only because it has overtaken the last of r.
+func (r *run) isPredecessorOf(head heldSegment) bool {
+	return r.track == head.track && r.sender == head.sender && head.arrivalTime.Equal(head.run.creationTime) &&
+		r.arrivalTime.Sub(head.arrivalTime) <= maxLateness && r.isPlaylistContinuedBy(head.listing) && r.isContinuedBy(head.parsedSegment)
+}
+
 func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
 
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {

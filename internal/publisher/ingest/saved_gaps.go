@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,18 +58,37 @@ func (a *assembler) listSavedEntries(now time.Time) []savedEntry {
 	return slices.DeleteFunc(entries, func(entry savedEntry) bool { return a.embedsAudio || now.Sub(entry.Time) > pendingTimeout })
 }
 
+// canResume reports whether g lacks a file, and fillSavedGap of the next process will restore the others.
+// The origin fills a track once, so submitting those now would lose the missing one.
+func (g *fileGaps) canResume(isRestorable func(*upload) bool) (lacksFile bool) {
+	for index, file := range g.lateFiles {
+		gap := g.track.Files[index]
+		if file.clip == nil {
+			lacksFile = true
+		} else if file.source == nil || !isRestorable(file.source) || file.sequence != g.firstSequence+uint64(index) ||
+			!matchesGap(gap, g.slot.start, file, !file.isOpaque) || file.isSplit {
+			return false
+		}
+	}
+	return lacksFile
+}
+
+// matchesGap reports whether part has the duration of gap, and if comparesStart also its start in an entry that begins at entryStart.
+func matchesGap(gap media.File, entryStart time.Duration, part trackPart, comparesStart bool) bool {
+	return isNear(gap.Duration, part.duration, gap.Duration) && (!comparesStart || isNear(entryStart+gap.StartOffset, part.start, gap.Duration))
+}
+
 // fillSavedGap reports whether segment, which continues a playlist of the previous process, belongs to one of that process's entries.
 func (a *assembler) fillSavedGap(now time.Time, segment *parsedSegment) (hasGap bool) {
 	part := segment.part
 	for _, entry := range a.savedEntries {
 		for _, gap := range entry.Gaps {
 			index := part.sequence - gap.FirstSequence
-			if gap.Track != part.track || index >= uint64(len(gap.Files)) || now.Sub(entry.Time) > pendingTimeout {
+			if gap.Track != part.track || index >= uint64(len(gap.Files)) || cmp.Or(part.restoredTime, now).Sub(entry.Time) > pendingTimeout {
 				continue
 			}
 			// After an outage, ffmpeg's next number has other media.
-			if file := gap.Files[index]; isNear(file.Duration, part.duration, file.Duration) &&
-				(part.isOpaque || segment.listing.hasSplice || isNear(entry.Start+file.StartOffset, part.start, file.Duration)) {
+			if matchesGap(gap.Files[index], entry.Start, part, !part.isOpaque && !segment.listing.hasSplice) {
 				a.fillSavedFile(now, entry, gap, int(index), part)
 				hasGap = true
 			}
@@ -80,7 +100,7 @@ func (a *assembler) fillSavedGap(now time.Time, segment *parsedSegment) (hasGap 
 func (a *assembler) fillSavedFile(now time.Time, entry savedEntry, gap *savedGap, fileIndex int, part trackPart) {
 	renditionCount := len(entry.Header.Renditions)
 	// No file of this process has the slot's period.
-	target := &slot{period: -1, creationTime: entry.Time, parts: map[string]trackPart{part.track: part}, submission: &submittedSlot{
+	target := &slot{period: -1, start: entry.Start, creationTime: entry.Time, parts: map[string]trackPart{part.track: part}, submission: &submittedSlot{
 		index: entry.Index, isSpooled: true, header: entry.Header, variants: make([]variant, renditionCount), isFilled: make([]bool, renditionCount),
 	}}
 	if gap.SegmentIndex < renditionCount {
@@ -91,7 +111,7 @@ func (a *assembler) fillSavedFile(now time.Time, entry savedEntry, gap *savedGap
 	if gap.audio == nil {
 		trackIndex := gap.SegmentIndex - renditionCount
 		gap.audio = &fileGaps{slot: target, path: gap.Track, trackIndex: trackIndex, track: entry.Header.Tracks[trackIndex], lateFiles: make([]trackPart, len(gap.Files))}
-		gap.audio.track.Files, a.fileGaps = gap.Files, append(a.fileGaps, gap.audio)
+		gap.audio.track.Files, gap.audio.firstSequence, a.fileGaps = gap.Files, gap.FirstSequence, append(a.fileGaps, gap.audio)
 	}
 	a.fillFileGap(now, gap.audio, fileIndex, part)
 }

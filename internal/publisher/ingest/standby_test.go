@@ -250,3 +250,16 @@ func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
 	})
 }
+
+func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
+	segments := cutPeriod("p", 0, 112)
+	for _, failureOffset := range []time.Duration{39 * tick, 50 * tick, 60 * tick} {
+		runScheduled(t, failureOffset, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleTakeover(t, segments, 3*time.Second, 3*tick, failureOffset))
+			names := strings.FieldsFunc(source.formatLabels("a"), func(r rune) bool { return strings.ContainsRune("|-+ ", r) })
+			if expected := joinNames(segments); "|"+strings.Join(names, " ") != expected {
+				t.Errorf("track a is %q, expected the files of %q", source.formatLabels("a"), expected)
+			}
+		})
+	}
+}

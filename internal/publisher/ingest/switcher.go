@@ -70,8 +70,9 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 		// Only a repeat of the previous upload is a duplicate: an encoder that restarts on a file repeats its bytes exactly.
 		return
 	}
+	minArrivalTime := s.leadTime.Add(-s.getTimeout() - s.measureAudioLag())
 	s.dropHeld(func(held heldSegment) bool {
-		return held.arrivalTime.Before(s.leadTime.Add(-s.getTimeout())) || now.Sub(held.arrivalTime) > pendingTimeout
+		return held.arrivalTime.Before(minArrivalTime) || now.Sub(held.arrivalTime) > pendingTimeout
 	})
 	s.discardRestoredTracks(now, parsed)
 	if parsed.text != nil {
@@ -415,6 +416,7 @@ func (s *switcher) getDeadline() (time.Time, bool) {
 
 // takeOver puts the newest other encoder on air, from the first segment that it has sent since the last one on air.
 func (s *switcher) takeOver(now time.Time) {
+	s.mergeHeldRuns()
 	candidate, ok := s.findCandidate()
 	if !ok {
 		return
@@ -429,6 +431,7 @@ func (s *switcher) takeOver(now time.Time) {
 	isBackup := candidate.run.creationTime.Before(s.leadTime)
 	if isBackup {
 		s.takeoverCount++
+		first = s.rewindToAudioEnd(held, first)
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0

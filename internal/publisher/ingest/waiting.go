@@ -40,6 +40,7 @@ func (c *channel) listWaitingUploads() (files []*upload) {
 			}
 		}
 	}
+	files = append(files, c.backlog.listUploads()...)
 	isNil := func(file *upload) bool { return file == nil }
 	files = slices.DeleteFunc(append(files, c.assembler.listWaitingUploads()...), isNil)
 	for _, file := range files {
@@ -113,6 +114,16 @@ func (c *channel) storeWaitingUploads() (err error) {
 	}
 	c.waitingPaths = stored
 	return err
+}
+
+// isRestorable reports whether the waiting directory has file and a playlist that lists it, and the last write of the state has succeeded.
+func (c *channel) isRestorable(file *upload) bool {
+	playlist := c.catalog.findPlaylist(file.path)
+	if playlist == nil || c.waitingPaths[&playlist.body[0]] == "" || c.waitingPaths[&file.body[0]] == "" || c.catalog.hasUnsavedState {
+		return false
+	}
+	parsed, _ := parseMediaPlaylist(*playlist) // addPlaylist has reported an error.
+	return slices.ContainsFunc(parsed.segments, func(listed listedSegment) bool { return listed.sequence == c.catalog.listings[file.path].sequence })
 }
 
 // syncWaitingUpload makes an upload and its playlist durable if it still waits. Other uploads proceed meanwhile.

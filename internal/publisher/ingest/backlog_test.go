@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+)
+
+const backlogPauseOffset, backlogResumeOffset = 120 * tick, 220 * tick
+
+// addPause postpones the uploads during a pause of the publisher to its end, plus the result of drawDelay.
+func addPause(uploads []timedUpload, drawDelay func() time.Duration) []timedUpload {
+	for index, next := range uploads {
+		if next.offset > backlogPauseOffset && next.offset < backlogResumeOffset {
+			uploads[index].offset = backlogResumeOffset + drawDelay()
+		}
+	}
+	return append(uploads, timedUpload{offset: backlogPauseOffset, path: "pause"})
+}
+
+func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
+	const expected = "|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6"
+	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
+		uploads := scheduleRestartInPause(t)
+		slices.Reverse(uploads)
+		source.pushUploads(uploads)
+		source.checkLabels(expected, "v")
+	})
+	for name, tracks := range map[string][]testTrack{
+		"fMP4": {{name: "v", width: 160}}, "AES-128": {{name: "v", isEncrypted: true}}, "all kinds": {{name: "low"}, {name: "high"}, {name: "a"}, {name: "s"}},
+	} {
+		for seed := range *broadcastCount / 40 {
+			runScheduled(t, fmt.Sprint(name, " ", seed), func(t *testing.T, source *encoder) {
+				random, restarted := rand.New(rand.NewPCG(seed, 0)), slices.Clone(tracks)
+				for index := range restarted {
+					restarted[index].delay = 150 * tick
+				}
+				uploads := append(scheduleBroadcast(t, cutPeriod("q", 0, 112), restarted...), scheduleBroadcast(t, cutPeriod("p", 0, 128), tracks...)...)
+				source.pushUploads(addPause(uploads, func() time.Duration { return time.Duration(random.Int64N(int64(70 * time.Millisecond))) }))
+				for _, track := range tracks {
+					source.checkLabels(expected, track.name)
+				}
+			})
+		}
+	}
+}
+
+func TestBacklogWithOnePathForAllSegmentsKeepsItsTags(t *testing.T) {
+	runScheduled(t, "query", func(t *testing.T, source *encoder) {
+		segments, namePattern := cutPeriod("p", 0, 256), regexp.MustCompile(`(\d+)\.seg`)
+		for index := range segments {
+			segments[index].tags = fmt.Sprintf("#EXT-X-CUE:%d\n", index)
+		}
+		uploads := scheduleBroadcast(t, segments, testTrack{name: "v"})
+		for index, next := range uploads {
+			uploads[index].path, uploads[index].body = namePattern.ReplaceAllString(next.path, "all.seg"), namePattern.ReplaceAll(next.body, []byte("all.seg?number=$1"))
+		}
+		source.pushUploads(addPause(uploads, func() time.Duration { return 0 }))
+		source.checkLabels(joinNames(segments), "v")
+		for index, entry := range source.sink.listSubmissions() {
+			if entry.Tags != segments[index].tags {
+				t.Errorf("entry %d has the tags %q, expected %q", index, entry.Tags, segments[index].tags)
+			}
+		}
+	})
+}
+
+func TestTakeoverKeepsAnOvertakenSegmentOfTheBackup(t *testing.T) {
+	runScheduled(t, "other directory", func(t *testing.T, source *encoder) {
+		backup := scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", directory: "backup/", delay: tick})
+		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v"}), delayUpload(backup, "backup/v/3.seg", 20*tick))
+		source.checkLabels("|p0 p1 p2 p3 |q3 q4 q5 q6", "v")
+	})
+}

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// mergeHeldRuns joins the runs that the segments of one encoder have formed by arriving out of order, and sorts those segments.
+func (s *switcher) mergeHeldRuns() {
+	var heads []heldSegment
+	for _, held := range s.held {
+		if held.text == nil && !held.run.wasOnAir && !held.run.isRetry && !slices.ContainsFunc(heads, func(head heldSegment) bool { return head.run == held.run }) {
+			heads = append(heads, held)
+		}
+	}
+	slices.SortStableFunc(heads, func(a, b heldSegment) int { return cmp.Compare(a.listing.sequence, b.listing.sequence) })
+	var runs []*run
+	for _, head := range heads {
+		index := slices.IndexFunc(runs, func(earlier *run) bool { return earlier.isPredecessorOf(head) })
+		if index >= 0 {
+			s.prependRun(runs[index], head.run)
+			runs = slices.Delete(runs, index, index+1)
+		}
+		runs = append(runs, head.run)
+	}
+}
+
+// prependRun makes the held segments of earlier the first ones of later.
+func (s *switcher) prependRun(earlier, later *run) {
+	var ordered []*parsedSegment
+	for _, source := range []*run{earlier, later} {
+		for _, held := range s.held {
+			if held.run == source {
+				ordered = append(ordered, held.parsedSegment)
+			}
+		}
+	}
+	for index, held := range s.held {
+		if held.run == earlier || held.run == later {
+			s.held[index], ordered = heldSegment{ordered[0], later}, ordered[1:]
+		}
+	}
+	later.creationTime = slices.MinFunc([]time.Time{earlier.creationTime, later.creationTime}, time.Time.Compare)
+	later.arrivalTime = slices.MaxFunc([]*run{earlier, later}, compareArrivals).arrivalTime
+	if slices.Contains(s.runs[later.track], later) {
+		s.runs[later.track] = slices.DeleteFunc(s.runs[later.track], func(r *run) bool { return r == earlier })
+	} else if index := slices.Index(s.runs[later.track], earlier); index >= 0 {
+		s.runs[later.track][index] = later
+	}
+}
+
+// measureAudioLag returns the duration of the last video on air for which a separate audio track that is not paused has sent no file yet.
+func (s *switcher) measureAudioLag() (lag time.Duration) {
+	timeline := s.assembler.aligner
+	for _, track := range s.assembler.activeLadder.listAudioTracks() {
+		audio, isKnown := s.passed[track]
+		if lead := s.findRunOnAir(s.leadTrack); !isKnown && lead != nil {
+			audio = passedTrack{period: lead.period, arrivalTime: lead.creationTime}
+		}
+		if s.leadTime.Sub(audio.arrivalTime) > max(s.getTimeout(), audio.duration) {
+			continue
+		}
+		var missing time.Duration
+		for _, video := range timeline.slots {
+			if video.period > audio.period {
+				missing += video.duration
+			} else if video.period == audio.period {
+				missing += min(max(0, video.getEnd()-audio.end), video.duration)
+			}
+		}
+		lag = max(lag, missing)
+	}
+	return lag
+}
+
+// rewindToAudioEnd returns the segment of a backup's run, up to first, during which the audio on air has ended.
+// The timestamps of two encoders are not comparable, so the backup's audio for that time needs the backup's video.
+func (s *switcher) rewindToAudioEnd(held []heldSegment, first heldSegment) heldSegment {
+	lag := s.measureAudioLag()
+	return held[slices.IndexFunc(held, func(earlier heldSegment) bool {
+		return earlier == first || earlier.run == first.run && lag > minAudioSpan && earlier.arrivalTime.After(s.leadTime.Add(minAudioSpan-lag))
+	})]
+}
