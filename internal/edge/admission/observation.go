@@ -22,6 +22,23 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	}
 	l.observation.addSample(sample)
 	s.prefixState.observation.addSample(sample)
+	if lostBytes := sample.SentBytes - sample.DeliveredBytes; lostBytes > 0 {
+		if l.lostBytes == nil {
+			l.lostBytes = map[*Session]float64{}
+		}
+		l.lostBytes[s] += lostBytes
+	}
+}
+
+// takeUnsharedLoss returns the bytes by which one session's loss exceeds that of all others together, and starts a new count.
+// A full uplink drops every viewer's packets, so that excess comes from the session's own link, or from reports that it has withheld.
+func (l *Ledger) takeUnsharedLoss() float64 {
+	var total, largest float64
+	for _, lostBytes := range l.lostBytes {
+		total, largest = total+lostBytes, max(largest, lostBytes)
+	}
+	clear(l.lostBytes)
+	return max(0, largest-(total-largest))
 }
 
 func (o *Observation) addSample(sample PathSample) {
@@ -48,6 +65,9 @@ func (l *Ledger) TakeObservation() Observation {
 	defer l.observationMutex.Unlock()
 	observation := l.observation
 	l.observation = Observation{}
+	if unsharedLoss := l.takeUnsharedLoss(); observation.ViewerCount >= minObservedViewers/2 {
+		observation.SentBytes -= unsharedLoss
+	}
 	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
 		observation.DeliveredBytes += controlBytes * observation.DeliveredBytes / observation.SentBytes
 		observation.SentBytes += controlBytes
