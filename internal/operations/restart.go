@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -34,30 +35,43 @@ type RestartOptions struct {
 // RestartNodes restarts targets so that at most one origin replica, and one other node of each region,
 // is down at a time. A supervisor must start each node after it exits. The first failure ends the restart.
 func (c *Client) RestartNodes(ctx context.Context, deployment *config.Config, targets []config.Node, options RestartOptions) error {
-	replicas := deployment.ListNodes()[:config.OriginReplicaCount]
+	var replicas []config.Node
 	targetsByRegion, steeringByRegion := map[string][]config.Node{}, map[string][]config.Node{}
 	for _, target := range targets {
-		if target.Role == pki.RoleSteering {
+		switch target.Role {
+		case pki.RoleOrigin:
+			replicas = append(replicas, target)
+		case pki.RoleSteering:
 			steeringByRegion[target.Region] = append(steeringByRegion[target.Region], target)
-			continue
-		}
-		if target.Role != pki.RoleOrigin {
+		default:
 			targetsByRegion[target.Region] = append(targetsByRegion[target.Region], target)
-			continue
 		}
-		peers := slices.DeleteFunc(slices.Clone(replicas), func(replica config.Node) bool { return replica.Name == target.Name })
-		if err := checkPeersAllowRestart(c.CollectStatuses(ctx, peers)); err != nil {
-			return fmt.Errorf("not stopping %s, because it needs both other replicas to rejoin: %w", target.Name, err)
-		}
-		if err := c.restartAndPause(ctx, target, options); err != nil {
-			return err
-		}
+	}
+	if err := c.restartReplicas(ctx, deployment, replicas, options); err != nil {
+		return err
 	}
 	if err := c.restartRegions(ctx, deployment, targetsByRegion, options); err != nil {
 		return err
 	}
 	// Steering is last, because after an upgrade it can issue URLs that only upgraded edges serve.
 	return c.restartRegions(ctx, deployment, steeringByRegion, options)
+}
+
+// restartReplicas restarts targets, and takes those with a full disk first: once one of two has space, publishing needs the third replica.
+func (c *Client) restartReplicas(ctx context.Context, deployment *config.Config, targets []config.Node, options RestartOptions) error {
+	for len(targets) > 0 {
+		statuses := c.CollectStatuses(ctx, deployment.ListNodes()[:config.OriginReplicaCount])
+		index := max(0, slices.IndexFunc(targets, func(target config.Node) bool { return isInQuorumWithFullDisk(statuses[target.Index]) }))
+		target := targets[index]
+		if err := checkPeersAllowRestart(statuses[target.Index], slices.Concat(statuses[:target.Index], statuses[target.Index+1:])); err != nil {
+			return fmt.Errorf("not stopping %s, because it needs both other replicas to rejoin: %w", target.Name, err)
+		}
+		if err := c.restartAndPause(ctx, target, options); err != nil {
+			return err
+		}
+		targets = slices.Delete(targets, index, index+1)
+	}
+	return nil
 }
 
 func (c *Client) restartRegions(ctx context.Context, deployment *config.Config, targetsByRegion map[string][]config.Node, options RestartOptions) error {
@@ -70,15 +84,25 @@ func (c *Client) restartRegions(ctx context.Context, deployment *config.Config, 
 }
 
 // checkPeersAllowRestart requires two ready peers, or a ready one and a dead one that is suspended. Publishing then pauses for the
-// restart. A peer that runs but is not ready needs the operator's attention first.
-func checkPeersAllowRestart(peers []NodeStatus) error {
+// restart. A peer that runs but is not ready needs the operator's attention first, unless two full disks have already stopped publishing.
+func checkPeersAllowRestart(target NodeStatus, peers []NodeStatus) error {
 	for index, peer := range peers {
 		other := peers[1-index]
 		if peer.IsReady && other.Error != "" && peer.Origin != nil && peer.Origin.Suspended == other.Name {
 			return nil
 		}
+		if isInQuorumWithFullDisk(peer) && (isInQuorumWithFullDisk(other) || other.IsReady && isInQuorumWithFullDisk(target)) {
+			return nil
+		}
 	}
 	return RequireAllReady(peers)
+}
+
+// isInQuorumWithFullDisk reports whether status is that of a replica that votes and serves, and is not ready only because its disk takes no segment.
+func isInQuorumWithFullDisk(status NodeStatus) bool {
+	details := status.Origin
+	return details != nil && details.IsDiskFull && details.Phase == replica.PhaseActive && details.HasQuorum &&
+		details.Suspended != status.Name && details.AwaitedFileCount == 0 && details.AbandonedID == 0
 }
 
 // RecoverWithout makes the other origin replicas give up absent, and waits until both are ready and hold every segment.
@@ -162,10 +186,16 @@ func (c *Client) restartNode(ctx context.Context, target config.Node, timeout ti
 			return err
 		case after.StartTime.Equal(before.StartTime):
 			return errors.New("the previous process is still running")
-		case !after.IsReady:
-			return errors.New("the new process is not ready")
+		case !after.IsReady && (!isInQuorumWithFullDisk(decodeStatus(before)) || !isInQuorumWithFullDisk(decodeStatus(after))):
+			return fmt.Errorf("the new process is not ready: %s", after.NotReadyReason)
 		default:
 			return nil
 		}
 	})
+}
+
+func decodeStatus(status node.Status) NodeStatus {
+	decoded := NodeStatus{Status: status}
+	decoded.DecodeDetails()
+	return decoded
 }

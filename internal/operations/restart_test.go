@@ -7,7 +7,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
@@ -24,7 +23,7 @@ func TestOriginRestartsOnlyBesideReadyOrSuspendedDeadPeers(t *testing.T) {
 	} {
 		var details origin.Status
 		details.Suspended = test.suspended
-		err := checkPeersAllowRestart([]NodeStatus{
+		err := checkPeersAllowRestart(NodeStatus{}, []NodeStatus{
 			{Status: node.Status{Name: "origin-2", IsReady: true}, Origin: &details},
 			{Status: node.Status{Name: "origin-3", IsReady: test.isThirdReady}, Error: test.thirdError},
 		})
@@ -46,7 +45,31 @@ func TestRestartTakesSteeringAfterTheEdgesOfAllRegions(t *testing.T) {
 }
 
 func TestOriginRestartsBesideTwoFullDisks(t *testing.T) {
-	details := origin.Status{HasQuorum: true, UploadError: replica.ErrDiskFull.Error(), Status: replica.Status{Phase: replica.PhaseActive}}
-	peers := []NodeStatus{{Status: node.Status{Name: "origin-2"}, Origin: &details}, {Status: node.Status{Name: "origin-3"}, Origin: &details}}
-	testutil.ExpectFailure(t, "restart-refused-beside-full-disks", func() error { return checkPeersAllowRestart(peers) })
+	newFullReplica := func(edit func(*origin.Status)) NodeStatus {
+		details := origin.Status{HasQuorum: true, Status: replica.Status{Phase: replica.PhaseActive, IsDiskFull: true}}
+		edit(&details)
+		return NodeStatus{Status: node.Status{Name: "origin-2"}, Origin: &details}
+	}
+	ready, full := NodeStatus{Status: node.Status{IsReady: true}}, newFullReplica(func(*origin.Status) {})
+	for name, test := range map[string]struct {
+		target, peer NodeStatus
+		isAllowed    bool
+	}{
+		"two full peers":           {ready, full, true},
+		"three full replicas":      {full, full, true},
+		"full target":              {full, ready, true},
+		"publishing needs target":  {ready, ready, false},
+		"unreachable peer":         {full, NodeStatus{Error: "connection refused"}, false},
+		"peer without a quorum":    {full, newFullReplica(func(s *origin.Status) { s.HasQuorum = false }), false},
+		"repairing peer":           {full, newFullReplica(func(s *origin.Status) { s.Phase = replica.PhaseRepairing }), false},
+		"suspended peer":           {full, newFullReplica(func(s *origin.Status) { s.Suspended = "origin-2" }), false},
+		"peer that awaits files":   {full, newFullReplica(func(s *origin.Status) { s.AwaitedFileCount = 1 }), false},
+		"peer that has sole files": {full, newFullReplica(func(s *origin.Status) { s.AbandonedID = 1 }), false},
+	} {
+		for _, peers := range [][]NodeStatus{{full, test.peer}, {test.peer, full}} {
+			if err := checkPeersAllowRestart(test.target, peers); (err == nil) != test.isAllowed {
+				t.Errorf("%s: got %v, expected isAllowed %t", name, err, test.isAllowed)
+			}
+		}
+	}
 }
