@@ -25,6 +25,8 @@ const RETRY_DELAY_MS = 50;
 const MIN_SEEK_SECONDS = 1;
 /** The picture stops up to this far before a hole in the buffer. A shorter step needs no notice. */
 const HOLE_SECONDS = 0.25;
+/** The duration of an entry without video. */
+const PLACEHOLDER_SECONDS = 0.001;
 /** Cues wait this long for the tags of the segments that a jump has passed. */
 const HISTORY_TIMEOUT_MS = 5000;
 const MAX_KEY_RETRY_DELAY_MS = 1000;
@@ -65,6 +67,14 @@ export function attachLibrary({ video, options, keyConfig }, library, signal) {
   });
   hls.attachMedia(video);
   return { hls, files, controller, Events: library.Events };
+}
+
+/**
+ * Reports whether gap is too short for a frame: the end of a stream, or the entry that carries late audio. hls.js changes a fragment's own duration.
+ * @param {Fragment} gap
+ */
+function isPlaceholder(gap) {
+  return gap.tagList.some(([name, seconds]) => name === "INF" && Number(seconds) <= PLACEHOLDER_SECONDS);
 }
 
 /**
@@ -232,7 +242,7 @@ export class LibraryEngine {
       // hls.js would avoid a rendition with a gap, also for a later segment that no other has.
       this.#hls.levels.forEach((level) => (level.loadError = 0));
       // With levelRetry it tries another rendition. It can meet a gap more than once.
-      if (frag.type === "main" && !levelRetry && Number(frag.sn) > this.#lastSkippedSequence) {
+      if (frag.type === "main" && !levelRetry && !isPlaceholder(frag) && Number(frag.sn) > this.#lastSkippedSequence) {
         this.#lastSkippedSequence = Number(frag.sn);
         this.#context.reportNotice({ kind: "skip", first: Number(frag.sn), last: Number(frag.sn) });
       }

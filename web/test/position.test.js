@@ -163,3 +163,14 @@ test("a seek backwards on the element starts a replay after the stream has ended
   assert.equal(player.getStatus().isLive, false);
   assert.equal((await waitForEngine()).sequence, 96);
 });
+
+test("a gap of 1 ms is no skip", async (t) => {
+  const { clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  startPlayer();
+  const { hls } = await waitForEngine();
+  for (const [sn, seconds] of [[101, "0.001"], [102, "2.000"]]) {
+    hls.emit("hlsError", "", { details: "fragGap", frag: { type: "main", sn, duration: 0.04, tagList: [["GAP"], ["INF", seconds]] } });
+  }
+  await clock.tickAsync(1);
+  assert.deepEqual(events.notice.filter(({ kind }) => kind === "skip"), [{ kind: "skip", first: 102, last: 102 }]);
+});
