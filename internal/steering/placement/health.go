@@ -55,8 +55,8 @@ const (
 
 // edgeHealth is the evidence about an edge other than its load.
 type edgeHealth struct {
-	isUnreachable bool
-	nextProbeTime time.Duration
+	isUnreachable, hasPassedProbe bool
+	nextProbeTime                 time.Duration
 	// aliveTime is the last time at which a report or a probe showed the edge to be running.
 	aliveTime time.Duration
 
@@ -96,6 +96,9 @@ func (h *edgeHealth) recordFailureReport(now time.Duration, client uint64, viewe
 	}
 	return float64(h.failureReportCount) >= minCount, float64(len(h.reportingClients)) >= minCount
 }
+
+// isConfirmed reports whether a report or a probe has ever shown the edge to be running.
+func (e *edge) isConfirmed() bool { return e.hasReport || e.health.hasPassedProbe }
 
 func (e *edge) isSilent(now, timeout time.Duration) bool {
 	return !e.hasReport || now-e.receiveTime > timeout
@@ -158,7 +161,7 @@ func (p *Placer) HandleProbe(now time.Duration, name string, isReady bool) {
 		return
 	}
 	if isReady {
-		e.health.isUnreachable, e.health.aliveTime = false, now
+		e.health.isUnreachable, e.health.hasPassedProbe, e.health.aliveTime = false, true, now
 	} else if e.needsProbeResult(now) && !e.health.isUnreachable {
 		e.health.isUnreachable, p.local.holdEndTime = true, now+edgeLossHold
 	}

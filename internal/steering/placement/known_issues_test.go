@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -42,19 +39,6 @@ func TestViewersDoNotPollSteeringAfterTwoReplicaRegionsDie(t *testing.T) {
 	testutil.ExpectFailure(t, "lost-quorum-regions-make-viewers-poll", func() error {
 		if s.requestCount > 0 {
 			return fmt.Errorf("steering got %d requests from 20 to 30 s after the loss, expected 0", s.requestCount)
-		}
-		return nil
-	})
-}
-
-func TestConfiguredEdgeThatHasNeverRunGetsNoViewers(t *testing.T) {
-	placer := newPlacer(t, 1)
-	placer.SetConfiguredEdges(0, []loadreport.Report{*newReport(0), *newReport(1)})
-	testutil.ExpectFailure(t, "unstarted-edge-gets-viewers", func() error {
-		for index := range uint64(50) {
-			if ids := placeViewer(placer, 0, placement.Request{ID: 1 + index}); ids[0] == wire.ComputeEdgeID("edge-1") {
-				return fmt.Errorf("the first candidate of viewer %d has neither reported nor passed a probe", index)
-			}
 		}
 		return nil
 	})

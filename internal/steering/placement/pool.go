@@ -71,10 +71,12 @@ type pool struct {
 	// reportedUtilization is from the last time at which an edge reported on time.
 	reportedUtilization float64
 	// meanDemand is in bit/s. Until an edge reports one, it is capacity per viewer slot.
-	meanDemand      float64
-	isDemandKnown   bool
-	hasActiveEdge   bool
-	renditionCounts [media.MaxRenditionCount]int
+	meanDemand    float64
+	isDemandKnown bool
+	hasActiveEdge bool
+	// hasConfirmedEdge is set if a usable edge is confirmed.
+	hasConfirmedEdge bool
+	renditionCounts  [media.MaxRenditionCount]int
 }
 
 func newPool(settings *Settings) *pool {
@@ -164,7 +166,7 @@ func (p *pool) updatePendingScale(placedCount, arrivedCount float64, nodeCount i
 func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *streamProgress) {
 	meanFloor := p.deriveMeans()
 	p.markSlowEdges(now)
-	p.usable, p.hasActiveEdge = totals{}, false
+	p.usable, p.hasActiveEdge, p.hasConfirmedEdge = totals{}, false, false
 	hasKnownLoad := false
 	for _, e := range p.edges {
 		e.state = e.classifyState(now, silenceTimeout, progress)
@@ -172,6 +174,7 @@ func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *stream
 		if e.state.isUsable() {
 			p.usable.addEdge(e, 1)
 			hasKnownLoad = hasKnownLoad || !e.isLoadAssumed
+			p.hasConfirmedEdge = p.hasConfirmedEdge || e.isConfirmed()
 		}
 		p.hasActiveEdge = p.hasActiveEdge || e.state == EdgeActive
 	}

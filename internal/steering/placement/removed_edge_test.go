@@ -45,3 +45,28 @@ func TestRestartedNodeTellsARemovedEdgeFromAnAddedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestConfiguredEdgeThatHasNeverRunGetsNoViewers(t *testing.T) {
+	placer, addedID := newPlacer(t, 1), wire.ComputeEdgeID("edge-1")
+	placer.SetConfiguredEdges(0, []loadreport.Report{*newReport(0), *newReport(1)})
+	countPlacements := func(excluded ...wire.EdgeID) (placementCount int) {
+		for range 50 {
+			if placeViewer(placer, 0, placement.Request{Excluded: excluded, Reason: wire.ReasonLeave})[0] == addedID {
+				placementCount++
+			}
+		}
+		return placementCount
+	}
+	if count := countPlacements(); count > 0 {
+		t.Errorf("edge-1 got %d viewers before any report or probe, expected 0", count)
+	}
+	if count := countPlacements(wire.ComputeEdgeID("edge-0")); count != 50 {
+		t.Errorf("edge-1 got %d of the 50 viewers that have no other edge", count)
+	}
+	placer = newPlacer(t, 1)
+	placer.SetConfiguredEdges(0, []loadreport.Report{*newReport(0), *newReport(1)})
+	placer.HandleProbe(0, "edge-1", true)
+	if countPlacements() == 0 {
+		t.Error("edge-1 got no viewer after it passed a probe")
+	}
+}

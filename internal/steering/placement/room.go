@@ -26,7 +26,11 @@ func (p *pool) refreshRoom() {
 }
 
 // hasSpareSlots is true for an edge whose load is assumed, because only the edge knows its departures.
+// An edge that may never have started gets viewers only after the confirmed ones.
 func (p *pool) hasSpareSlots(e *edge) bool {
+	if p.hasConfirmedEdge && !e.isConfirmed() {
+		return false
+	}
 	return e.isLoadAssumed && e.state == EdgeSilent || p.estimateFreeSlots(e) > p.slotReserve*e.slots
 }
 
