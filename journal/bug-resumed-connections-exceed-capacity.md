@@ -1,8 +1,11 @@
-# Stalled HTTPS connections that resume together exceed the capacity (open)
+# Stalled HTTPS connections that resumed together exceeded the capacity
 
 - **Found by** a model, while it built [the budget for TCP](tcp-egress.md).
-- **Symptom.** 16 stalled connections of an edge of 20 Mbit/s held 340 kB, which left within 6 ms. The capacity allows 125 kB in 50 ms.
-- **Cause.** The kernel sends what it holds without the edge's pacer.
-- **Attempt.** Each reconciliation divided the capacity among the stalled connections with `SO_MAX_PACING_RATE`. On loopback each still sent about 11 kB at once. The limit held in three runs with `net.ipv4.tcp_tso_rtt_log` at 0, so the kernel's larger batches on short paths are the cause. With small receive windows it held in 18 of 20 runs.
-  The change was not kept, because no run of real processes could confirm it: pausing 30 of 45 viewers together gave at most 0.97 of the capacity in any 2 s, with and without it.
-- **Test.** `TestStalledViewersTogetherHoldNoMoreThanOneReconciliation`, which is expected to fail.
+- **Symptom.** On a full edge of 20 Mbit/s with 59 viewers, the 45 on TCP lost their network for 0.4 to 1.4 s at a time. As it returned, the link carried up to 1.043, 1.010 and 1.003 times the capacity in 2 s (three runs).
+  A campaign once saw 1.03 as an edge's isolation ended, which fits this cause but was not traced. Isolating the edge itself four times gave at most 0.988.
+- **Cause.** Other viewers got the time that stalled connections left. The kernel then sent what those held, without the pacer, at the end of a window that was already full.
+- **Fix.** `viewerhttp/reserve.go` delays the pacer whenever the bytes of the last 2 s, plus those that stalled connections hold, would exceed the configured capacity. Two runs then peaked at 0.960 and 0.959, and no UDP viewer stalled.
+- **Failed attempt.** Dividing the capacity among the stalled connections with `SO_MAX_PACING_RATE`. On a short path the kernel still sends about 11 kB of each at once.
+- **Cost.** A full edge with stalled connections gives up at most a tenth of its time, which no viewer is granted. The limit keeps viewers that stop reading from stalling the others,
+  so a burst can still exceed the capacity if it is over 12% of the window while the remaining viewers have a backlog throughout. One more atomic addition per charge.
+- **Tests.** `TestFullPacerLeavesRoomForTheBytesOfStalledViewers` and `TestReserveCoversStalledBytesWithoutStallingOtherViewers`. They replace a test that limited the held bytes instead of the bytes in a window.

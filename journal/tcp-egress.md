@@ -83,5 +83,4 @@ and then unlocked, because the kernel's own tuning follows the congestion window
 
 ## Limit
 
-Each stalled connection can hold one write: 10 ms at the capacity, and at most 256 KiB, plus half the low-water mark. If many resume in the same instant, they exceed the capacity until the next
-reconciliation, and the edge then pauses for as long.
+Each stalled connection can hold one write: 10 ms at the capacity, and at most 256 KiB, plus half the low-water mark. Many can resume in the same instant, so the edge [keeps room for those bytes](bug-resumed-connections-exceed-capacity.md).

@@ -21,8 +21,8 @@ const (
 // retransmission, control and HTTP. Times are readings of one monotonic clock.
 // It is safe for concurrent use.
 type Pacer struct {
-	nanosecondsPerByte atomic.Uint64 // bits of a float64
-	sendTime           atomic.Int64
+	nanosecondsPerByte         atomic.Uint64 // bits of a float64
+	sendTime, chargedByteCount atomic.Int64
 	// WakeInterval is the time for which senders sleep at least. The credit exceeds it by an eighth, for late wake-ups.
 	// Set it before the first use.
 	WakeInterval time.Duration
@@ -65,11 +65,19 @@ func (p *Pacer) getByteCount(duration time.Duration) int {
 // Charge accounts for byteCount bytes, and returns the time from which they fit
 // the rate. A caller that has checked GetSendTime sends at once; any other waits until then.
 func (p *Pacer) Charge(now time.Duration, byteCount int) time.Duration {
-	cost := int64(float64(byteCount) * math.Float64frombits(p.nanosecondsPerByte.Load()))
+	p.chargedByteCount.Add(int64(byteCount))
+	return p.AddDelay(now, time.Duration(float64(byteCount)*math.Float64frombits(p.nanosecondsPerByte.Load())))
+}
+
+// GetChargedByteCount returns the sum of all charges.
+func (p *Pacer) GetChargedByteCount() int64 { return p.chargedByteCount.Load() }
+
+// AddDelay postpones later bursts by delay, and returns the time at which that delay starts.
+func (p *Pacer) AddDelay(now, delay time.Duration) time.Duration {
 	for {
 		previous := p.sendTime.Load()
 		start := max(previous, int64(now-max(pacerCredit, p.WakeInterval*9/8)))
-		if p.sendTime.CompareAndSwap(previous, start+cost) {
+		if p.sendTime.CompareAndSwap(previous, start+int64(delay)) {
 			return time.Duration(start)
 		}
 	}

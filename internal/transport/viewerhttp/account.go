@@ -2,8 +2,11 @@ package viewerhttp
 
 import (
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 // packetHeaderLength is the length of the IPv4 and TCP headers, with the timestamp option.
@@ -18,6 +21,9 @@ type account struct {
 	packetCount                     uint32
 	// creditLength is the part of all charges that no write has consumed.
 	creditLength int
+	// progressTime is the latest reconciliation that found a new deliveredCount, or zero while no data is pending.
+	progressTime   time.Time
+	deliveredCount uint32
 }
 
 // correction is the result of a reconciliation.
@@ -60,4 +66,20 @@ func (a *account) reconcileCharges(info *unix.TCPInfo) correction {
 	result := correction{wireLength - a.chargedLength, int(info.Bytes_retrans - a.retransmittedLength)}
 	a.chargedLength, a.sentLength, a.retransmittedLength, a.packetCount = 0, info.Bytes_sent, info.Bytes_retrans, info.Segs_out
 	return result
+}
+
+// measureStalledLength returns the IP bytes that the kernel holds for a peer that has acknowledged nothing for two round trips, and otherwise 0.
+func (a *account) measureStalledLength(now time.Time, info *unix.TCPInfo) int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	pendingLength := int(info.Notsent_bytes) + max(int(info.Unacked)-int(info.Sacked), 0)*int(info.Snd_mss)
+	switch {
+	case pendingLength == 0:
+		a.progressTime = time.Time{}
+	case a.progressTime.IsZero() || info.Delivered != a.deliveredCount:
+		a.progressTime, a.deliveredCount = now, info.Delivered
+	case now.Sub(a.progressTime) > 2*time.Duration(info.Rtt)*time.Microsecond:
+		return int(pacing.TLSOverheadFactor * float64(pendingLength))
+	}
+	return 0
 }

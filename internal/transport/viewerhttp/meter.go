@@ -24,6 +24,7 @@ type Meter struct {
 	// overheadPacer enforces maxOverheadFraction.
 	overheadPacer *pacing.Pacer
 	overheadLocks clientLocks
+	reserve       burstReserve
 
 	mutex sync.Mutex
 	// active holds the connections of the next reconciliation, which is scheduled if there are any.
@@ -36,12 +37,17 @@ type MeterOptions struct {
 	Pacer *pacing.Pacer
 	// Epoch is the time at which the clock of Pacer reads 0.
 	Epoch time.Time
+	// GetCapacity returns the configured capacity, which the rate of Pacer can be below. It defaults to that rate.
+	GetCapacity func() float64
 	// RecordRetransmission is called concurrently.
 	RecordRetransmission func(byteCount int)
 }
 
 // NewMeter returns a Meter for Options.Meter.
 func NewMeter(options MeterOptions) *Meter {
+	if options.GetCapacity == nil {
+		options.GetCapacity = options.Pacer.GetCapacity
+	}
 	return &Meter{
 		options: options, overheadPacer: pacing.NewPacer(maxOverheadFraction * options.Pacer.GetCapacity()), peers: map[*connlimit.Conn]*viewerConnection{},
 	}
@@ -100,17 +106,19 @@ func (m *Meter) reconcileActive() {
 	m.mutex.Unlock()
 
 	var total correction
-	now := time.Now()
+	now, stalledLength := time.Now(), 0
 	for _, connection := range connections {
 		connection.isActive.Store(false)
 		info := connection.getTCPInfo()
 		total.add(connection.account.reconcileCharges(&info))
+		stalledLength += connection.account.measureStalledLength(now, &info)
 		connection.reportPath(now, &info)
 		if info.Unacked > 0 || info.Notsent_bytes > 0 {
 			m.markActive(connection)
 		}
 	}
 	m.applyCorrection(total)
+	m.reserve.reserveBytes(time.Since(m.options.Epoch), m.options.Pacer, m.options.GetCapacity(), stalledLength)
 }
 
 // reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.

@@ -1,0 +1,66 @@
+package viewerhttp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+const (
+	// capacityWindow is the period over which the egress must stay within the capacity.
+	capacityWindow = 2 * time.Second
+	// maxReserveDelay in each window is time that no viewer is granted, so stalled connections cannot stall the others.
+	maxReserveDelay = capacityWindow / 10
+)
+
+// burstReserve keeps room in every capacityWindow for the bytes of stalled connections. The kernel
+// sends those without the pacer, and all at once if the stalls have one cause. It is safe for concurrent use.
+type burstReserve struct {
+	mutex sync.Mutex
+	// samples is in ascending order of time. Only the first precedes the window.
+	samples    []chargeSample
+	totalDelay time.Duration
+}
+
+// chargeSample says that the pacer has passed byteCount bytes by sendTime, and the reserve has added totalDelay.
+type chargeSample struct {
+	sendTime, totalDelay time.Duration
+	byteCount            int64
+}
+
+// reserveBytes delays pacer if stalledLength further bytes would take the latest window above capacity.
+func (r *burstReserve) reserveBytes(now time.Duration, pacer *pacing.Pacer, capacity float64, stalledLength int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	byteRate := pacing.PacedFraction * capacity / 8
+	// The window ends at the next reconciliation, until which the pacer may be used in full.
+	const sampledDuration = capacityWindow - reconcileInterval
+	sentLength, recentDelay := r.addSample(chargeSample{max(now, pacer.GetSendTime()), r.totalDelay, pacer.GetChargedByteCount()}, sampledDuration)
+	idleSeconds := max(sampledDuration.Seconds()-sentLength/byteRate, 0)
+	missingDelay := time.Duration((float64(stalledLength)/byteRate - idleSeconds) * float64(time.Second))
+	if delay := min(missingDelay, maxReserveDelay-recentDelay); delay > 0 {
+		r.totalDelay += delay
+		pacer.AddDelay(now, delay)
+	}
+}
+
+// addSample returns the bytes and the added delay in the period of duration that ends with newest. It interpolates between samples.
+func (r *burstReserve) addSample(newest chargeSample, duration time.Duration) (byteCount float64, delay time.Duration) {
+	for len(r.samples) > 0 && r.samples[len(r.samples)-1].sendTime >= newest.sendTime { // A refund moves the send time back.
+		r.samples = r.samples[:len(r.samples)-1]
+	}
+	r.samples = append(r.samples, newest)
+	startTime := newest.sendTime - duration
+	for len(r.samples) > 1 && r.samples[1].sendTime <= startTime {
+		r.samples = r.samples[1:]
+	}
+	first := r.samples[0]
+	byteCount, delay = float64(newest.byteCount-first.byteCount), newest.totalDelay-first.totalDelay
+	if first.sendTime < startTime {
+		second := r.samples[1]
+		byteCount -= float64(second.byteCount-first.byteCount) * float64(startTime-first.sendTime) / float64(second.sendTime-first.sendTime)
+		delay -= min(second.totalDelay-first.totalDelay, startTime-first.sendTime)
+	}
+	return byteCount, delay
+}

@@ -1,0 +1,65 @@
+package viewerhttp
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+)
+
+// The kernel sends these bytes as soon as the viewers read again, and the Meter learns of it up to reconcileInterval later.
+func TestFullPacerLeavesRoomForTheBytesOfStalledViewers(t *testing.T) {
+	t.Parallel()
+	meter, unsentLength := newTestMeter(), 0
+	for range 4 {
+		_, connection, _ := stallViewer(t, meter)
+		unsentLength += int(connection.getTCPInfo().Notsent_bytes)
+	}
+	pacer := meter.options.Pacer
+	const debtLength = 1 << 30
+	debtEndTime := pacer.Charge(time.Since(meter.options.Epoch), debtLength).Seconds() + 8*debtLength/(pacing.PacedFraction*testCapacity)
+	testutil.WaitUntil(t, "the pacer is delayed for the unsent bytes", func() bool {
+		return (pacer.GetSendTime().Seconds()-debtEndTime)*testCapacity/8 >= float64(unsentLength)
+	})
+}
+
+// measureWindowUtilizations runs a sender that is limited to demandFraction of the capacity, beside a stall from 3 s on.
+// It returns the extremes of its share of the capacity in the windows that end during the stall.
+func measureWindowUtilizations(demandFraction float64, getStalledLength func(stallDuration time.Duration) int) (lowest, highest float64) {
+	const step, stallTime, packetLength = time.Millisecond, 3 * time.Second, 1250
+	var reserve burstReserve
+	var sentLengths []int
+	pacer, sentLength, lowest := pacing.NewPacer(testCapacity), 0, 1.0
+	for now := time.Duration(0); now < 10*time.Second; now += step {
+		if now%reconcileInterval == 0 {
+			reserve.reserveBytes(now, pacer, testCapacity, getStalledLength(max(now-stallTime, 0)))
+		}
+		for pacer.GetSendTime() <= now && 8*float64(sentLength) < demandFraction*testCapacity*now.Seconds() {
+			pacer.Charge(now, packetLength)
+			sentLength += packetLength
+		}
+		if sentLengths = append(sentLengths, sentLength); now > stallTime+time.Second {
+			utilization := 8 * float64(sentLength-sentLengths[(now-capacityWindow)/step]) / (testCapacity * capacityWindow.Seconds())
+			lowest, highest = min(lowest, utilization), max(highest, utilization)
+		}
+	}
+	return lowest, highest
+}
+
+func TestReserveCoversStalledBytesWithoutStallingOtherViewers(t *testing.T) {
+	const windowLength = testCapacity / 8 * 2
+	for name, test := range map[string]struct{ demandFraction, stalledFraction, minUtilization, maxUtilization float64 }{
+		"no stall":              {1, 0, 0.975, 1},
+		"full edge":             {1, 0.08, 0.88, 0.92},
+		"more than the maximum": {1, 0.9, 0.87, 0.9},
+		"spare capacity":        {0.5, 0.4, 0.499, 0.501},
+	} {
+		lowest, highest := measureWindowUtilizations(test.demandFraction, func(stallDuration time.Duration) int {
+			return int(test.stalledFraction * windowLength * min(2*stallDuration.Seconds(), 1))
+		})
+		if lowest < test.minUtilization || highest > test.maxUtilization {
+			t.Errorf("%s: utilization is %.3f to %.3f, expected %.3f to %.3f", name, lowest, highest, test.minUtilization, test.maxUtilization)
+		}
+	}
+}
