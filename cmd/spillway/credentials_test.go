@@ -159,7 +159,7 @@ func checkAttachDatagrams(t *testing.T, d *testDeployment) {
 	viewer, forger, spoofer, replayer := listenUDP(t, "127.0.0.1"), listenUDP(t, "127.0.0.1"), listenUDP(t, "127.0.0.2"), listenUDP(t, "127.0.0.1")
 	ticket := requestTicket(t, d, viewer)
 	edgeAddress, sealer := ticket.Candidates[0].Address, wire.NewSealer(ticket.Secret, 1)
-	attach := sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: ticket.Ticket})
+	attach := sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: ticket.Ticket, Cookie: wire.EncodeInitialCookie(ticket.Candidates[0].ID)})
 	forgedTicket := slices.Clone(ticket.Ticket)
 	forgedTicket[len(forgedTicket)/2] ^= 1
 

@@ -90,6 +90,8 @@ func (v *Viewer) continueAttach(now time.Duration) {
 		}
 		a.askedCount++
 		a.timer, a.hedgeTime = v.newRetransmitTimer(now), now+v.getHedgeDelay()
+		// An edge that has no time to answer must not get more copies than it can discard.
+		a.timer.raiseMinInterval(min(v.search.unansweredCount, maxHedgeShift))
 		if a.askedCount == len(a.ticket.candidates) {
 			a.hedgeTime = now + lastCandidateFactor*v.getHedgeDelay()<<min(v.search.unansweredCount, maxHedgeShift)
 		}
@@ -118,6 +120,9 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
 		Replay: v.config.IsReplay(), SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link, KeepsCodecs: v.config.KeepsCodecs, Renewal: a.ticket.renewal,
+	}
+	if attach.Cookie == nil {
+		attach.Cookie = wire.EncodeInitialCookie(a.ticket.candidates[candidate].id)
 	}
 	attach.Link.RoundTrip = v.roundTrip
 	v.describeHeldSymbols(attach, memory)

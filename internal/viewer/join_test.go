@@ -179,6 +179,21 @@ func TestUnansweredJoinIsReportedAndBacksOff(t *testing.T) {
 	s.finish()
 }
 
+func TestUnansweredAttachBacksOff(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	for _, edge := range s.edges {
+		edge.inputDelay = time.Hour
+	}
+	s.start()
+	s.runFor(10 * second)
+	previousCount := s.sentCounts[wire.TypeAttach]
+	s.runFor(60 * second)
+	if count := s.sentCounts[wire.TypeAttach] - previousCount; count == 0 || count > 270 {
+		t.Errorf("three silent candidates got %d requests in 60 s, expected 1 to 270", count)
+	}
+}
+
 func TestPermanentErrorStopsViewer(t *testing.T) {
 	t.Parallel()
 	for expected, prepare := range map[error]func(*simulation){

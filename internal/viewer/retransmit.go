@@ -32,6 +32,11 @@ func (v *Viewer) newRetransmitTimer(now time.Duration) retransmitTimer {
 	return retransmitTimer{dueTime: now}
 }
 
+// raiseMinInterval doubles minInterval doublingCount times, up to the longest of retransmitIntervals.
+func (t *retransmitTimer) raiseMinInterval(doublingCount int) {
+	t.minInterval = max(t.minInterval, min(t.minInterval<<doublingCount, retransmitIntervals[len(retransmitIntervals)-1]))
+}
+
 // advanceDeadline schedules the copy after the one that is sent at now.
 func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
 	interval := retransmitIntervals[min(t.copyCount, len(retransmitIntervals)-1)]

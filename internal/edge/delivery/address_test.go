@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
@@ -81,6 +82,21 @@ func TestReplayedDatagramsStartNoStream(t *testing.T) {
 			requireAtMost(t, "bytes sent", s.sentBytes[from]-before, receivedBytes)
 		})
 	}
+}
+
+func TestCapturedAttachStartsNoStreamAtAnotherCandidate(t *testing.T) {
+	t.Parallel()
+	first, second := newSimulation(t, 1e9, 10, smallLadder...), newSimulation(t, 1e9, 10, smallLadder...)
+	second.shared.EdgeID = first.shared.EdgeID + 1
+	first.editTicket = func(ticket *auth.Ticket) { ticket.Candidates = append(ticket.Candidates, second.shared.EdgeID) }
+	viewer := first.addViewer(0, newFixedLink(20e6, 0))
+	attach := recordUpstream(first, viewer, 500*time.Millisecond, true)[0]
+	requireAtMost(t, "challenges of the first edge", int(first.shared.Counters.Challenges.Load()), 0)
+	second.runUntil(500 * time.Millisecond)
+	second.deliverToEdge(viewer.address, attach)
+	second.runUntil(3 * time.Second)
+	requireAtLeast(t, "challenges of the second edge", int(second.shared.Counters.Challenges.Load()), 1)
+	requireAtMost(t, "bytes sent", second.sentBytes[viewer.address], len(attach))
 }
 
 func TestReplayedAttachDoesNotRedirectASession(t *testing.T) {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"net/netip"
@@ -48,7 +49,8 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 	wallTime := e.shared.Epoch.Add(now)
 	ticketAge := wallTime.Sub(ticket.IssuedAt)
 	use := e.guard.findUse(now, id)
-	isFresh := ticket.Address == from.Addr().WithZone("").Unmap() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now)
+	isFresh := ticket.Address == from.Addr().WithZone("").Unmap() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now) &&
+		bytes.Equal(e.attach.Cookie, wire.EncodeInitialCookie(e.shared.EdgeID))
 	reason := wire.RefusalTicket
 	if ticketAge <= MaxTicketAge && wallTime.Before(ticket.ExpiresAt) && !ticket.HasSessionEnded(wallTime) && slices.Contains(ticket.Candidates, e.shared.EdgeID) {
 		if !isFresh && !e.guard.verifyCookie(now, id, from.Addr(), e.attach.Cookie) {

@@ -28,7 +28,7 @@ func (s *simulation) sendScriptedAttach(attach wire.Attach, interval time.Durati
 		Candidates: []wire.EdgeID{s.shared.EdgeID}, ExpiresAt: s.shared.Epoch.Add(time.Hour),
 	}
 	sealer := wire.NewSealer(ticket.Secret, 1)
-	attach.Ticket = s.shared.Tickets.Load().Seal(nil, &ticket)
+	attach.Ticket, attach.Cookie = s.shared.Tickets.Load().Seal(nil, &ticket), wire.EncodeInitialCookie(s.shared.EdgeID)
 	s.deliverToEdge(unprovenAddress, sealer.Seal(nil, ticket.Session, &attach))
 	var log linkmeter.Log
 	var sendFeedback func()

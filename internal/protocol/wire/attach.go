@@ -11,7 +11,7 @@ import (
 type Attach struct {
 	// Ticket is the steering node's sealed ticket. It travels outside the encrypted body.
 	Ticket []byte
-	// Cookie echoes the edge's Challenge, if it sent one.
+	// Cookie echoes the edge's Challenge, if it sent one, and is otherwise the result of EncodeInitialCookie.
 	Cookie []byte
 	// Replay marks a viewer that does not follow the live point, IsMove one that already plays or comes
 	// from another edge, and PlaysParts one that can play the beginning of an incomplete segment.
@@ -40,6 +40,11 @@ type Attach struct {
 
 // MaxTracksLength bounds Attach.Tracks.
 const MaxTracksLength = 128
+
+// EncodeInitialCookie returns the cookie that binds an Attach to edge, so that a captured one starts no transfer at the ticket's other candidates.
+func EncodeInitialCookie(edge EdgeID) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(edge))
+}
 
 // ParseAttachTicket returns the ticket of an Attach datagram, which holds the secret that opens the rest.
 func ParseAttachTicket(datagram []byte) ([]byte, error) {

@@ -72,7 +72,7 @@ func (f *attachFlood) sealRequests(run *edgeRun, address netip.Addr, requestCoun
 		ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), f.getDueTime(index)
 		ticket.ExpiresAt = ticket.IssuedAt.Add(time.Hour)
 		sealer := wire.NewSealer(ticket.Secret, rand.Uint64())
-		f.requests = append(f.requests, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: cipher.Seal(nil, &ticket)}))
+		f.requests = append(f.requests, sealer.Seal(nil, ticket.Session, &wire.Attach{Ticket: cipher.Seal(nil, &ticket), Cookie: wire.EncodeInitialCookie(ticket.Candidates[0])}))
 		f.dueTimes[ticket.Session] = ticket.IssuedAt
 	}
 	return nil
