@@ -17,10 +17,11 @@ func TestFullPacerLeavesRoomForTheBytesOfStalledViewers(t *testing.T) {
 		unsentLength += int(connection.getTCPInfo().Notsent_bytes)
 	}
 	pacer := meter.options.Pacer
-	const debtLength = 1 << 30
-	debtEndTime := pacer.Charge(time.Since(meter.options.Epoch), debtLength).Seconds() + 8*debtLength/(pacing.PacedFraction*testCapacity)
+	previousLength := pacer.GetChargedByteCount()
+	startTime := pacer.Charge(time.Since(meter.options.Epoch), 1<<30)
 	testutil.WaitUntil(t, "the pacer is delayed for the unsent bytes", func() bool {
-		return (pacer.GetSendTime().Seconds()-debtEndTime)*testCapacity/8 >= float64(unsentLength)
+		pacedLength := (pacer.GetSendTime() - startTime).Seconds() * pacing.PacedFraction * testCapacity / 8
+		return pacedLength-float64(pacer.GetChargedByteCount()-previousLength) >= float64(unsentLength)
 	})
 }
 
