@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 )
 
@@ -15,10 +16,12 @@ type wireMessage struct {
 	Envelope       replica.Envelope
 	Raft, LogReply []byte
 	SentUnixNanos  int64
+	// Offers holds those that the sender has received from publishers since its last message.
+	Offers []presence.Offer
 }
 
-func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time) error {
-	encoded := wireMessage{Envelope: message.Envelope, SentUnixNanos: now.UnixNano()}
+func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time, offers []presence.Offer) error {
+	encoded := wireMessage{Envelope: message.Envelope, SentUnixNanos: now.UnixNano(), Offers: offers}
 	var err error
 	if encoded.Raft, err = proto.Marshal(message.Raft); err != nil {
 		return err
@@ -29,17 +32,16 @@ func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time
 	return encoder.Encode(&encoded)
 }
 
-func decodeMessage(decoder *gob.Decoder) (message *replica.Message, sentUnixNanos int64, err error) {
-	var encoded wireMessage
+func decodeMessage(decoder *gob.Decoder) (message *replica.Message, encoded wireMessage, err error) {
 	if err := decoder.Decode(&encoded); err != nil {
-		return nil, 0, err
+		return nil, encoded, err
 	}
 	message = &replica.Message{Envelope: encoded.Envelope}
 	if message.Raft, err = decodePayload(encoded.Raft); err != nil {
-		return nil, 0, err
+		return nil, encoded, err
 	}
 	message.LogReply, err = decodePayload(encoded.LogReply)
-	return message, encoded.SentUnixNanos, err
+	return message, encoded, err
 }
 
 func decodePayload(data []byte) (*raftpb.Message, error) {

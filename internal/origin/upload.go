@@ -26,7 +26,8 @@ const (
 
 var errNoQuorum = errors.New("replica has no quorum")
 
-func (s *server) serveUploadHealth(writer http.ResponseWriter, _ *http.Request) {
+func (s *server) serveUploadHealth(writer http.ResponseWriter, request *http.Request) {
+	s.presence.RecordProbe(request.URL.Query())
 	var err error
 	s.updateReplica(func() { err = s.checkUploadsAccepted() })
 	if err != nil {
@@ -51,15 +52,26 @@ func (s *server) hasRecentQuorum() bool {
 }
 
 func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Request) {
+	channel := request.PathValue("channel")
+	if offer, err := s.presence.RecordPoll(channel, request.URL.Query()); err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	} else if offer != nil {
+		s.forwardOffer(*offer)
+	}
 	if err := s.waitForConfirmation(request.Context()); err != nil {
 		http.Error(writer, errNoQuorum.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	var reply upload.ChannelReply
 	s.updateReplica(func() {
-		timelines, channel := s.replica.GetServedTimelines(), request.PathValue("channel")
+		timelines := s.replica.GetServedTimelines()
 		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.getReplicaTime)}
+		if reply.Lease != nil && !s.replica.HasCurrentPeers() {
+			reply.Lease.NeedsReservation = false
+		}
 	})
+	s.presence.CompleteReply(channel, &reply)
 	httpcall.WriteJSON(writer, reply)
 }
 
@@ -76,6 +88,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
+	s.forwardOffer(s.presence.RecordUpload(&entries[0]))
 	result, err := s.saveUpload(ctx, entries, request.Body, startTime, func() {
 		if request.Header.Get(upload.ReceiptHeader) != "" {
 			writer.WriteHeader(http.StatusProcessing)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,24 +22,29 @@ import (
 )
 
 // maxReplyLength exceeds any reply of the upload protocol.
-const maxReplyLength = 4096
+const maxReplyLength = 16 << 10
 
 // originClient speaks the upload protocol to whichever replica answers.
 type originClient struct {
 	addresses  []string
 	httpClient *http.Client
 	logger     *slog.Logger
+	// getProbePath returns the path and query of a health probe.
+	getProbePath func() string
 	// preferredIndex selects the replica at which calls begin.
 	preferredIndex atomic.Int64
 	healthStates   []atomic.Uint32
 	healthChanged  wait.Signal
 	hedges         hedgeLimiter
 	failureLog     rate.Sometimes
+	// reconnectTime is nil, or when a replica last became healthy after all had failed.
+	reconnectTime atomic.Pointer[time.Time]
 }
 
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
+		getProbePath: func() string { return upload.HealthPath },
 		healthStates: make([]atomic.Uint32, len(options.OriginAddresses)),
 		failureLog:   rate.Sometimes{Interval: failureLogInterval},
 	}
@@ -51,14 +57,23 @@ type channelReply struct {
 }
 
 func (c *originClient) getChannelStatus(ctx context.Context, channel string) (upload.ChannelStatus, error) {
-	reply, err := c.getChannelReply(ctx, channel)
+	reply, err := c.getChannelReply(ctx, channel, nil)
 	return reply.ChannelStatus, err
 }
 
-func (c *originClient) getChannelReply(ctx context.Context, channel string) (channelReply, error) {
+// getChannelReply calls newOffer for each attempt, unless it is nil.
+func (c *originClient) getChannelReply(ctx context.Context, channel string, newOffer func() upload.Offer) (channelReply, error) {
 	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply channelReply, err error) {
 		reply.requestTime = time.Now()
-		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &reply)
+		path := upload.ChannelsPath + channel
+		if newOffer != nil {
+			document, err := json.Marshal(newOffer())
+			if err != nil {
+				return reply, err
+			}
+			path += "?" + url.Values{upload.OfferParameter: {string(document)}}.Encode()
+		}
+		err = c.sendRequest(ctx, http.MethodGet, address, path, nil, &reply)
 		return reply, err
 	})
 }

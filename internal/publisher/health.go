@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -64,7 +65,7 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 	defer cancel()
 	result := make(chan error, 1)
 	go func() {
-		result <- c.sendRequest(ctx, http.MethodGet, c.addresses[replicaIndex], upload.HealthPath, nil, nil)
+		result <- c.sendRequest(ctx, http.MethodGet, c.addresses[replicaIndex], c.getProbePath(), nil, nil)
 	}()
 	select {
 	case err := <-result:
@@ -76,6 +77,9 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 }
 
 func (c *originClient) reportHealth(replicaIndex int, state health, cause error) {
+	if state == healthy && c.haveAllFailed() {
+		c.reconnectTime.Store(new(time.Now()))
+	}
 	previous := health(c.healthStates[replicaIndex].Swap(uint32(state)))
 	if previous != state {
 		c.healthChanged.Notify()
@@ -86,6 +90,31 @@ func (c *originClient) reportHealth(replicaIndex int, state health, cause error)
 	case previous != healthy && state == healthy:
 		c.logger.Info("origin replica is available", "address", c.addresses[replicaIndex])
 	}
+}
+
+func (c *originClient) haveAllFailed() bool {
+	for index := range c.addresses {
+		if c.getHealth(index) != failed {
+			return false
+		}
+	}
+	return true
+}
+
+// getReconnectTime returns the end of the last outage, or zero.
+func (c *originClient) getReconnectTime() time.Time {
+	return *cmp.Or(c.reconnectTime.Load(), &time.Time{})
+}
+
+// getProbePath tells the replicas if the spool is empty, so that a takeover reserves no gaps for this publisher.
+func (p *Publisher) getProbePath() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	path := fmt.Sprintf("%s?%s=%d", upload.HealthPath, upload.PublisherParameter, p.publisherID)
+	if p.recordCount == 0 {
+		path += "&" + upload.IdleParameter
+	}
+	return path
 }
 
 func (c *originClient) getHealth(replicaIndex int) health {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,25 +70,6 @@ func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
 	})
 }
 
-func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
-	for _, gapCount := range []int{1, 3} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-			labels := listSegmentLabels("a", 0, 12)
-			clear(labels[4 : 4+gapCount])
-			go a.submitLabels(labels...)
-			time.Sleep(300 * time.Millisecond)
-			b.origin.preferredIndex.Store(2)
-			b.submitLabels(append(listSegmentLabels("b", 0, 12), "end")...)
-			testutil.ExpectFailure(origin, "gaps-replace-standby-segments", func() error {
-				if labels := origin.listLabels(); slices.Contains(labels, "gap") {
-					return fmt.Errorf("expected no gap, got %v", labels)
-				}
-				return origin.checkSegmentCounts(12)
-			})
-		})
-	}
-}
-
 func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
 	for waitingCount, expected := range []string{"a0 a4", "a0 gap a4", "a0 gap gap a4"} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
@@ -114,4 +94,10 @@ func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip(t *testing.T) {
+	schedules := [2]publisherSchedule{{pattern: "ooooo--ooo"}, {"oooooooooo", 300 * time.Millisecond, time.Second, 40 * time.Second}}
+	replay := simulatePublishers(t, schedules)
+	testutil.ExpectFailure(t, "disconnected-publisher-cannot-fill-gaps", func() error { return checkReplay(replay, schedules) })
 }

@@ -87,6 +87,7 @@ func Open(options Options) (*Publisher, error) {
 		newChannels:   make(chan *channelQueue, feed.MaxChannelCount),
 		channels:      make(map[string]*channelQueue),
 	}
+	p.origin.getProbePath = p.getProbePath
 	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load spool: %w", err), directory.Close())
 	}

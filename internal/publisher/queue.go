@@ -64,6 +64,8 @@ type channelQueue struct {
 	savedIndex     uint64
 	// yieldTime is when yieldLease last waited.
 	yieldTime time.Time
+	// deferral belongs to uploadRecords.
+	deferral skipDeferral
 	// firstNewIndex is that of this process's first submission, until its number is checked. It is 0 if the spool held no records.
 	firstNewIndex uint64
 	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
@@ -249,6 +251,7 @@ func (p *Publisher) releaseSpace(stored *record) {
 func (q *channelQueue) enqueueRecord(stored *record) {
 	q.lastSerial, q.lastIndex = max(q.lastSerial, stored.serial), max(q.lastIndex, stored.Index, stored.LastIndex)
 	if !stored.Entry.IsLate {
+		stored.maySkipTime = maySkipTime(q.lastRecord, stored)
 		q.lastRecord = stored
 	}
 	q.mutex.Lock()
@@ -284,6 +287,7 @@ func (q *channelQueue) getBatch() (batch []*record, length int64) {
 		// A late record goes first in its batch, where an outdated numbering is detected.
 		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
 		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
+			next.maySkipTime && (!isGap(next) || !isGap(batch[len(batch)-1])) ||
 			q.followsTakeover(batch[0]) || next.yieldsLease || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
 			break
 		}

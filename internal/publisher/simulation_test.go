@@ -19,6 +19,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -33,6 +34,7 @@ type simulatedOrigin struct {
 	// mutex also guards the links.
 	mutex      sync.Mutex
 	state      *timeline.State
+	presence   *presence.Table
 	startTime  time.Time
 	retention  time.Duration
 	omitsLease bool
@@ -41,7 +43,7 @@ type simulatedOrigin struct {
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
-	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
+	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), presence: presence.NewTable(), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
 }
 
 // getReplicaTime returns clocks that differ by hours.
@@ -63,6 +65,7 @@ func (o *simulatedOrigin) saveUpload(body io.Reader, transferDuration time.Durat
 	if err != nil {
 		return upload.Result{}, err
 	}
+	o.presence.RecordUpload(&entries[0])
 	for _, segment := range upload.ListSegments(entries) {
 		o.contents[segment.Digest] = string(testutil.RequireValue(io.ReadAll(io.LimitReader(body, int64(segment.Length)))))
 	}
@@ -150,11 +153,15 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 				err, l.isCut = io.ErrClosedPipe, true
 			}
 		case request.URL.Path == upload.HealthPath:
+			l.presence.RecordProbe(request.URL.Query())
 		case l.omitsLease:
 			reply = l.state.GetChannelStatus(channel)
 		default:
 			lease := l.state.GetLease(channel, getReplicaTime)
-			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: lease}
+			status := &upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: lease}
+			_, err = l.presence.RecordPoll(channel, request.URL.Query())
+			l.presence.CompleteReply(channel, status)
+			reply = status
 		}
 	})
 	if err != nil {

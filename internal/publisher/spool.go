@@ -68,6 +68,8 @@ type record struct {
 	resumesSource bool
 	// yieldsLease marks an end or a gap in place of which a standby may have segments.
 	yieldsLease bool
+	// maySkipTime is set when the record is queued, and isSkipPermitted once it need not wait for another publisher.
+	maySkipTime, isSkipPermitted bool
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.
@@ -97,6 +99,8 @@ func (r *record) getLength() (length int64) {
 type numbering struct {
 	FirstIndex    uint64 `json:"first_index"`
 	FirstSequence uint64 `json:"first_sequence"`
+	// Reservation holds the gaps before FirstSequence.
+	Reservation upload.Reservation `json:"reservation,omitzero"`
 }
 
 func (n numbering) hasIndex(index uint64) bool { return n != numbering{} && index >= n.FirstIndex }

@@ -75,7 +75,7 @@ func (q *channelQueue) compareLag(sourceTime time.Time, end, targetDuration time
 // pollChannel reads the channel's end once, and discards the records that it covers.
 // If the others can follow it now, it numbers them and clears q.refusal.
 func (q *channelQueue) pollChannel(ctx context.Context) error {
-	reply, err := q.origin.getChannelReply(ctx, q.name)
+	reply, err := q.origin.getChannelReply(ctx, q.name, q.newOffer)
 	if err != nil {
 		return err
 	}
@@ -106,6 +106,9 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 			return err
 		}
 	}
+	if q.mustDeferSkip(records, reply) {
+		return wait.Sleep(ctx, standbyInterval/2)
+	}
 	if !oldest.IsPinned {
 		q.storeNumbering(q.selectNumbering(records, reply))
 	}
@@ -120,7 +123,7 @@ func hasSegments(entry *upload.Entry) bool {
 // yieldLease waits until this publisher's lease has ended, and a standby has had time to take over.
 func (q *channelQueue) yieldLease(ctx context.Context) error {
 	for takeoverDelay := time.Duration(0); ; takeoverDelay = maxTakeoverDelay {
-		reply, err := q.origin.getChannelReply(ctx, q.name)
+		reply, err := q.origin.getChannelReply(ctx, q.name, nil)
 		if err != nil || reply.Lease == nil || reply.Lease.PublisherID != q.publisherID {
 			return err
 		}
@@ -153,10 +156,11 @@ func (q *channelQueue) selectNumbering(records []*record, reply channelReply) nu
 	for _, stored := range records {
 		isNewestEntry := reply.Lease != nil && reply.Lease.PublisherID == stored.Entry.PublisherID && reply.Lease.SourceUnixNanos == stored.SourceTime.UnixNano()
 		if isNewestEntry && !stored.Entry.IsLate && q.refusal != upload.Conflict && stored.Index-firstIndex < reply.LastSequence {
-			return numbering{firstIndex, reply.LastSequence - (stored.Index - firstIndex)}
+			return numbering{FirstIndex: firstIndex, FirstSequence: reply.LastSequence - (stored.Index - firstIndex)}
 		}
 	}
-	return numbering{firstIndex, reply.SelectLater(q.getKnownStatus()).LastSequence + 1}
+	reservation := q.newReservation(records[0], reply)
+	return numbering{firstIndex, reply.SelectLater(q.getKnownStatus()).LastSequence + 1 + reservation.Count, reservation}
 }
 
 // waitAsStandby discards the records that another publisher has covered, or waits for the time of the next poll.

@@ -51,13 +51,16 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	if !isNumbered || q.refusal != "" && !q.followsTakeover(oldest) {
 		return q.pollChannel(ctx)
 	}
+	if oldest.maySkipTime && !oldest.isSkipPermitted {
+		return q.pollBeforeSkip(ctx)
+	}
 	startTime := time.Now()
 	entries, result, err := q.sendBatch(ctx, batch, length)
 	if err != nil {
 		return err
 	}
 	q.raiseBatchCountLimit(batch, time.Since(startTime))
-	if newest := batch[len(batch)-1]; result.Outcome == upload.Saved && !newest.Entry.IsLate {
+	if newest := batch[len(batch)-1]; result.Outcome == upload.Saved && !newest.Entry.IsLate && newest.Entry.Sequence == result.LastSequence {
 		q.compareLag(newest.SourceTime, result.End, newest.Entry.TargetDuration)
 	}
 	q.recordKnownStatus(result.ChannelStatus, batch[:result.SavedCount]...)
@@ -96,7 +99,9 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 		if err != nil {
 			return nil, upload.Result{}, err
 		}
-		entry.Discontinuity = entry.Discontinuity || !stored.IsPinned && stored.Index == q.numbering.FirstIndex
+		if !stored.IsPinned && stored.Index == q.numbering.FirstIndex {
+			entry.Discontinuity, entry.Reservation = true, q.numbering.Reservation
+		}
 		entries, segments = append(entries, entry), append(segments, entrySegments...)
 		if stored.uploadStart.IsZero() {
 			stored.uploadStart = time.Now()
@@ -104,7 +109,8 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 		}
 	}
 	for index, stored := range batch {
-		entries[index].Source = upload.Source{UnixNanos: stored.SourceTime.UnixNano(), Age: time.Since(stored.SourceTime)}
+		uncertainty := max(0, getLatestSourceTime(stored, findFirstTimely(batch[index+1:]), 0).Sub(stored.SourceTime))
+		entries[index].Source = upload.Source{UnixNanos: stored.SourceTime.UnixNano(), Uncertainty: uncertainty, Age: time.Since(stored.SourceTime)}
 	}
 	entries[0].Known = q.getKnownStatus()
 	result, err := q.origin.uploadEntries(ctx, entries, segments)

@@ -81,6 +81,11 @@ func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
 	return command
 }
 
+// HasCurrentPeers reports whether both peers are known to apply the commands of this release.
+func (r *Replica) HasCurrentPeers() bool {
+	return min(r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion) >= timeline.CommandVersion
+}
+
 // HandleFileStored reports that the host has synced one segment of an upload. The peers copy it while the next ones arrive.
 func (r *Replica) HandleFileStored(segment upload.Segment) {
 	r.files.updateSegment(segment, func(f *file) { f.isPresent = true })

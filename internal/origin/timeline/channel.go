@@ -59,7 +59,12 @@ type Channel struct {
 const maxEarlierPublisherCount = 8
 
 // PublisherRange says that one publisher has saved the entries in [FirstSequence, NextSequence).
-type PublisherRange struct{ PublisherID, FirstSequence, NextSequence uint64 }
+type PublisherRange struct {
+	PublisherID, FirstSequence, NextSequence uint64
+	// The last ReservedCount of them began as gaps for its segments up to the source time MaxSourceUnixNanos.
+	ReservedCount      uint64
+	MaxSourceUnixNanos int64
+}
 
 // isOwnedBy reports whether the publisher of request has saved its sequence number.
 func (c *Channel) isOwnedBy(request *upload.Entry) bool {
@@ -166,9 +171,9 @@ func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {
 	isNewPublisher := c.LastSequence == 0 || request.PublisherID != c.PublisherID
 	if isNewPublisher {
-		if command.Version >= CommandVersion {
+		if command.Version >= outlineCommandVersion {
 			kept := c.EarlierPublishers[max(0, len(c.EarlierPublishers)+1-maxEarlierPublisherCount):]
-			c.EarlierPublishers = append(slices.Clip(kept), PublisherRange{c.PublisherID, c.PublisherFirstSequence, request.Sequence})
+			c.EarlierPublishers = append(slices.Clip(kept), c.endPublisherRange(request, command, saveClock, change))
 		}
 		c.PublisherID, c.PublisherFirstSequence = request.PublisherID, request.Sequence
 	}
@@ -203,6 +208,8 @@ func (c *Channel) mergeEntry(request *upload.Entry, command *Command, change *Ch
 	if saved == nil {
 		return false
 	}
+	fitted := c.fitReservedGap(saved, request)
+	request = cmp.Or(fitted, request)
 	revised, added, isCompatible := mergeSegments(saved, request)
 	if !isCompatible {
 		return false
@@ -210,11 +217,14 @@ func (c *Channel) mergeEntry(request *upload.Entry, command *Command, change *Ch
 	if len(added) == 0 {
 		return true
 	}
-	if isOwner := c.isOwnedBy(request) || command.Version >= CommandVersion && c.wasOwnedBy(request); !isOwner || saved.Revision == lostRevision {
+	if isOwner := fitted != nil || c.isOwnedBy(request) || command.Version >= outlineCommandVersion && c.wasOwnedBy(request); !isOwner || saved.Revision == lostRevision {
 		return false
 	}
 	if command.Version >= lossCommandVersion && !mergeFiles(revised, saved, request) {
 		return false
+	}
+	if fitted != nil {
+		revised.Tags = fitted.Tags
 	}
 	revised.Revision++
 	normalizeEntry(revised)

@@ -8,7 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// LastUpload describes the newest entry that a publisher has appended. It decides no outcome.
+// LastUpload describes the newest entry that a publisher has appended.
 type LastUpload struct {
 	Source         upload.Source
 	SavedUnixNanos int64
@@ -41,11 +41,17 @@ func (s *State) GetLease(name string, getTime func(replicaID uint64) time.Time) 
 	}
 	lease := &upload.Lease{
 		PublisherID: channel.PublisherID, Remaining: max(0, channel.LeaseEnd-s.Clock), HasEnded: last.IsEnd,
-		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge,
+		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge, NeedsReservation: channel.canReserve(),
+		ReservedSequences: make(map[uint64]uint64),
 	}
 	for _, entry := range channel.ListEntries(channel.LastSequence-1, 2) {
 		if !entry.IsEnd {
 			lease.Duration = entry.Duration
+		}
+	}
+	for _, earlier := range channel.EarlierPublishers {
+		if earlier.ReservedCount > 0 {
+			lease.ReservedSequences[earlier.PublisherID] = earlier.NextSequence - 1
 		}
 	}
 	return lease

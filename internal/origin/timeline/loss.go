@@ -54,7 +54,7 @@ func (s *State) ListLatestRevisions(entries []*media.Entry) (latest []*media.Ent
 func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) {
 	channel := s.getOrCreateChannel(end.Channel, command)
 	end.TimelineID = cmp.Or(end.TimelineID, s.ID)
-	if command.Version < CommandVersion {
+	if command.Version < outlineCommandVersion {
 		end.Outline = nil
 	}
 	if channel.holdsLostEntry(end.ChannelStatus) && end.BelongsTo(s.ID) {

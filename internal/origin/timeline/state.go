@@ -24,8 +24,11 @@ const (
 	// CommandVersion selects the rules for a Command, so that a log's older commands keep their outcomes.
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
-	CommandVersion     = 4
-	lossCommandVersion = 3
+	// Version 5 has the rules of reservation.go.
+	CommandVersion            = 5
+	reservationCommandVersion = 5
+	outlineCommandVersion     = 4
+	lossCommandVersion        = 3
 	// PreviousCommandVersion is that of the previous release.
 	PreviousCommandVersion = 2
 	// MaxChannelCount bounds the channels that have retained entries.
@@ -218,7 +221,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 	if request.PublisherID != channel.PublisherID && s.Clock < channel.LeaseEnd {
 		return upload.ChannelBusy
 	}
-	if request.Sequence != channel.LastSequence+1 || request.IsLate {
+	if request.Sequence != channel.LastSequence+1+channel.countReservedGaps(request, command) || request.IsLate {
 		return upload.Conflict
 	}
 	channel.appendEntry(request, command, s.Clock+saveClockMargin, change)

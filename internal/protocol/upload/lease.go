@@ -5,8 +5,10 @@ import "time"
 // Source says when the source of an Entry produced the end of its media. Live sources of one
 // channel produce the same content at the same time, so a publisher learns from it what another has saved.
 type Source struct {
-	// UnixNanos is that time by the publisher's clock. It only identifies the entry to its publisher.
+	// UnixNanos is that time by the publisher's clock. It is compared only with other times of that publisher.
 	UnixNanos int64 `json:"unix_nanos,string"`
+	// Uncertainty is how much later that time can be, as after a pause of the source.
+	Uncertainty time.Duration `json:"uncertainty,omitempty"`
 	// Age is the time from then until the upload began. The replica adds the time until it proposes the entry.
 	Age time.Duration `json:"age"`
 	// The replica sets its ID, and the time of the proposal by its clock.
@@ -27,6 +29,10 @@ type Lease struct {
 	Duration time.Duration `json:"duration,omitempty"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
+	// NeedsReservation is true if the publisher may hold later segments, and the origin accepts a Reservation for them.
+	NeedsReservation bool `json:"needs_reservation,omitempty"`
+	// ReservedSequences maps the IDs of earlier publishers to the last sequence number that was reserved for each.
+	ReservedSequences map[uint64]uint64 `json:"reserved_sequences,omitempty"`
 }
 
 // ChannelReply is a replica's reply at ChannelsPath.
@@ -34,4 +40,6 @@ type ChannelReply struct {
 	ChannelStatus
 	// Lease is nil if the origin has no record of an upload to the channel.
 	Lease *Lease `json:"lease,omitempty"`
+	// Offers holds the latest Offer of each publisher that has recently polled the channel.
+	Offers []Offer `json:"offers,omitempty"`
 }

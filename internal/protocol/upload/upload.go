@@ -62,6 +62,8 @@ type Entry struct {
 	Known ChannelStatus `json:"known,omitzero"`
 	// Source is optional. The origin reports the newest in the channel's Lease.
 	Source Source `json:"source,omitzero"`
+	// Reservation is optional. Sequence follows its gaps.
+	Reservation Reservation `json:"reservation,omitzero"`
 }
 
 // Outcome is the origin's decision on an Entry.
