@@ -130,6 +130,9 @@ type Skip struct {
 	First, Last uint64
 	Duration    time.Duration
 	Reason      SkipReason
+	// Remainder is nil unless a SkipGap has audio or cues that belong to the previous Segment, as before a splice if they trail the video.
+	// Its Data has no video. It continues the multiplexed audio of that Segment, and is otherwise empty.
+	Remainder *Segment
 }
 
 // Jump moves playback forward by Distance, to Offset within segment Sequence.
@@ -210,12 +213,7 @@ func convertContainer(container media.Container) Container { return Container(co
 func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	switch event.Kind {
 	case viewer.EventSegment:
-		return Segment{
-			Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
-			InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
-			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
-			ProgramTime: event.ProgramTime, Program: Program{Tags: event.SkippedTags},
-		}
+		return convertSegment(event, epoch)
 	case viewer.EventPart:
 		return Part{
 			Sequence: event.Sequence, Data: bytes.Clone(event.Data), Offset: event.Offset, SegmentLength: event.Length,
@@ -226,7 +224,11 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	case viewer.EventEnd:
 		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted}
 	case viewer.EventSkip:
-		return Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: SkipReason(event.SkipReason)}
+		skip := Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: SkipReason(event.SkipReason)}
+		if len(event.Data) > 0 {
+			skip.Remainder = new(convertSegment(event, epoch))
+		}
+		return skip
 	case viewer.EventJump:
 		return Jump{Sequence: event.Sequence, Offset: event.StartOffset, Distance: event.Duration, SeekDistance: event.SeekDuration}
 	case viewer.EventRenditionChange:
@@ -237,5 +239,14 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
 	default:
 		return Unreachable{Cause: event.Err}
+	}
+}
+
+func convertSegment(event *viewer.Event, epoch time.Time) Segment {
+	return Segment{
+		Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
+		InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
+		Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
+		ProgramTime: event.ProgramTime, Program: Program{Tags: event.SkippedTags},
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // TrackKind is the role of a Track.
@@ -99,7 +100,7 @@ func (p *Program) NeedsSeparateAudio() bool {
 }
 
 func formatSelection(audio, subtitles string, keepsAudioSeparate bool) string {
-	selection := bundle.FormatSelection(audio, subtitles)
+	selection := bundle.WithRemainders(bundle.FormatSelection(audio, subtitles), wire.MaxTracksLength)
 	if keepsAudioSeparate {
 		return bundle.WithWholeTracks(selection)
 	}
@@ -124,7 +125,11 @@ func (u *unpacker) unpackEvent(event Event) Event {
 	case Part:
 		return u.unpackPart(event)
 	case Segment:
-		return u.unpackSegment(event)
+		return u.unpackSegment(event, u.bundles.UnpackSegment)
+	case Skip:
+		if event.Remainder != nil {
+			*event.Remainder = u.unpackSegment(*event.Remainder, u.bundles.UnpackRemainder)
+		}
 	}
 	return event
 }
@@ -151,8 +156,8 @@ func (u *unpacker) unpackPart(part Part) Event {
 	return part
 }
 
-func (u *unpacker) unpackSegment(segment Segment) Segment {
-	unpacked, header, err := u.bundles.UnpackSegment(bundle.Media{
+func (u *unpacker) unpackSegment(segment Segment, unpackBundle func(bundle.Media) (bundle.Media, bundle.Header, error)) Segment {
+	unpacked, header, err := unpackBundle(bundle.Media{
 		Data: segment.Data, Container: media.ParseContainer(string(segment.Container)), Length: len(segment.Data), InitLength: segment.InitLength,
 	})
 	u.logError(segment.Sequence, err)

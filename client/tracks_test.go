@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,5 +57,54 @@ func TestSteeringSendsTheSelectedAudioAndTheKeys(t *testing.T) {
 	}
 	if key := part.Keys[0]; !part.IsEncrypted || key.Method != "AES-128" || key.Format != "identity" || key.URI != "https://keys.test/1" || !bytes.Equal(key.IV, []byte{10, 11}) {
 		t.Errorf("the keys are %+v, expected those of %s", part.Keys, tag)
+	}
+}
+
+// openChannel replays channel from its first entry, and returns a function that reads the next event.
+func (c *testCluster) openChannel(channel string) (readEvent func() Event) {
+	c.options.ReplayOffset, c.options.StartSequence, c.options.Channel = 0, 1, channel
+	c.options.Token = testutil.RequireValue(auth.MintToken(c.tokenKey, auth.Claims{
+		Audience: auth.AudienceUDP, Channels: []string{channel}, ExpiresAt: time.Now().Add(time.Hour),
+	}))
+	v := c.openViewer(func(netip.AddrPort, []byte) bool { return true })
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	return func() Event {
+		event, err := v.ReadEvent(ctx)
+		testutil.RequireSuccess(c.t, err)
+		return event
+	}
+}
+
+func TestSkipCarriesTheTracksOfARemainder(t *testing.T) {
+	const channel, tag = "spliced", "#EXT-X-DATERANGE:ID=\"1\""
+	c := startCluster(t)
+	audio := bytes.Repeat([]byte("a"), 80_000)
+	entry := media.Entry{
+		Channel: channel, Duration: testSegmentDuration, TargetDuration: testSegmentDuration,
+		Renditions: []media.Rendition{{Bitrate: 4e6}}, Program: media.Program{Tracks: []media.Track{{Language: "en"}}},
+	}
+	remainder := entry
+	remainder.Duration, remainder.Tags = media.RemainderDuration, tag+"\n"
+	c.source.Append(entry, []byte("first"), audio[:1])
+	c.source.Append(remainder, nil, audio)
+	c.source.Append(entry, []byte("second"), audio[:2])
+	c.options.Parts = true
+	var received []byte
+	for readEvent := c.openChannel(channel); ; {
+		switch event := readEvent().(type) {
+		case Skip:
+			if event.Remainder != nil && event.Reason == SkipGap {
+				received = event.Remainder.Tracks[0].Data
+			}
+		case Part:
+			if event.Sequence == 1 {
+				continue
+			}
+			if event.Sequence != 3 || !bytes.Equal(received, audio) || !slices.Equal(event.Tags, []string{tag}) {
+				t.Errorf("got %d bytes of audio, then segment %d with the tags %q, expected %d, 3 and %q", len(received), event.Sequence, event.Tags, len(audio), tag)
+			}
+			return
+		}
 	}
 }

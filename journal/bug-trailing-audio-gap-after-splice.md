@@ -4,5 +4,5 @@
 - **Symptom.** With all audio 1 s late, Shaka Player froze for 7 s at each splice, and hls.js and the browser player skipped 2 to 4 s.
 - **Cause.** The first entry after a splice listed missing audio as a gap at once, whereas any other entry defers it. Live playlists keep a gap that is filled later.
 - **Fix.** A track whose last file has needed a [remainder entry](bug-late-audio-before-splice.md) defers its first file after the splice. All three players then showed every frame, in one run of three splices.
-- **Cost.** The gateway and the WebTransport viewer still lack the remainder's audio, and their players skip 2 to 4 s at such a splice (`watch_loses_late_audio_before_splice`).
+- **Cost.** None known. Native clients needed [a fix of their own](bug-watch-loses-late-audio-before-splice.md).
 - **Test.** `TestTrailingAudioIsNoGapAfterASplice`.

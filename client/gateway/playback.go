@@ -258,6 +258,9 @@ func (p *playback) applyEvent(event client.Event) {
 			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
 		}
 	case client.Skip:
+		if event.Remainder != nil {
+			p.addRemainder(event.Remainder)
+		}
 		p.hasMissedSegments = p.hasMissedSegments || event.Reason == client.SkipMissed
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -56,6 +57,25 @@ func (p *playback) addSegment(event *client.Segment) error {
 	p.recordDateRanges(&segment)
 	p.window.AddSegment(segment)
 	return nil
+}
+
+// addRemainder continues the newest segment with the audio and cues of event. Multiplexed audio needs a segment of its own.
+func (p *playback) addRemainder(event *client.Segment) {
+	previous := p.window.GetNewestEntry()
+	if !p.listsAudio && len(event.Data) > 0 && previous != nil && previous.Sequence+1 == event.Sequence {
+		if err := p.addSegment(event); err != nil {
+			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
+		}
+		return
+	}
+	remainder := localhls.Segment{Sequence: event.Sequence, Discontinuity: event.Discontinuity, Duration: event.Duration}
+	for _, track := range event.Tracks {
+		if track.IsSelected && !track.IsEmbedded {
+			track.Name = p.trackNames[track.Kind]
+			remainder.Tracks = append(remainder.Tracks, convertTrack(&track))
+		}
+	}
+	p.window.AddRemainder(remainder)
 }
 
 // continueSubtitles adds a gap to segment if it lacks the subtitles that have been listed so far. A player stops when one of its playlists does.

@@ -47,3 +47,16 @@ func TestMultivariantPlaylistHasCaptionsAndVideoRange(t *testing.T) {
 	f.expectFile("index.m3u8?subtitles=es", http.StatusOK, `DEFAULT=YES,INSTREAM-ID="CC3"
 #EXT-X-STREAM-INF:BANDWIDTH=1000000,CLOSED-CAPTIONS="captions",VIDEO-RANGE=PQ`)
 }
+
+func TestAudioOfARemainderPrecedesTheSplice(t *testing.T) {
+	for container, expected := range map[client.Container][2]string{
+		client.ContainerMPEGTS: {"0/audio-00000000.m3u8", "audio-00000000-2-0.ts"}, client.ContainerFMP4: {"0/media.m3u8", "2.m4s"},
+	} {
+		t.Run(string(container), func(t *testing.T) {
+			skip := client.Skip{First: 2, Last: 2, Reason: client.SkipGap, Remainder: new(newSegmentWithAudio(2, container, "", true))}
+			f := startFixture(t, client.Options{}, []any{newSegmentWithAudio(1, container, "", true), skip, newSegmentWithAudio(3, container, "", true)})
+			f.expectFile("index.m3u8", http.StatusOK, "")
+			f.expectFile(expected[0]+"?_HLS_msn=2", http.StatusOK, expected[1]+"\n#EXT-X-SPILLWAY-SKIP:FIRST=2")
+		})
+	}
+}

@@ -137,6 +137,14 @@ func RoundTargetDuration(nominal time.Duration) time.Duration {
 	return max(time.Second, (nominal - tolerance + time.Second - 1).Truncate(time.Second))
 }
 
+// RemainderDuration is that of an entry for which IsRemainder holds.
+const RemainderDuration = time.Millisecond
+
+// IsRemainder reports whether the entry has no video, and carries the audio and cues that have missed the last entry before a splice or the end.
+func (e *Entry) IsRemainder() bool {
+	return e.Duration == RemainderDuration && !e.IsEnd && !slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return !rendition.IsGap() })
+}
+
 // HasGap reports whether any rendition or track lacks its segment.
 func (e *Entry) HasGap() bool {
 	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() }) ||

@@ -100,6 +100,7 @@ type Event struct {
 	// Data is the segment, as a prefix of a buffer from Host.AcquireBuffer. The
 	// host owns the buffer from this event on; the viewer does not release it.
 	// In an EventPart it is the bytes from Offset on, and is valid only during the call.
+	// In an EventSkip it is empty, or a bundle for which bundle.HasRemainder holds.
 	Data []byte
 	// Length is the size of the whole segment.
 	Offset, Length int

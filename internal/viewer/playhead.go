@@ -189,7 +189,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		return
 	}
 	var event Event
-	if p.config.PlaysParts && segment.Length > 0 {
+	if p.config.PlaysParts && !segment.IsGap() {
 		p.deliverPrefix(now, segment, data)
 		event = p.describeSegment(segment)
 		event.PlayAt, event.StartOffset = p.partial.playAt, p.partial.startOffset
@@ -198,7 +198,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 	}
 	p.moveToSequence(segment.Sequence + 1)
 	event.Kind, event.Data, event.Digest = EventSegment, data, segment.Digest
-	if segment.Length == 0 {
+	if segment.IsGap() {
 		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
 		p.tags.addTags(segment.Tags, sequenceRange{segment.Sequence, segment.Sequence})
 	}
@@ -248,7 +248,7 @@ func (p *playhead) scheduleMedia(now time.Duration, segment *wire.Announcement, 
 	if playAt > p.bufferEndTime || !p.isStarted {
 		p.bufferStart = segment.Start + startOffset
 	}
-	media.duration, media.isGap = segment.Duration, segment.Length == 0
+	media.duration, media.isGap = segment.Duration, segment.IsGap()
 	if endOffset < segment.Length {
 		media.duration = time.Duration(float64(segment.Duration) * float64(endOffset) / float64(segment.Length))
 	}
@@ -259,7 +259,7 @@ func (p *playhead) scheduleMedia(now time.Duration, segment *wire.Announcement, 
 
 // beginSegment chooses when, where and how fast segment starts to play, and reports a change of rendition.
 func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (playAt, startOffset time.Duration) {
-	if segment.Length > 0 {
+	if !segment.IsGap() {
 		if p.bitrate != 0 && p.bitrate != segment.Bitrate {
 			p.emitEvent(now, Event{Kind: EventRenditionChange, Sequence: segment.Sequence, Bitrate: segment.Bitrate, PreviousBitrate: p.bitrate})
 		}
@@ -298,7 +298,7 @@ func (p *playhead) beginSegment(now time.Duration, segment *wire.Announcement) (
 		}
 	}
 	slowEndTime := playAt + deliveredMedia{isSlow: true}.getPlayDuration(segment.Duration-startOffset)
-	p.getMedia(segment.Sequence).isSlow = p.config.AdjustsSpeed && segment.Length > 0 &&
+	p.getMedia(segment.Sequence).isSlow = p.config.AdjustsSpeed && !segment.IsGap() &&
 		slowEndTime-segment.Duration-dueTime <= p.live.scaleTargetDuration(maxSlowDelay)
 	return playAt, startOffset
 }

@@ -184,7 +184,7 @@ func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 		return NoDeadline
 	case segment.IsComplete():
 		return immediately
-	case len(segment.GetPrefix()) <= v.playhead.partial.length, !v.playhead.isStarted && !v.canStartEarly():
+	case segment.IsRemainder, len(segment.GetPrefix()) <= v.playhead.partial.length, !v.playhead.isStarted && !v.canStartEarly():
 		return NoDeadline
 	default:
 		return v.playhead.getPartTime()

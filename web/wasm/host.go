@@ -80,6 +80,9 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 	case viewer.EventSegment:
 		return h.addSegment(event)
 	case viewer.EventSkip:
+		if message := h.addRemainder(event); message != nil {
+			return message
+		}
 		h.skipUpTo(event.LastSequence)
 		return nil
 	case viewer.EventEnd:
@@ -134,10 +137,7 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 	}
 	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
 	if event.Sequence < h.nextSequence {
-		if entry := h.window.AddTracks(event.Sequence, header.Tracks); entry != nil {
-			return map[string]any{"kind": "tracks", "index": entry.Index, "files": copyFiles(entry), "playlists": h.renderPlaylists()}
-		}
-		return nil
+		return h.describeTracks(h.window.AddTracks(event.Sequence, header.Tracks))
 	}
 	if h.window.HasEnded() {
 		h.window = localhls.NewWindow(localhls.LiveListedCount)
@@ -153,6 +153,27 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 		"kind": "segment", "index": entry.Index, "sequence": event.Sequence, "bitrate": event.Bitrate, "files": copyFiles(entry),
 		"playTime": h.formatTime(event.PlayAt), "startSeconds": event.StartOffset.Seconds(), "playlists": h.renderPlaylists(),
 	}
+}
+
+// addRemainder returns nil unless a skip has tracks that continue the newest segment.
+func (h *host) addRemainder(event *viewer.Event) map[string]any {
+	header, _, err := bundle.Split(event.Data)
+	if err != nil || len(header.Tracks) == 0 {
+		return nil
+	}
+	entry := h.window.AddRemainder(localhls.Segment{Sequence: event.Sequence, Discontinuity: event.Discontinuity, Duration: event.Duration, Header: header})
+	if entry != nil {
+		h.nextSequence = max(h.nextSequence, event.Sequence+1)
+	}
+	return h.describeTracks(entry)
+}
+
+// describeTracks returns the event for an entry that has gained files, or nil if entry is.
+func (h *host) describeTracks(entry *localhls.Entry) map[string]any {
+	if entry == nil {
+		return nil
+	}
+	return map[string]any{"kind": "tracks", "index": entry.Index, "files": copyFiles(entry), "playlists": h.renderPlaylists()}
 }
 
 // skipUpTo marks and reports the sequence numbers from nextSequence to last as skipped.

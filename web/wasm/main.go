@@ -76,7 +76,7 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 }
 
 func formatTracks(tracks js.Value) string {
-	return bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String())
+	return bundle.WithRemainders(bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String()), wire.MaxTracksLength)
 }
 
 func (h *host) selectTracks(now time.Duration, arguments []js.Value) {

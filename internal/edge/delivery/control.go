@@ -121,7 +121,7 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
 		// A viewer that skips earlier segments can play this one before it has asked for their tags.
 		announcement.Tags = t.segment.earlierTags.TrimBefore(s.tagSequence)
-		if t.encoding == nil {
+		if announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder(); t.encoding == nil || announcement.IsRemainder {
 			announcement.Tags = announcement.Tags.AddTags(t.sequence, t.segment.Tags)
 		}
 		announcement.HasTags = s.needsTags || announcement.Tags != ""

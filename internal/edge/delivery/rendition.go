@@ -247,6 +247,17 @@ func (s *session) findIntactEncoding(segment *Segment, highest int) (int, *fec.E
 	return gapRendition, nil, nil
 }
 
+// findRemainderEncoding is findEncoding for a gap whose tracks continue the viewer's last rendition, or else returns gapRendition.
+func (s *session) findRemainderEncoding(segment *Segment) (int, *fec.Encoded, error) {
+	rendition := min(int(s.rendition), len(segment.Renditions)-1)
+	if (s.start == nil || s.isMove) && bundle.HasRemainder(segment.Entry, rendition, s.channel.tracks) {
+		if encoding, err := s.channel.GetEncoding(segment, rendition); !errors.Is(err, media.ErrLost) {
+			return rendition, encoding, err
+		}
+	}
+	return gapRendition, nil, nil
+}
+
 func (s *session) isFetchLate(now time.Duration) bool {
 	return s.isFetching && now-s.fetchStartTime > scaleDuration(s.segmentDuration, lateThreshold)
 }
@@ -268,7 +279,7 @@ func (s *session) estimateSendDuration(length int) time.Duration {
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
 // rendition if it would end too late, or if the edge's capacity no longer covers it.
 func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
-	if t.rendition == 0 || s.isPlaying(t.sequence) {
+	if t.rendition == 0 || s.isPlaying(t.sequence) || t.segment.IsRemainder() {
 		return
 	}
 	rendition := int(t.rendition)

@@ -173,6 +173,8 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		s.segmentDuration = segment.TargetDuration
 		if rendition = e.chooseRendition(now, s, segment); rendition != gapRendition {
 			rendition, encoding, err = s.findEncoding(now, segment, rendition)
+		} else {
+			rendition, encoding, err = s.findRemainderEncoding(segment)
 		}
 	}
 	switch {

@@ -28,7 +28,7 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 	segments, digests := make([][]byte, len(indexes)), []byte(nil)
 	var fetches errgroup.Group
 	for position, index := range indexes {
-		if index < 0 {
+		if index < 0 || entry.GetSegment(index).IsGap() {
 			continue
 		}
 		described := entry.GetSegment(index)

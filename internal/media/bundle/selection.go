@@ -28,6 +28,31 @@ func WithWholeTracks(selection string) string {
 	return strings.TrimSuffix(selection, interleavedSuffix) + wholeSuffix
 }
 
+// remainderPrefix begins the selection of a viewer that can read a bundle without a rendition's segment.
+const remainderPrefix = "r=1&"
+
+// WithRemainders returns a selection for which HasRemainder can hold, unless that would exceed maxLength bytes.
+func WithRemainders(selection string, maxLength int) string {
+	if len(remainderPrefix)+len(selection) > maxLength {
+		return selection
+	}
+	return remainderPrefix + selection
+}
+
+// HasRemainder reports whether a viewer with selection gets a bundle of tracks for entry, although its renditions are gaps.
+func HasRemainder(entry *media.Entry, renditionIndex int, selection string) bool {
+	if !entry.IsRemainder() || !strings.HasPrefix(selection, remainderPrefix) {
+		return false
+	}
+	selected := SelectTracks(entry, renditionIndex, selection)
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Length > track.InitLength {
+			return true
+		}
+	}
+	return false
+}
+
 // getRequestedName returns what selection asks for, or "". Unlike url.ParseQuery, it allocates only for an escaped name.
 func getRequestedName(selection string, kind media.TrackKind) (name string) {
 	for pair := range strings.SplitSeq(selection, "&") {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
@@ -30,6 +31,9 @@ type Unpacker struct {
 	current unpacking
 	// silentAudio declares the audio track while it has no segment.
 	silentAudio *remux.Clip
+	// emptyVideo declares the video of the last multiplexed segment, which began at videoStart.
+	emptyVideo *remux.Clip
+	videoStart time.Duration
 }
 
 // unpacking is the state of one bundle.
@@ -135,6 +139,30 @@ func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
 	return segment, header, err
 }
 
+// UnpackRemainder reads a bundle for which HasRemainder holds. The result continues the previous segment
+// with the selected audio, and is empty unless that segment was multiplexed.
+func (u *Unpacker) UnpackRemainder(received Media) (Media, Header, error) {
+	header, _, err := Split(received.Data)
+	output := Media{Container: received.Container}
+	u.current = unpacking{header: header, output: output}
+	track := u.findAudio()
+	if u.current = (unpacking{}); track == nil || len(track.Data) <= track.InitLength || u.emptyVideo == nil || u.emptyVideo.Container != received.Container {
+		return output, header, err
+	}
+	audio, err := remux.ParseSegment(track.Container, track.Data, track.InitLength, u.videoStart)
+	if err == nil {
+		audio, err = audio.ConvertAudio(received.Container)
+	}
+	if err == nil {
+		output.Data, output.InitLength, err = new(remux.Multiplexer).EncodeNext(u.emptyVideo, audio)
+	}
+	if err != nil {
+		return output, header, fmt.Errorf("multiplex audio track %q: %w", track.Name, err)
+	}
+	output.Length, output.IsMultiplexed = len(output.Data), true
+	return output, header, nil
+}
+
 // findAudio returns the track to multiplex, or nil.
 func (u *Unpacker) findAudio() *Track {
 	header := &u.current.header
@@ -153,6 +181,7 @@ func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	u.videoStart = video.GetStart()
 	audio := u.silentAudio
 	hasSamples := track.Length > track.InitLength
 	if hasSamples {
@@ -169,7 +198,7 @@ func (u *Unpacker) multiplexAudio(part Media, track *Track, isLast bool) ([]byte
 	if audio, err = audio.ConvertAudio(video.Container); err != nil {
 		return nil, err
 	}
-	u.silentAudio = audio.WithoutSamples()
+	u.silentAudio, u.emptyVideo = audio.WithoutSamples(), video.WithoutSamples()
 	data, initLength, err := c.multiplexer.EncodeNext(video, audio)
 	if err == nil && !c.output.IsMultiplexed {
 		c.output.IsMultiplexed, c.output.InitLength = true, initLength

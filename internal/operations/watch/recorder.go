@@ -70,6 +70,10 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 	if err := r.writeSubtitles(segment.Tracks); err != nil || r.settings.Media == nil || segment.Sequence == r.partSequence {
 		return err
 	}
+	return r.writeMedia(segment)
+}
+
+func (r *recorder) writeMedia(segment *client.Segment) error {
 	if r.isRaw(segment.Container) {
 		_, err := r.settings.Media.Write(segment.Data)
 		return err
@@ -81,6 +85,17 @@ func (r *recorder) writeSegment(segment *client.Segment) error {
 		return errSeparateAudio
 	}
 	return r.writer.WriteMedia(segment.Data, segment.InitLength, segment.Discontinuity)
+}
+
+// writeRemainder continues the last segment with the audio and cues of remainder, which can be nil.
+func (r *recorder) writeRemainder(remainder *client.Segment) error {
+	if remainder == nil || r.lastSegment == nil || r.lastSegment.Discontinuity != remainder.Discontinuity {
+		return nil
+	}
+	if err := r.writeSubtitles(remainder.Tracks); err != nil || r.settings.Media == nil || len(remainder.Data) == 0 {
+		return err
+	}
+	return r.writeMedia(remainder)
 }
 
 // updateCueDelay leaves the delay unchanged at a segment whose timestamps are encrypted.

@@ -89,6 +89,8 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			if playedDuration += event.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
 				stream.ReturnToLive()
 			}
+		case client.Skip:
+			err = recorder.writeRemainder(event.Remainder)
 		case client.End:
 			if settings.stopsAt(event) {
 				return nil

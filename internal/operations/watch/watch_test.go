@@ -207,3 +207,11 @@ func TestReplayDurationContinuesAcrossTheEndOfAnEarlierStream(t *testing.T) {
 		t.Errorf("wrote %q with the error %v, expected both segments", &media, err)
 	}
 }
+
+func TestRemainderIsRecorded(t *testing.T) {
+	stream := &fakeStream{events: []client.Event{createSegment(1, "a"), client.Skip{Remainder: new(createSegment(2, "b"))}, createSegment(3, "c"), client.End{}}}
+	var media bytes.Buffer
+	if err := Run(t.Context(), stream, Settings{Events: io.Discard, Media: &media}); err != nil || media.String() != "abc" {
+		t.Errorf("wrote %q with the error %v, expected abc", &media, err)
+	}
+}

@@ -81,6 +81,8 @@ type Announcement struct {
 	// Expired marks a gap caused by the end of the replay window.
 	// EndsStream marks the gap with which an encoder ends the channel.
 	Expired, EndsStream bool
+	// IsRemainder marks a gap whose Length is that of a bundle with only tracks. A viewer asks for those in Attach.Tracks.
+	IsRemainder bool
 
 	Rendition     uint8
 	Bitrate       int64
@@ -103,10 +105,13 @@ type Announcement struct {
 	Tags    TagList
 }
 
+// IsGap reports whether the transfer has no rendition's segment.
+func (a *Announcement) IsGap() bool { return a.Length == 0 || a.IsRemainder }
+
 func (*Announcement) getType() Type { return TypeAnnouncement }
 
 func (a *Announcement) appendFields(buffer []byte) []byte {
-	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream, a.HasTags))
+	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream, a.HasTags, a.IsRemainder))
 	buffer = binary.AppendUvarint(buffer, a.Sequence)
 	buffer = AppendDuration(AppendDuration(buffer, a.Start), a.Duration)
 	buffer = binary.AppendUvarint(buffer, uint64(a.Length))
@@ -133,7 +138,7 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	*a = Announcement{}
 	a.Status.readFields(&reader)
 	a.Transfer = TransferID(reader.ReadUint8())
-	reader.readFlags(&a.Expired, &a.EndsStream, &a.HasTags)
+	reader.readFlags(&a.Expired, &a.EndsStream, &a.HasTags, &a.IsRemainder)
 	a.Sequence = reader.ReadUvarint(math.MaxInt64)
 	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
 	a.Length = int(reader.ReadUvarint(media.MaxBundleLength))

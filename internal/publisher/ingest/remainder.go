@@ -3,11 +3,13 @@ package ingest
 import (
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // Audio and cues that miss their entry travel in the next one. Where the timestamps change or end, no
 // such entry follows, so they get a remainder entry without video. See journal/bug-late-audio-before-splice.md.
-const remainderDuration = time.Millisecond
+const remainderDuration = media.RemainderDuration
 
 // submitRemainders submits what the last entry has left of its audio and cues, unless next can carry that. next is nil after an encoder's last entry.
 func (a *assembler) submitRemainders(now time.Time, next *slot) {

@@ -54,6 +54,32 @@ func (w *Window) AddTracks(sequence uint64, tracks []bundle.Track) *Entry {
 	return nil
 }
 
+// AddRemainder appends the files of remainder's tracks to those of the newest entry. It returns that entry, or nil if remainder does not continue it.
+func (w *Window) AddRemainder(remainder Segment) *Entry {
+	entry := w.GetNewestEntry()
+	if entry == nil || w.hasEnded || entry.Discontinuity != remainder.Discontinuity || max(entry.Sequence, entry.remainderSequence)+1 != remainder.Sequence {
+		return nil
+	}
+	entry.remainderSequence = remainder.Sequence
+	for _, track := range remainder.Tracks {
+		group := entry.groups[formatTrackID(&track.Track)+playlistExtension]
+		if group == nil || !track.IsSelected || len(track.Data) <= track.InitLength {
+			continue
+		}
+		added := newTrackFiles(&Entry{Segment: remainder}, &track)
+		if len(group.init.data) == 0 {
+			group.init = added.init
+		} else if !bytes.Equal(group.init.data, added.init.data) {
+			continue
+		}
+		for _, next := range added.files {
+			next.StartOffset += entry.Duration
+			group.files = append(group.files, next)
+		}
+	}
+	return entry
+}
+
 // addGroup continues a playlist with the files of entry. previous is the entry before it, or nil.
 func (w *Window) addGroup(entry, previous *Entry, playlistName string, group *fileGroup) {
 	switch nextIndex, isKnown := w.nextIndexes[playlistName]; {

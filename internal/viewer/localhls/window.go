@@ -59,6 +59,8 @@ type Entry struct {
 
 	skips                 []Skip
 	discontinuitySequence uint64
+	// remainderSequence is that of the last argument of AddRemainder that has continued the entry, or 0.
+	remainderSequence uint64
 	// groups is indexed by the name of the playlist.
 	groups map[string]*fileGroup
 }

@@ -55,7 +55,7 @@ func (w *Writer) WriteSegment(segment []byte, initLength int, discontinuity uint
 			return fmt.Errorf("declare the audio of the MP4 file: %w", err)
 		}
 	}
-	w.end, w.discontinuity = clip.GetStart()+clip.GetDuration()+w.shift, discontinuity
+	w.end, w.discontinuity = max(w.end, clip.GetStart()+clip.GetDuration()+w.shift), discontinuity
 	fragment, err := clip.EncodeFragment(w.first, w.shift)
 	if err != nil {
 		return fmt.Errorf("continue the MP4 file: %w", err)
