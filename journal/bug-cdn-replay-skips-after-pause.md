@@ -8,6 +8,6 @@
 
 **Fix.** Its name holds the time of the join. The first entry stays, and after 30 s the edge redirects to the playlist that all viewers share.
 
-**Cost.** One more round trip to the CDN for each reload. Chromium's own player still skips the length of a pause, also on an edge, and failed at the resumption in 2 of 6 runs. By its source it seeks that far ahead in any playlist without an end.
+**Cost.** One more round trip to the CDN for each reload. Chromium's own player [still skips](bug-chromium-skips-pause.md), and failed at the resumption in 2 of 6 runs.
 
-**Tests.** `TestReplayOfAPinnedPlayerOnTheCDNKeepsItsEntriesDuringAPause`. `chromium_skips_replay_during_pause` is expected to fail.
+**Tests.** `TestReplayOfAPinnedPlayerOnTheCDNKeepsItsEntriesDuringAPause`.

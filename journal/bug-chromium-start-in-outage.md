@@ -8,6 +8,6 @@
 
 **Fix.** The edge holds it for up to 5 minutes, unless it is leaving.
 
-**Cost.** Such a viewer sees nothing until the encoder returns. Channels with several audio files per entry, and the CDN, hold no reload and can still meet the failure.
+**Cost.** Such a viewer sees nothing until the encoder returns. The CDN holds no reload, and can still meet the failure.
 
 **Tests.** `TestReloadOfChromiumWaitsThroughAnEncoderOutage`.

@@ -6,8 +6,8 @@
 
 **Cause.** It takes `EXT-X-GAP` for an error of that variant, and by default never forgets one.
 
-**Fix.** An edge lists a lower rendition's segment in place of the gap, if a script player can decode it. The guide's settings also let the penalty expire.
+**Fix.** An edge lists a lower rendition's segment in place of the gap, if a script player can decode it. On the CDN, script players have a live playlist of their own for that. The guide's settings also let the penalty expire.
 
-**Cost.** Playlists of the CDN, of the start pathway and of replays still have the gap, as has a rendition without a lower one of the same codecs.
+**Cost.** Playlists of the start pathway and of replays still have the gap, as has a rendition without a lower one of the same codecs.
 
-**Tests.** `TestScriptPlayerGetsALowerRenditionInPlaceOfAGap`.
+**Tests.** `TestScriptPlayerGetsALowerRenditionInPlaceOfAGap`, `TestScriptPlayerOnTheCDNGetsALowerRenditionInPlaceOfAGap`.

@@ -5,9 +5,7 @@
 | Test | Cause | Obstacle |
 |---|---|---|
 | `chromium_fails_to_start_on_cdn_in_encoder_outage` | At its start the player needs a reload with a new entry. | A CDN shares its playlist, and cannot hold one viewer's reload. |
-| `chromium_fails_to_start_with_short_audio_files` | The same, and an edge holds no reload for such a channel. | By the player's source, [held reloads would starve that audio](stock-players.md). |
 | `video_js_selects_unsupported_codec_after_move` | At a change of pathway the player enables every variant there, also HEVC in MPEG-TS. | No request identifies video.js, and all pathways must have the same variants. |
-| `default_hls_js_avoids_rendition_after_listed_gap` | Without `errorPenaltyExpireMs`, a gap is a permanent error of its variant. | Only an edge's live playlist has [substitutes](bug-hls-js-stays-low-after-gap.md), and none with AES-128, which hides the layout. |
 | `built-in-player-waits-for-silent-edge` | The model of Media3 aborts no download at a change of pathway. | Only the silent edge could end that response. |
 
 The last one explains the violations of `broadcast.yaml` with `--scale viewers=0.12`: in a run that logged every request, the two viewers with violations
@@ -15,3 +13,6 @@ matched the only two segment responses that the edge's pause had interrupted. In
 segment from an edge. That did not recur, and its cause is unknown.
 
 **Wrong guess:** that video.js never selects the HEVC variant. Without a style sheet its element had the size of the lowest rendition, so it did not climb.
+
+**Failed attempt for that bug:** `EXT-X-CONTENT-STEERING` without its optional `PATHWAY-ID`. video.js then checks the codecs before it excludes the other pathways, and it played on after the move.
+But Shaka Player ignores such a tag, and stayed on a draining edge in 2 of 2 playbacks.

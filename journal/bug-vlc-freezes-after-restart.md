@@ -5,7 +5,8 @@
 **Symptom.** In MPEG-TS with separate audio, VLC 3 freezes for as long as the first encoder had run. In fMP4, VLC and GStreamer freeze. ffmpeg stops in both.
 
 **Cause.** The new timestamps begin at 0. VLC's log shows that both streams drain at the discontinuity, but that its clock is not reset, so it waits until the new timestamps reach the old ones.
-We infer that it misses the discontinuity unless both streams end in the same step. In fMP4 it requested nothing after the discontinuity.
+By the source of VLC 3.0, `PlaylistManager::dequeue` returns one status for all streams, so we infer that it misses the discontinuity unless both end in the same step.
+[VLC's freeze in fMP4](bug-vlc-loses-init-section.md) had another cause, and is fixed. That fix does not help GStreamer (0 of 4 runs).
 
 **Attempts.** Each cell counts the runs in which VLC played on.
 

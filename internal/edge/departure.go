@@ -76,8 +76,8 @@ func (s *server) updateDeparture(now time.Time) {
 		s.requestReport()
 	}
 	if decision.ShouldEvict {
-		s.departure.cutOffCount.Add(int64(s.shared.Ledger.GetLoad().ViewerCount))
-		s.evictViewers(1, wire.RefusalUnavailable)
+		s.departure.cutOffCount.Add(int64(s.shared.Ledger.EvictMovable(wire.RefusalUnavailable)))
+		postCall(s.workers, (*delivery.Engine).EndEvictedSessions)
 	}
 }
 

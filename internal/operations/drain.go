@@ -55,6 +55,9 @@ func (c *Client) requireDrainEnded(ctx context.Context, target config.Node) (edg
 		return edge.Status{}, errors.New(cmp.Or(status.Error, "the status has no viewer count"))
 	}
 	details := *status.Edge
+	if details.Draining && details.ViewerCount > 0 && details.PinnedCount > 0 {
+		return details, fmt.Errorf("%d viewers remain, and the edge still serves or redirects %s", details.ViewerCount, describePinnedViewers(details.PinnedCount))
+	}
 	if details.Draining && details.ViewerCount > 0 {
 		return details, fmt.Errorf("%d viewers remain", details.ViewerCount)
 	}

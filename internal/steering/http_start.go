@@ -141,8 +141,12 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 
 // encodePlaylist returns nil if it needs a segment that cannot be read.
 func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
+	defersGaps := hlsformat.ClassifyPlayer(request.Header).NeedsDeferredGaps(request.URL.Query())
+	if defersGaps {
+		recent = hlsformat.ClipTrailingGaps(recent, hlsformat.LivePlaylist)
+	}
 	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
-	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist}
+	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist, DefersFirstGap: defersGaps}
 	version, query := playlist.ComputeVersion(), request.URL.Query()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(window, position); err != nil || entry == nil {

@@ -23,15 +23,20 @@ func TestFFmpegPlaysThroughTheDeathOfItsEdge(t *testing.T) {
 	testutil.ExpectFailure(t, "stock-player-stops-without-its-edge", func() error { return player.checkFreezes(resumeLimit) })
 }
 
-func TestVLCPlaysThroughAnEncoderRestartInFMP4(t *testing.T) {
+func TestVLCAndGStreamerPlayThroughAnEncoderRestartInFMP4(t *testing.T) {
 	reserveCores(t)
 	c := startMatrixCase(t, matrixFault{}, media.ContainerFMP4, false)
-	player := c.startPlayer(findStockPlayer("VLC"), c.JoinURL, nil)
-	testutil.WaitUntil(t, "VLC plays", func() bool { return player.getOutcome(time.Now()).startDelay > 0 })
+	vlc, gstreamer := c.startPlayer(findStockPlayer("VLC"), c.JoinURL, nil), c.startPlayer(findStockPlayer("GStreamer"), c.JoinURL, nil)
+	for _, player := range []*runningPlayer{vlc, gstreamer} {
+		testutil.WaitUntil(t, player.name+" plays", func() bool { return player.getOutcome(time.Now()).startDelay > 0 })
+	}
 	time.Sleep(settlingTime)
 	c.Encoder.Kill()
 	c.startEncoder()
-	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", func() error { return player.checkFreezes(2*time.Second + resumeLimit) })
+	gstreamerResult := make(chan error, 1)
+	go func() { gstreamerResult <- gstreamer.checkFreezes(2*time.Second + resumeLimit) }()
+	testutil.RequireSuccess(t, vlc.checkFreezes(2*time.Second+resumeLimit))
+	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", func() error { return <-gstreamerResult })
 }
 
 func TestStockPlayerJoinsDespiteAPausedSteeringNode(t *testing.T) {

@@ -76,6 +76,8 @@ type Session struct {
 	IsReplay bool
 	// IsLinkBusy is set by the transport while the viewer's rendition, or the next higher one, takes most of its link, or is the highest of a lossy link.
 	IsLinkBusy atomic.Bool
+	// IsImmovable is set by the transport if no other edge can continue the session.
+	IsImmovable atomic.Bool
 
 	// The Ledger's mutex guards the fields of this group.
 	floor, demand, grant           float64
@@ -203,6 +205,17 @@ func (l *Ledger) findYieldingSession(request *Request) *Session {
 		return newest
 	}
 	return nil
+}
+
+// EvictMovable closes the sessions without IsImmovable, and returns their number.
+func (l *Ledger) EvictMovable(reason wire.RefusalReason) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sessions := slices.DeleteFunc(slices.Clone(l.sessions), func(s *Session) bool { return s.IsImmovable.Load() })
+	for _, s := range sessions {
+		l.evictSession(s, reason)
+	}
+	return len(sessions)
 }
 
 // SetPaused records whether s holds its slot without taking media.

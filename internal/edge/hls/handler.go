@@ -204,6 +204,8 @@ type mediaRequest struct {
 	file    hlsformat.File
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
+	// defersGaps is set for a playlist that should not end with a gap.
+	defersGaps bool
 	// delivery is set once a segment has been sent, and isAborted by a failed write.
 	delivery  *audience.Delivery
 	isAborted bool
@@ -221,12 +223,17 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if !isValid {
 		return errNotFound
 	}
-	if h.options.Edge.ShouldViewersMove() && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, &file) {
+	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
+	mustStay := file.Playlist == "" && hlsformat.IsChromiumElement(request.Header)
+	if h.options.Edge.ShouldViewersMove() && !mustStay && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, &file) {
 		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}
-	if r.session, err = h.openSession(request.PathValue("ticket"), file.Playlist == hlsformat.ReplayPlaylist); err != nil {
+	if r.session, err = h.openSession(request.PathValue("ticket"), file.Playlist == hlsformat.ReplayPlaylist, mustStay); err != nil {
 		return err
+	}
+	if mustStay {
+		r.session.markImmovable()
 	}
 	r.session.countRequest(1)
 	defer r.session.countRequest(-1)
@@ -248,6 +255,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		defer h.observeRequest(r, r.needsGrant())()
 	} else if file.Playlist == "" && !file.IsInit {
 		r.session.hasRequestedTrack.Store(true)
+		if file.IsAudio() {
+			r.session.requestedAudio.Store(new(file))
+		}
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
@@ -262,8 +272,8 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 }
 
 // openSession finds or admits the session of ticketText. Any media request can be
-// the first, because a player arrives at its backup edge in mid-stream.
-func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error) {
+// the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
+func (h *Handler) openSession(ticketText string, isReplay, mustStay bool) (*session, error) {
 	now := time.Now()
 	// An open session ends too when its ticket's key is retired.
 	ticket, err := h.openTicket(ticketText)
@@ -278,7 +288,7 @@ func (h *Handler) openSession(ticketText string, isReplay bool) (*session, error
 	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(ticket.Channel)) == 0 {
 		time.Sleep(startupDuration / 100)
 	}
-	if h.options.Edge.ShouldViewersMove() {
+	if h.options.Edge.ShouldViewersMove() && !mustStay {
 		return nil, errLeaving
 	}
 	recent, err := h.store.listRecent(ticket.Channel)

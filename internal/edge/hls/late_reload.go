@@ -29,10 +29,15 @@ var (
 // isLateReload reports whether r would repeat a rendition's playlist while the stream is late, for a player that has requested all of it.
 // If the audio has carried the playhead of hls.js past the video's end, each such playlist makes it play the last segment again.
 func (h *Handler) isLateReload(r *mediaRequest) bool {
-	newest := r.getNewestEntry()
+	newest := r.findLastListedEntry(r.recent)
 	isLate := time.Since(h.options.Timeline.GetSavedTime(newest)).Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
 	return isLate && !newest.IsEnd && r.file.TrackID == "" && r.Method == http.MethodGet && !viewerhttp.HasRange(r.Request) &&
 		r.session.hasListed(r.file.Stream, newest.Sequence) && r.session.isPollingAfter(newest)
+}
+
+func (r *mediaRequest) findLastListedEntry(recent []*media.Entry) *media.Entry {
+	recent = r.clipDeferredGaps(recent)
+	return recent[len(recent)-1]
 }
 
 // isPollingAfter reports whether the player has requested newest, and reloads after half a target duration, as hls.js does. Shaka Player reloads
@@ -63,14 +68,14 @@ func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route,
 // the edge is leaving, or maxLateReloadHold has passed.
 func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.TextEncoder) error {
 	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
-	listed := r.getNewestEntry()
+	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	for part := playlistHeaderPart; ; part = keepAlivePart {
 		if _, err := writer.Write(encoder.EncodePart(part)); err != nil {
 			return err
 		}
 		recent, err := h.store.listRecent(listed.Channel)
-		if err != nil || recent[len(recent)-1].Sequence != listed.Sequence || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
+		if err != nil || r.findLastListedEntry(recent).Sequence != listed.Sequence || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
 			return err
 		}
 		if err := wait.Sleep(r.Context(), keepAliveInterval); err != nil {

@@ -17,10 +17,18 @@ const (
 	liveLookupTimeout = 250 * time.Millisecond
 )
 
+// clipDeferredGaps returns the part of entries that the playlist of r may list.
+func (r *mediaRequest) clipDeferredGaps(entries []*media.Entry) []*media.Entry {
+	if !r.defersGaps {
+		return entries
+	}
+	return hlsformat.ClipTrailingGaps(entries, r.file.Playlist)
+}
+
 // listLiveEntries returns the entries of a live playlist. If a lookup fails, it returns those that it has.
 func (h *Handler) listLiveEntries(ctx context.Context, r *mediaRequest) []*media.Entry {
-	window := hlsformat.ClipLiveWindow(h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow))
-	if len(window) < feed.WindowLength {
+	window := hlsformat.ClipLiveWindow(r.clipDeferredGaps(h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow)))
+	if len(r.recent) < feed.WindowLength || window[0] != r.recent[0] {
 		return window
 	}
 	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)

@@ -44,6 +44,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		}
 	}
 	player := hlsformat.ClassifyPlayer(r.Header)
+	r.defersGaps = player.NeedsDeferredGaps(query)
 	if player.NeedsNewEntry {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
@@ -70,7 +71,10 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		return "", text, err
 	}
 	header, newest := r.writer.Header(), r.getNewestEntry()
-	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersGaps: player.EndsAtLastGap}
+	playlist := hlsformat.MediaPlaylist{
+		Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist,
+		DefersGaps: player.EndsAtLastGap, DefersFirstGap: r.defersGaps, RepeatsInit: player.LosesInit,
+	}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
 		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
@@ -87,7 +91,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		}
 	}
 	r.session.recordListing(r.file.Stream, playlist.Entries[len(playlist.Entries)-1].Sequence)
-	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
+	if text, err = h.store.getPlaylist(ctx, newest, &playlist); err != nil {
 		return "", text, err
 	}
 	if route.ReplayOffset > 0 {
@@ -117,6 +121,7 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	if err != nil {
 		return err
 	}
+	history = r.clipDeferredGaps(history)
 	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
 	player := hlsformat.ClassifyPlayer(r.Header)
 	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position, liveEnd)
@@ -125,7 +130,10 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
 	} else if followsPlayhead && player.NeedsNewEntry {
 		// The first reload must have a new entry too.
-		playlist.ClipToPlayhead(position+time.Since(r.session.ticket.IssuedAt), media.MaxLiveLagSegments+1)
+		playlist.ClipToPlayhead(r.getReplayPlayhead(position), media.MaxLiveLagSegments+1)
+	}
+	if followsPlayhead && player.NeedsNewEntry {
+		r.session.replayClock.recordListing(playlist.Entries[len(playlist.Entries)-1])
 	}
 	return nil
 }
@@ -151,7 +159,7 @@ func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hl
 	if err != nil {
 		return
 	}
-	playhead := route.LiveEnd - route.ReplayOffset + time.Since(r.session.ticket.IssuedAt)
+	playhead := r.getReplayPlayhead(route.LiveEnd - route.ReplayOffset)
 	entries := history[hlsformat.FindPosition(history, playhead):]
 	if len(entries) > media.MaxLiveLagSegments+1 && r.session.hasListed(r.file.Stream, entries[media.MaxLiveLagSegments].Sequence) {
 		time.Sleep(min(entries[1].Start-playhead, r.getNewestEntry().TargetDuration))
@@ -163,9 +171,8 @@ func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hl
 // After maxReloadHold, or if the edge is leaving, it is sent unchanged, because an error status ends playback.
 func (h *Handler) waitForNewEntry(r *mediaRequest) {
 	newest := r.getNewestEntry()
-	// The player alternates between one request for video and one for audio, so audio with more files than the video would fall behind.
 	hasShorterAudio := slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && track.CountFiles() > 1 })
-	if newest.IsEnd || hasShorterAudio || !r.session.hasListed(r.file.Stream, newest.Sequence) {
+	if newest.IsEnd || hasShorterAudio && r.delaysAudio(newest) || !r.session.hasListed(r.file.Stream, newest.Sequence) {
 		return
 	}
 	lastSequence := newest.Sequence + 1
@@ -177,11 +184,21 @@ func (h *Handler) waitForNewEntry(r *mediaRequest) {
 			sequence++
 		case errors.Is(err, errStreamLate) && sequence == newest.Sequence+1 && !h.options.Edge.ShouldViewersMove():
 			// With a buffer of one entry the player stalls again, and can then return to the start of its playback.
-			lastSequence = newest.Sequence + 2
+			// Two entries with shorter audio would exceed the three new files that it takes from a reload.
+			if !hasShorterAudio {
+				lastSequence = newest.Sequence + 2
+			}
 		default:
 			return
 		}
 	}
+}
+
+// delaysAudio reports whether a hold of r would delay an audio file of listed. Chromium's own player
+// alternates between one request for video and one for audio, so audio with more files than the video would fall behind.
+func (r *mediaRequest) delaysAudio(listed *media.Entry) bool {
+	requested := r.session.requestedAudio.Load()
+	return r.file.TrackID == "" && requested != nil && requested.PrecedesMedia(listed)
 }
 
 // blockReload waits for the entry that a player has asked for, and then for the viewer's turn. If all viewers fetched
@@ -229,6 +246,9 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		return nil
 	}
 	if r.session == nil {
+		if r.file.RepeatsInit && !r.file.MayFollowDiscontinuity(h.store.findPreviousEntry(ctx, entry), entry) {
+			return errNotFound
+		}
 		// A playlist lists a stand-in under the stand-in's own name.
 		if err := h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Stream); err != nil {
 			return err

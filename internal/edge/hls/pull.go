@@ -18,6 +18,9 @@ import (
 // keeps the track names of its join after the encoder has renamed them, and an edge cannot tell those from invented ones.
 const expiredTrackPullRate = media.MaxTrackCount
 
+// substituteLookbackCount entries before a live playlist of six are among those that the origin pushes.
+const substituteLookbackCount = feed.WindowLength - 6
+
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
 // Each segment has one path and no query, so that no viewer can make the CDN pull it again.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -42,7 +45,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if !isValid || !isCurrent || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
 		return errNotFound
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file}
+	r := &mediaRequest{Request: request, writer: writer, file: file, defersGaps: file.IsForScript}
 	if r.recent, err = h.store.listRecent(channel); err != nil {
 		return err
 	}
@@ -71,8 +74,30 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	return nil
 }
 
+// listGapSubstitutes returns the Substitutes of a shared live playlist. Each depends only on the entries before
+// its own, and not on the start of window, so that a listed URI is the same on all edges and at all times.
+func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry, renditionIndex int) (substitutes []uint8) {
+	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)
+	defer cancel()
+	for _, entry := range window {
+		entries, own := []*media.Entry{entry}, &entry.Renditions[hlsformat.ClampRenditionIndex(entry, renditionIndex)]
+		for (own.IsGap() || own.Late) && len(entries) <= substituteLookbackCount {
+			earlier := h.store.findPreviousEntry(ctx, entries[0])
+			if earlier == nil {
+				break
+			}
+			entries = slices.Insert(entries, 0, earlier)
+		}
+		substitutes = append(substitutes, uint8(hlsformat.ChooseGapSubstitute(entries, renditionIndex, renditionIndex)))
+	}
+	return substitutes
+}
+
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
-	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist}
+	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersFirstGap: r.defersGaps, RepeatsInit: r.file.RepeatsInit}
+	if r.file.IsForScript && r.file.TrackID == "" {
+		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
+	}
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 		if err != nil {
@@ -100,5 +125,5 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewe
 			playlist.ClipToPlayhead(playhead, media.MaxLiveLagSegments)
 		}
 	}
-	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
+	return h.store.getPlaylist(ctx, r.getNewestEntry(), &playlist)
 }

@@ -98,11 +98,6 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
 // A segment can begin a move too, because a player never reloads a playlist that has ended.
 func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, file *hlsformat.File) bool {
-	// Chromium's own player fails at a redirected segment. It keeps its slot for those that its earlier playlists have listed.
-	isChromium := hlsformat.ClassifyPlayer(request.Header).NeedsNewEntry
-	if isChromium && file.Playlist == "" {
-		return false
-	}
 	ctx, cancel := context.WithTimeout(request.Context(), redirectTimeout)
 	defer cancel()
 	r, err := h.parseManifestRequest(request.WithContext(ctx))
@@ -125,7 +120,8 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 		}
 	}
 	h.redirects.extendRedirect(r.ticket.Session, target.expiryTime)
-	if !isChromium {
+	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
+	if !hlsformat.ClassifyPlayer(request.Header).NeedsNewEntry {
 		h.sessions.releaseSession(newSessionKey(&r.ticket))
 	}
 	query := request.URL.Query()
@@ -133,6 +129,9 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	query.Set(moveCountParameter, strconv.Itoa(moveCount+1))
 	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Stream) || target.moveTime.After(target.firstMoveTime)) {
 		query.Set(startedParameter, "1")
+	}
+	if position := h.sessions.getMaxPlayhead(newSessionKey(&r.ticket)); position != 0 {
+		query.Set(maxPlayheadParameter, position.String())
 	}
 	writer.Header().Set("Cache-Control", "private, max-age=86400")
 	http.Redirect(writer, request, "https://"+target.edge.HTTPSHost+request.URL.EscapedPath()+"?"+query.Encode(), http.StatusMovedPermanently)
@@ -157,6 +156,14 @@ func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool 
 		h.redirects.timeoutTime.Store(new(time.Now()))
 	}
 	return target.edge.ID != 0 && h.peers.waitForStatus(r.Context(), target.edge.ID, time.Time{}).Reason == wire.ReasonLeave && !r.URL.Query().Has(moveCountParameter)
+}
+
+// markImmovable exempts s from the eviction at the deadline of a drain.
+func (s *session) markImmovable() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPinned = true
+	s.admission.IsImmovable.Store(true)
 }
 
 func (s *session) getSegmentIndex() int {

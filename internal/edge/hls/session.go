@@ -59,6 +59,9 @@ type session struct {
 	trackLimiter *rate.Limiter
 	// hasRequestedTrack is set by the first request for a segment of a track.
 	hasRequestedTrack atomic.Bool
+	// requestedAudio is the latest requested segment of an audio track, or nil.
+	requestedAudio atomic.Pointer[hlsformat.File]
+	replayClock    replayClock
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 

@@ -63,12 +63,29 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 }
 
 // getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
-func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+func (s *store) getPlaylist(ctx context.Context, newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
 		s.renders.Inc()
+		if playlist.RepeatsInit {
+			playlist.Previous = s.findPreviousEntry(ctx, playlist.Entries[0])
+		}
 		playlist.DateRangeEntries = s.timeline.GetWindow().ListDateRangeEntries(newest.Channel)
 		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
 	})
+}
+
+// findPreviousEntry returns the entry before entry, or nil if it is not available within liveLookupTimeout.
+func (s *store) findPreviousEntry(ctx context.Context, entry *media.Entry) *media.Entry {
+	if entry.Sequence == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)
+	defer cancel()
+	previous, err := s.timeline.GetEntry(ctx, entry.Channel, entry.Sequence-1)
+	if err != nil {
+		return nil
+	}
+	return previous
 }
 
 // checkTrack returns errNotFound unless stream is a rendition or occurs in the replay window of the channel of recent.

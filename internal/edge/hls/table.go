@@ -25,8 +25,9 @@ func newSessionKey(ticket *auth.Ticket) sessionKey {
 // sessionTable finds sessions by their tickets. The ledger's viewer limit bounds it,
 // apart from evicted and idle sessions, which stay for the length of a live playlist.
 type sessionTable struct {
-	mutex    sync.RWMutex
-	sessions map[sessionKey]*session
+	mutex         sync.RWMutex
+	sessions      map[sessionKey]*session
+	pausedReplays pausedReplayTable
 	// refusalTimes has at most maxMoveCount elements.
 	refusalTimes map[wire.SessionID]time.Time
 	// admissions has an element after a session was added or refused.
@@ -50,6 +51,16 @@ func (t *sessionTable) getSession(key sessionKey) *session {
 	return t.sessions[key]
 }
 
+// getMaxPlayhead returns replayClock.maxPlayhead of the session of key, also after its removal, or 0.
+func (t *sessionTable) getMaxPlayhead(key sessionKey) time.Duration {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if s := t.sessions[key]; s != nil {
+		return s.replayClock.getMaxPlayhead()
+	}
+	return t.pausedReplays.getMaxPlayhead(key)
+}
+
 // admitSession admits the evicted or idle session of key again, or else created. It returns
 // nil if the edge is full. Concurrent requests with one ticket are admitted once.
 func (t *sessionTable) admitSession(key sessionKey, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {
@@ -58,6 +69,7 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 	s := t.sessions[key]
 	if s == nil {
 		s = created
+		s.replayClock.raiseMaxPlayhead(t.pausedReplays.getMaxPlayhead(key))
 	} else if s.recordRequest(now) {
 		return s
 	}
@@ -78,7 +90,15 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 func (t *sessionTable) closeIdleSessions(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.sessions, func(_ sessionKey, s *session) bool { return s.closeIfIdle(now) })
+	maps.DeleteFunc(t.sessions, func(key sessionKey, s *session) bool {
+		if !s.closeIfIdle(now) {
+			return false
+		}
+		if position := s.replayClock.getMaxPlayhead(); position != 0 {
+			t.pausedReplays.setMaxPlayhead(key, position)
+		}
+		return true
+	})
 }
 
 // releaseSession frees the slot of the session of key, unless one of its requests is being answered.

@@ -17,6 +17,8 @@ type PlaylistVersion struct {
 	// FirstEntry has the InlineSegment, if there is one.
 	FirstEntry     *media.Entry
 	DefersGaps     bool
+	defersFirstGap bool
+	repeatsInit    bool
 	omitsEnds      bool
 	hasEnded       bool
 	sequenceOffset uint64
@@ -27,8 +29,8 @@ type PlaylistVersion struct {
 // ComputeVersion returns the version of p, without a FirstEntry.
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 	version := PlaylistVersion{
-		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
-		sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
+		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, defersFirstGap: p.DefersFirstGap, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
+		repeatsInit: p.RepeatsInit, sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
 	for _, entry := range p.Entries {
 		version.revisionSum += uint64(entry.Revision)

@@ -11,7 +11,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
-const initPrefix, replayPrefix = "init-", "replay-"
+const initPrefix, withInitPrefix, replayPrefix = "init-", "with-init-", "replay-"
+
+// A pull of the CDN has no header that shows the player, so a Player with FailsAtGap or LosesInit has its own live playlist there.
+const scriptPlaylistName, vlcPlaylistName = "live-script.m3u8", "live-vlc.m3u8"
 
 // Stream is what one media playlist lists: the track with TrackID, or else a rendition.
 type Stream struct {
@@ -63,6 +66,10 @@ type File struct {
 	// Playlist is empty for a segment or an initialization section.
 	Playlist PlaylistKind
 	IsInit   bool
+	// IsForScript is set for scriptPlaylistName.
+	IsForScript bool
+	// RepeatsInit is set for a segment that begins with its initialization section, and for vlcPlaylistName, which lists such segments.
+	RepeatsInit bool
 	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
 	HasStart bool
 	// LiveDiscontinuity is the discontinuity number of the newest entry at that player's join.
@@ -88,12 +95,18 @@ func ParseFile(directory, name string) (file File, ok bool) {
 		file.Playlist = kind
 		return file, true
 	}
+	if name == scriptPlaylistName || name == vlcPlaylistName {
+		file.Playlist, file.IsForScript, file.RepeatsInit = LivePlaylist, name == scriptPlaylistName, name == vlcPlaylistName
+		return file, true
+	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
 		file.Playlist, file.HasStart = ReplayPlaylist, true
 		_, _ = fmt.Sscanf(rest, "%d-%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch, &file.JoinTime) // After an invalid number the names differ.
 		return file, name == file.formatReplayName()
 	}
-	name, file.IsInit = strings.CutPrefix(name, initPrefix)
+	if name, file.IsInit = strings.CutPrefix(name, initPrefix); !file.IsInit {
+		name, file.RepeatsInit = strings.CutPrefix(name, withInitPrefix)
+	}
 	name, _, _ = strings.Cut(name, ".")
 	number, index, hasIndex := strings.Cut(name, "-")
 	var err error
@@ -121,6 +134,19 @@ func (f *File) FindEntry(entries []*media.Entry) *media.Entry {
 	return nil
 }
 
+// PrecedesMedia reports whether entry has a later segment of the same stream that is no gap.
+func (f *File) PrecedesMedia(entry *media.Entry) bool {
+	track, _ := f.findSegment(entry)
+	index := uint64(0)
+	for _, file := range track.ListFiles(entry.Duration) {
+		if file.Length > 0 && (entry.Sequence > f.Number || entry.Sequence == f.Number && index > f.Index) {
+			return true
+		}
+		index++
+	}
+	return false
+}
+
 // Location is the position of a File in a saved segment.
 type Location struct {
 	// SegmentIndex is for Entry.GetSegment. The file is the bytes from Start to End of that segment.
@@ -137,12 +163,29 @@ func (f *File) Locate(entry *media.Entry) (Location, bool) {
 	}
 	index := uint64(0)
 	for offset, file := range track.ListFiles(entry.Duration) {
+		if index == f.Index && f.RepeatsInit {
+			return Location{segmentIndex, 0, offset + file.Length, contentType}, canPrependInit(&track, offset, &file)
+		}
 		if index == f.Index {
 			return Location{segmentIndex, offset, offset + file.Length, contentType}, true
 		}
 		index++
 	}
 	return Location{}, false
+}
+
+// canPrependInit reports whether file, at offset in the segment of track, is playable together with all bytes before it. AES-128 pads each file.
+func canPrependInit(track *media.Track, offset int, file *media.File) bool {
+	return track.InitLength > 0 && offset == track.InitLength && file.Length > 0 && file.Keys == "" && track.InitKeys == ""
+}
+
+// MayFollowDiscontinuity is false if previous, the entry before entry, has media of the stream with the same discontinuity number, or is nil.
+func (s Stream) MayFollowDiscontinuity(previous, entry *media.Entry) bool {
+	if previous == nil {
+		return false
+	}
+	track, _ := s.findSegment(previous)
+	return previous.Discontinuity != entry.Discontinuity || track.Length <= track.InitLength || track.Late
 }
 
 // IsGap reports whether the file has no bytes. WriteGap answers a request for it.
@@ -174,6 +217,9 @@ func (f *File) FormatName(entry *media.Entry) string {
 		return FormatInitName(entry.Discontinuity)
 	}
 	track, _ := f.findSegment(entry)
+	if f.RepeatsInit {
+		return withInitPrefix + formatFileName(entry, &track, int(f.Index))
+	}
 	return formatFileName(entry, &track, int(f.Index))
 }
 

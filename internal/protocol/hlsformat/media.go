@@ -58,6 +58,12 @@ type MediaPlaylist struct {
 	Inline InlineSegment
 	// DefersGaps lists a gap only once media or the end of the stream follows it.
 	DefersGaps bool
+	// DefersFirstGap lists a live playlist's gap after media only once another file follows it. A player still learns of a longer outage of its stream.
+	DefersFirstGap bool
+	// RepeatsInit lists the first segment after a discontinuity together with its initialization section.
+	// Previous is then the entry before Entries, or nil if the origin has none.
+	RepeatsInit bool
+	Previous    *media.Entry
 	// OmitsEnds leaves out the ends of earlier streams, at which stock players stall. Otherwise each is a gap, and every entry has its own number.
 	OmitsEnds bool
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
@@ -74,6 +80,7 @@ func (p *MediaPlaylist) Render() []byte {
 	text := p.appendDateRanges(p.renderHeader())
 	var keys hlstag.KeyState
 	var tags string
+	var followsMedia bool
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
 		if !p.listsEntry(entryIndex) {
@@ -86,7 +93,7 @@ func (p *MediaPlaylist) Render() []byte {
 		tags += entryTags
 		track, _ := source.findSegment(entry)
 		fileIndex := 0
-		for _, file := range track.ListFiles(entry.Duration) {
+		for offset, file := range track.ListFiles(entry.Duration) {
 			isGap := file.Length == 0 || p.omitsTrack(&track)
 			if isGap {
 				text = append(text, "#EXT-X-GAP\n"...)
@@ -96,18 +103,30 @@ func (p *MediaPlaylist) Render() []byte {
 				}
 				text = keys.AppendKeys(text, file.Keys)
 			}
-			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+formatFileName(entry, &track, fileIndex))
+			name := formatFileName(entry, &track, fileIndex)
+			if p.RepeatsInit && !isGap && canPrependInit(&track, offset, &file) && source.MayFollowDiscontinuity(p.getPreviousEntry(entryIndex), entry) {
+				name = withInitPrefix + name
+			}
+			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+name)
 			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
 			fileIndex++
-			if tags = ""; !isGap || !p.DefersGaps {
+			if tags = ""; !isGap || !p.defersGap(followsMedia) {
 				listedLength = len(text)
 			}
+			followsMedia = !isGap
 		}
 	}
 	if p.hasEnded || p.Entries[len(p.Entries)-1].IsEnd {
 		return append(text, "#EXT-X-ENDLIST\n"...)
 	}
 	return text[:listedLength]
+}
+
+func (p *MediaPlaylist) getPreviousEntry(index int) *media.Entry {
+	if index == 0 {
+		return p.Previous
+	}
+	return p.Entries[index-1]
 }
 
 func (p *MediaPlaylist) listsEntry(index int) bool {

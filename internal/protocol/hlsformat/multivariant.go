@@ -67,14 +67,14 @@ type Multivariant struct {
 	replayPosition time.Duration
 	// unlistedDuration is the media time between the end of a replay's media playlists and LiveEnd.
 	unlistedDuration time.Duration
-	isScript         bool
+	player           Player
 	// firstManifestHost is set by OfferFirstManifest.
 	firstManifestHost string
 }
 
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
-	m.isScript = player.CanChangeInit
+	m.player = player
 	if player.IgnoresStart && m.replayFile.HasStart {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition
@@ -123,10 +123,16 @@ func (m *Multivariant) Render() []byte {
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.
 func (m *Multivariant) formatOverflowTarget() string {
 	if m.ReplayOffset == 0 {
+		if m.player.LosesInit {
+			return vlcPlaylistName
+		}
+		if m.player.FailsAtGap && !m.IsBlocking {
+			return scriptPlaylistName
+		}
 		return string(LivePlaylist)
 	}
 	target := m.replayFile.formatReplayName()
-	if m.isScript {
+	if m.player.CanChangeInit {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
 		target += fmt.Sprintf("?start=%.3f", -m.getStartOffset().Seconds())
 	}
@@ -157,7 +163,7 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 		route.BackupHost = m.Edges[PathwayCount-1].HTTPSHost
 	}
 	manifestURL := route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost, SteeringFileName)
-	if m.isScript && m.firstManifestHost != "" {
+	if m.player.CanChangeInit && m.firstManifestHost != "" {
 		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
 	}
 	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)

@@ -28,6 +28,11 @@ type Player struct {
 	IgnoresStart bool
 	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
 	EndsAtLastGap bool
+	// FailsAtGap is set for a script player. hls.js takes a gap for a permanent error of its variant,
+	// and Shaka Player reports a critical error if no media is listed after the gap.
+	FailsAtGap bool
+	// LosesInit is set for VLC, which restarts its demultiplexer at a discontinuity, but does not load an initialization section for it.
+	LosesInit bool
 	// KeepsListedPosition is set for GStreamer, which counts its position in an ended playlist from the first listed entry.
 	KeepsListedPosition bool
 }
@@ -37,17 +42,27 @@ func (p Player) CanSubstitute(container media.Container) bool {
 	return !p.IsApple && (container != media.ContainerFMP4 || p.CanChangeInit)
 }
 
+// IsChromiumElement reports whether header is from Chromium's own player.
+func IsChromiumElement(header http.Header) bool {
+	return header.Get("Sec-Fetch-Dest") == "video" && strings.Contains(header.Get("User-Agent"), "Chrome/")
+}
+
 // ClassifyPlayer assumes that an unknown player fails over, and keeps its first initialization section.
 func ClassifyPlayer(header http.Header) Player {
-	isChromiumElement := header.Get("Sec-Fetch-Dest") == "video" && strings.Contains(header.Get("User-Agent"), "Chrome/")
+	isChromiumElement := IsChromiumElement(header)
 	isPinned := singlePathwayAgents.MatchString(header.Get("User-Agent")) || isChromiumElement
+	isBrowser := header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != ""
+	isApple := strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != ""
+	isVLC := strings.Contains(header.Get("User-Agent"), "VLC/")
 	return Player{
 		CanFailOver:         !isPinned,
-		CanChangeInit:       header.Get("Origin") != "" || header.Get("Sec-Fetch-Mode") != "",
-		IsApple:             strings.HasPrefix(header.Get("User-Agent"), "AppleCoreMedia") || header.Get("X-Playback-Session-Id") != "",
+		CanChangeInit:       isBrowser,
+		IsApple:             isApple,
+		FailsAtGap:          isBrowser && !isPinned && !isApple,
 		NeedsNewEntry:       isChromiumElement,
 		IgnoresStart:        isPinned,
-		EndsAtLastGap:       strings.Contains(header.Get("User-Agent"), "VLC/"),
+		EndsAtLastGap:       isVLC,
+		LosesInit:           isVLC,
 		KeepsListedPosition: strings.Contains(header.Get("User-Agent"), "GStreamer"),
 	}
 }

@@ -36,7 +36,7 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 	for index := range ownIndex {
 		isDecodable := slices.ContainsFunc(entries, func(earlier *media.Entry) bool {
 			return earlier.Discontinuity == entry.Discontinuity && ownIndex < len(earlier.Renditions) &&
-				!earlier.Renditions[ownIndex].IsGap() && canSubstitute(&earlier.Renditions[index], &earlier.Renditions[ownIndex])
+				!earlier.Renditions[ownIndex].IsGap() && !earlier.Renditions[ownIndex].Late && canSubstitute(&earlier.Renditions[index], &earlier.Renditions[ownIndex])
 		})
 		if substitute := &entry.Renditions[index]; isDecodable && !substitute.IsGap() && !substitute.Late && (index <= maxIndex || chosenIndex == renditionIndex) {
 			chosenIndex = index

@@ -1,0 +1,80 @@
+package hls
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func TestReplayOfChromiumContinuesAfterItsLastListedEntryAfterAPause(t *testing.T) {
+	// The longer pause outlasts the session.
+	for _, pause := range []time.Duration{20 * time.Second, time.Minute} {
+		for _, isDrained := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				edge := startEdgeWithPeer(t, ampleCapacity)
+				ticket, target := edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=24s", 0, chromiumFields...))
+				edge.expectStatus(ticket, "0/1.ts", http.StatusOK)
+				edge.getText(ticket, target, chromiumFields...)
+				if time.Sleep(pause); isDrained {
+					edge.isDraining.Store(true)
+					_, target, _ = strings.Cut(edge.expectStatus(ticket, target, http.StatusMovedPermanently, chromiumFields...).Header().Get("Location"), ticket+"/")
+					edge = edge.peer
+				}
+				for _, expected := range []string{"", " 8.ts"} {
+					expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, target, chromiumFields...), ""), "MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 4.ts 5.ts 6.ts 7.ts"+expected)
+				}
+			})
+		}
+	}
+}
+
+func TestReloadOfChromiumWaitsOnceItHasRequestedAllShortAudioFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		track := media.Track{Name: "English", Container: media.ContainerMPEGTS, Files: []media.File{{Length: 2, Duration: time.Second}, {Length: 3, Duration: time.Second}}}
+		appendWithAudio := func() {
+			source.Append(media.Entry{
+				Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
+				Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tracks: []media.Track{track}},
+			}, []byte("video"), []byte("audio"))
+		}
+		appendWithAudio()
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.getText(ticket, "0/live.m3u8", chromiumFields...)
+		time.AfterFunc(time.Minute, appendWithAudio)
+		for _, step := range []struct{ audioName, expectedName string }{{"1.ts", "1.ts"}, {"1-1.ts", "2.ts"}} {
+			edge.expectStatus(ticket, hlsformat.FormatTrackID(&track)+"/"+step.audioName, http.StatusOK, chromiumFields...)
+			if text := edge.getText(ticket, "0/live.m3u8", chromiumFields...); !strings.HasSuffix(text, "\n"+step.expectedName+"\n") {
+				t.Errorf("after the audio file %s, expected the playlist to end with %s, got\n%s", step.audioName, step.expectedName, text)
+			}
+		}
+	})
+}
+
+func TestDrainedEdgeServesTheSegmentsOfChromiumAfterTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		scriptTicket, chromiumTicket := edge.issueTicket(), edge.issueTicket()
+		edge.expectStatus(scriptTicket, "0/1.ts", http.StatusOK)
+		edge.expectStatus(chromiumTicket, "0/1.ts", http.StatusOK, chromiumFields...)
+		edge.isDraining.Store(true)
+		if count := edge.options.Ledger.EvictMovable(wire.RefusalUnavailable); count != 1 {
+			t.Errorf("the deadline has ended %d sessions, expected 1", count)
+		}
+		edge.expectStatus(scriptTicket, "0/2.ts", http.StatusTooManyRequests)
+		for _, pause := range []time.Duration{0, time.Minute} {
+			time.Sleep(pause)
+			if edge.expectStatus(chromiumTicket, "0/2.ts", http.StatusOK, chromiumFields...); edge.CountPinnedViewers() != 1 {
+				t.Errorf("after a pause of %s, the edge counts %d pinned viewers, expected 1", pause, edge.CountPinnedViewers())
+			}
+		}
+	})
+}
