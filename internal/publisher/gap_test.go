@@ -3,6 +3,7 @@ package publisher
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -291,6 +292,23 @@ func TestDamagedChannelDirectoryLeavesGaps(t *testing.T) {
 			}
 			testutil.RequireSuccess(origin, os.RemoveAll(a.spool.GetPath(channelsName, "match")))
 			a = a.restartAfter(0)
+			// A corrupt directory is still listed.
+			testutil.RequireSuccess(origin, a.loadChannel("match"))
+			a.submitLabels("a4")
+			origin.requireLabels(expected)
+		})
+	}
+}
+
+func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
+	for waitingCount, expected := range []string{"a0 a4", "a0 gap a4", "a0 gap gap a4"} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			a.submitLabels("a0")
+			a.setLinkCut(true)
+			a.submitLabels(listSegmentLabels("a", 1, 1+waitingCount)...)
+			crashedDirectory := a.copySpool()
+			testutil.RequireSuccess(origin, os.RemoveAll(filepath.Join(crashedDirectory, channelsName, "match")))
+			a = origin.startPublisher(crashedDirectory, 0)
 			// A corrupt directory is still listed.
 			testutil.RequireSuccess(origin, a.loadChannel("match"))
 			a.submitLabels("a4")

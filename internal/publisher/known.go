@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 // The spool remembers where each channel ended, and every upload repeats that. An origin that has lost entries
@@ -19,7 +20,7 @@ type knownState struct {
 	Lag        time.Duration `json:"lag,omitempty"`
 	SubmitTime time.Time     `json:"submit_time,omitzero"`
 	SourceTime time.Time     `json:"source_time,omitzero"`
-	// WaitingCount counts the entries that are not saved yet. It outlasts damage to their directory.
+	// WaitingCount is set only by earlier versions, in place of countsName.
 	WaitingCount uint64 `json:"waiting_count,omitempty"`
 	lagComparison
 }
@@ -44,8 +45,10 @@ func (q *channelQueue) timeRecord(stored *record) {
 	}
 }
 
-// countWaitingEntries returns the current knownState.WaitingCount. The caller holds the mutex.
+// countWaitingEntries returns the number of entries that are not saved yet.
 func (q *channelQueue) countWaitingEntries() (count uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	for _, stored := range q.records {
 		if stored.Index > q.acknowledgedIndex && !stored.IsPinned && !stored.Entry.IsLate && !stored.Entry.IsEnd {
 			count++
@@ -54,18 +57,33 @@ func (q *channelQueue) countWaitingEntries() (count uint64) {
 	return count
 }
 
-// recordWaitingCount runs when the process stops, since a discarded record causes no write. The caller holds the mutex.
-func (q *channelQueue) recordWaitingCount() {
-	if count := q.countWaitingEntries(); count != q.known.WaitingCount {
-		q.known.WaitingCount = count
-		q.writeKnownState(q.known)
+// recordWaitingCount stores the number of unsaved entries plus addedCount outside of their directory, whose damage it outlasts.
+// It is the length of a sparse file, so it needs no free block, and a journaling file system commits it with the next sync.
+func (q *channelQueue) recordWaitingCount(addedCount uint64) {
+	q.countMutex.Lock()
+	defer q.countMutex.Unlock()
+	file, err := os.OpenFile(q.spool.GetPath(countsName, q.name), os.O_WRONLY|os.O_CREATE, disk.FileMode)
+	if err == nil {
+		err = errors.Join(file.Truncate(int64(q.countWaitingEntries()+addedCount)), file.Close())
 	}
+	if err != nil {
+		q.options.Logger.Warn("the number of waiting entries was not spooled", "channel", q.name, "error", err)
+	}
+}
+
+// loadWaitingCount returns what recordWaitingCount, or an earlier version, has stored.
+func (q *channelQueue) loadWaitingCount() uint64 {
+	if info, err := os.Stat(q.spool.GetPath(countsName, q.name)); err == nil {
+		return uint64(info.Size())
+	}
+	return q.known.WaitingCount
 }
 
 // syncKnownState is called only by uploadRecords, so that a slow disk delays no submission.
 func (q *channelQueue) syncKnownState() {
+	q.recordWaitingCount(0)
 	q.mutex.Lock()
-	q.known.WaitingCount = q.countWaitingEntries()
+	q.known.WaitingCount = 0
 	state := q.known
 	q.mutex.Unlock()
 	q.writeKnownState(state)

@@ -3,7 +3,6 @@ package publisher
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -68,32 +67,6 @@ func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
 		b.submitBurst(listSegmentLabels("b", 0, 10)...)
 		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(10) })
 	})
-}
-
-func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
-	for waitingCount, expected := range []string{"a0 a4", "a0 gap a4", "a0 gap gap a4"} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
-			a.submitLabels("a0")
-			a.setLinkCut(true)
-			a.submitLabels(listSegmentLabels("a", 1, 1+waitingCount)...)
-			crashedDirectory := a.copySpool()
-			testutil.RequireSuccess(origin, os.RemoveAll(filepath.Join(crashedDirectory, channelsName, "match")))
-			a = origin.startPublisher(crashedDirectory, 0)
-			// A corrupt directory is still listed.
-			testutil.RequireSuccess(origin, a.loadChannel("match"))
-			a.submitLabels("a4")
-			if waitingCount == 0 {
-				origin.requireLabels(expected)
-				return
-			}
-			testutil.ExpectFailure(origin, "crash-with-corrupt-spool-leaves-no-gaps", func() error {
-				if actual := strings.Join(origin.listLabels(), " "); actual != expected {
-					return fmt.Errorf("expected %q, got %q", expected, actual)
-				}
-				return nil
-			})
-		})
-	}
 }
 
 func TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip(t *testing.T) {

@@ -98,7 +98,7 @@ func (p *Publisher) loadSpool() (err error) {
 	if p.publisherID, err = p.spool.loadPublisherID(); err != nil {
 		return err
 	}
-	if err := disk.CreateDirectory(p.spool.GetPath(knownName)); err != nil {
+	if err := errors.Join(disk.CreateDirectory(p.spool.GetPath(knownName)), disk.CreateDirectory(p.spool.GetPath(countsName))); err != nil {
 		p.options.Logger.Warn("the spool cannot record where channels end", "error", err)
 	}
 	directories, err := os.ReadDir(p.spool.GetPath(channelsName))
@@ -121,7 +121,6 @@ func (p *Publisher) Close() error {
 	defer p.mutex.Unlock()
 	for _, queue := range p.channels {
 		queue.spoolUnsynced()
-		queue.recordWaitingCount()
 	}
 	return p.spool.Close()
 }

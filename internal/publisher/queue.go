@@ -81,6 +81,8 @@ type channelQueue struct {
 	hasTimedRecord bool
 	// acknowledgedIndex is the highest index that known includes, even while its record is still queued.
 	acknowledgedIndex uint64
+	// countMutex orders the calls of recordWaitingCount. It is locked before the Publisher's mutex.
+	countMutex sync.Mutex
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
 	isAheadOfOrigin atomic.Bool
 	// pinnedProgress tells it where the channel ended when a record was discarded because its number was taken.
@@ -109,7 +111,7 @@ func (p *Publisher) loadChannel(name string) error {
 	}
 	defer p.releaseChannel(queue)
 	if len(records) == 0 {
-		queue.damagedCount = cmp.Or(uint64(len(damagedSerials)), queue.known.WaitingCount)
+		queue.damagedCount = cmp.Or(uint64(len(damagedSerials)), queue.loadWaitingCount())
 		return nil
 	}
 	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
@@ -167,6 +169,9 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		q.enqueueUnspooled(gap)
 	}
 	q.damagedCount = 0
+	// The record's sync commits the first count, which an acknowledgement can replace before the record is queued.
+	q.recordWaitingCount(1)
+	defer q.recordWaitingCount(0)
 	err := q.writeRecord(stored, segments)
 	if err != nil {
 		stored.yieldsLease = stored.yieldsLease || stored.contents == nil && !stored.Entry.IsEnd && q.unspooledCount == 0

@@ -19,7 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// The spool directory holds identityName, knownName/CHANNEL and channelsName/CHANNEL/. A channel's
+// The spool directory holds identityName, knownName/CHANNEL, countsName/CHANNEL and channelsName/CHANNEL/. A channel's
 // directory holds numberingName and one file per record, named by its serial number.
 const (
 	// Each version only adds fields, so a file of an earlier one is also valid.
@@ -28,6 +28,7 @@ const (
 	channelsName  = "channels"
 	numberingName = "numbering"
 	knownName     = "known"
+	countsName    = "counts"
 	// damagedPrefix begins the name of a channel's directory that could not be deleted.
 	damagedPrefix = "damaged-"
 	// maxHeaderLength exceeds the JSON of any valid record.

@@ -71,6 +71,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 			q.savedNumbering, q.savedIndex = q.numbering, saved.Index
 		}
 	}
+	q.recordWaitingCount(0)
 	if result.Outcome != upload.TooManyChannels {
 		q.refusalDelay = 0
 	}
@@ -213,6 +214,7 @@ func (q *channelQueue) discardRecord(oldest *record, reason string) {
 	q.lastDiscarded.Store(oldest)
 	q.reportEvent(EventRefused, oldest, &oldest.Entry, reason)
 	q.removeOldest()
+	q.recordWaitingCount(0)
 }
 
 func (q *channelQueue) reportEvent(eventType EventType, stored *record, entry *upload.Entry, reason string) {
