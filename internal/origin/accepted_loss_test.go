@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,10 +29,7 @@ func TestAcceptedLossOutlastsARestart(t *testing.T) {
 	remaining[0].process.Kill()
 	remaining[0].startProcess()
 	testutil.WaitUntil(t, "the restarted replica is active", func() bool { return remaining[0].getStatus().Phase == replica.PhaseActive })
-	testutil.ExpectFailure(t, "accepted-loss-is-forgotten", func() error {
-		if count := remaining[0].getStatus().AwaitedFileCount; count > 0 {
-			return fmt.Errorf("the replica awaits %d files whose loss was accepted", count)
-		}
-		return nil
-	})
+	if count := remaining[0].getStatus().AwaitedFileCount; count > 0 {
+		t.Errorf("the replica awaits %d files whose loss was accepted", count)
+	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,10 +45,15 @@ func (r *Replica) RecoverWithout(peerID uint64, acceptsLoss bool, wallTime time.
 
 // countAwaitedFiles returns the number of files that only an absent peer may hold, unless an operator has accepted their loss.
 func (r *Replica) countAwaitedFiles() int {
-	if r.suspension.lostDiskID != 0 {
+	if slices.ContainsFunc(r.peers[:], r.isLossAccepted) {
 		return 0
 	}
 	return r.files.awaitedCount
+}
+
+// isLossAccepted reports whether an operator has accepted the loss of the disk of subject. Until the log holds that, the partner remembers it through a restart.
+func (r *Replica) isLossAccepted(subject *peer) bool {
+	return !subject.isReachable && slices.Contains([]uint64{r.suspension.lostDiskID, r.getOtherPeer(subject.id).report.LostDiskID, r.log.committed.LostDiskID}, subject.id)
 }
 
 // coversAllCommits reports whether every quorum included the replica ownID, whose report is r, or other, and neither has lost that since.

@@ -38,6 +38,30 @@ func TestReplicaIsNotReadyWhileASuspendedOneHasTheOnlyCopy(t *testing.T) {
 	}
 }
 
+func TestAcceptedLossLastsUntilTheReadmission(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	a.saveSequence(1)
+	for range 2 {
+		s.requireConvergence()
+		c.crashProcess()
+		s.requireSuspended(a, c)
+		a.disk.files[getDigest(newEntry(1, 1).Renditions)] = false
+		b.restartWithDisk(newSimulatedDisk())
+		if s.runFor(10 * time.Second); b.isReady() {
+			t.Fatal("expected the wiped replica not to be ready before the loss is accepted")
+		}
+		testutil.RequireSuccess(t, s.recoverWithout(c, true))
+		s.runFor(time.Second)
+		a.crashProcess()
+		b.crashProcess()
+		a.startProcess()
+		b.startProcess()
+		s.requireWithin(time.Minute, "both restarted replicas are ready", func() bool { return a.isReady() && b.isReady() })
+		c.startProcess()
+		s.runFor(10 * time.Second)
+	}
+}
+
 func TestUploadsInProgressDoNotDelayASuspension(t *testing.T) {
 	s, a, b, c := startCluster(t)
 	b.extraFetchDelay = 3 * uploadInterval

@@ -48,6 +48,8 @@ type control struct {
 	BeginsEpoch  bool   `json:"begins_epoch,omitempty"`
 	SuspendedID  uint64 `json:"suspend,omitempty"`
 	ReadmittedID uint64 `json:"readmit,omitempty"`
+	// LostDiskID is a suspended replica whose loss an operator has accepted.
+	LostDiskID uint64 `json:"lost_disk,omitempty"`
 }
 
 // controlCommand is also a valid timeline.Command.
@@ -64,6 +66,8 @@ var controlPrefix = []byte(`{"control":`)
 type metadata struct {
 	Lineage
 	SuspendedID uint64 `json:"suspended_id,omitempty"`
+	// LostDiskID is SuspendedID or 0.
+	LostDiskID uint64 `json:"lost_disk_id,omitempty"`
 }
 
 // history tracks the control commands of a log.
@@ -104,7 +108,9 @@ func (h *history) getMetadata(index uint64) metadata {
 			kept := result.Epochs[max(0, len(result.Epochs)+1-maxEpochCount):]
 			result.Epochs = append(slices.Clip(kept), Epoch{command.index, command.ID})
 		case command.Control.SuspendedID != 0, command.Control.ReadmittedID != 0:
-			result.SuspendedID = command.Control.SuspendedID
+			result.SuspendedID, result.LostDiskID = command.Control.SuspendedID, 0
+		case command.Control.LostDiskID == result.SuspendedID:
+			result.LostDiskID = result.SuspendedID
 		}
 	}
 	return result

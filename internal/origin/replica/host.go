@@ -129,6 +129,8 @@ type Report struct {
 	Lineage Lineage
 	// SuspendedID is the replica whose suspension is committed, unless the log holds a later change.
 	SuspendedID uint64
+	// LostDiskID is the absent replica whose loss an operator has accepted at the sender.
+	LostDiskID uint64
 	// CompleteIndex is a log index up to which the sender has had every file.
 	CompleteIndex    uint64
 	ReachesBothPeers bool

@@ -84,6 +84,7 @@ func (r *Replica) newReport() Report {
 		CommitTerm:       r.log.getCommitPosition().Term,
 		Lineage:          r.log.committed.Lineage,
 		SuspendedID:      r.log.getSuspendedID(),
+		LostDiskID:       r.suspension.lostDiskID,
 		CompleteIndex:    r.suspension.completeIndex,
 		ReachesBothPeers: r.peers[0].isReachable && r.peers[1].isReachable,
 		IsStopping:       r.suspension.isStopping,

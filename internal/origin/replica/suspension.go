@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,6 +92,9 @@ func (r *Replica) proposeSuspensionChange() {
 		switch isSuspended := r.log.committed.SuspendedID == subject.id; {
 		case isSuspended && isPresent:
 			r.proposeControl(control{ReadmittedID: subject.id})
+			return
+		case isSuspended && r.isLossAccepted(subject) && r.log.history.getMetadata(math.MaxUint64).LostDiskID == 0:
+			r.proposeControl(control{LostDiskID: subject.id})
 			return
 		case !isSuspended && !isPresent && r.isSuspensionDue(subject, partner):
 			r.proposeControl(control{SuspendedID: subject.id})
