@@ -9,6 +9,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
+// maxEarlierTimelineCount bounds the wipes and restores of the origin that a relay remembers.
+const maxEarlierTimelineCount = 16
+
 // ServeChannelEnds tells a starting origin replica where the channels end, because its log may have lost entries.
 func (r *Relay) ServeChannelEnds(env *node.Environment) {
 	env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -27,5 +30,5 @@ func (r *Relay) getChannelEnds() upload.ShieldStatus {
 		end.Outline.FirstLostSequence = r.window.FindFirstLostSequence(channel)
 		channels[channel] = end
 	}
-	return upload.ShieldStatus{Position: status.Position, Channels: channels}
+	return upload.ShieldStatus{Position: status.Position, Channels: channels, EarlierTimelineIDs: r.earlierTimelineIDs}
 }

@@ -27,6 +27,8 @@ const (
 	// maxMoveInterval does so after a search that moved the stream, which costs a handshake.
 	maxSearchInterval = 4 * time.Second
 	maxMoveInterval   = 8 * time.Second
+	// maxOutageSearchInterval applies if every upstream has promptly refused, so none is overloaded and the origin is down.
+	maxOutageSearchInterval = 1250 * time.Millisecond
 	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
 	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
 	replicaSearchInterval = 100 * time.Millisecond
@@ -217,6 +219,8 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 	maxInterval := maxSearchInterval
 	if isFound {
 		maxInterval, f.failedSearchTime = maxMoveInterval, time.Time{}
+	} else if err != nil && time.Since(f.failedSearchTime) < feed.StaleAge {
+		maxInterval = maxOutageSearchInterval
 	}
 	f.searchInterval = min(max(2*f.searchInterval, feed.HeartbeatInterval), maxInterval)
 	f.nextSearchTime = time.Now().Add(f.searchInterval/2 + rand.N(f.searchInterval/2))
@@ -239,6 +243,9 @@ func (r *Relay) applyUpdate(update feed.Update, isSnapshot bool) error {
 	isReset := isOther && known.Position > 0
 	if isOther && !isSnapshot || isReset && update.IsStale(time.Now()) {
 		return fmt.Errorf("%w: expected ID %d, got %d", errOtherTimeline, known.TimelineID, update.TimelineID)
+	}
+	if isReset {
+		r.earlierTimelineIDs = append(r.earlierTimelineIDs[max(0, len(r.earlierTimelineIDs)+1-maxEarlierTimelineCount):], known.TimelineID)
 	}
 	added := r.window.RestartReplacedChannels(update)
 	isReset = isReset || len(added) > 0

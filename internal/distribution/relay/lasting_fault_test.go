@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // measureStaleTime returns how long edge needs to get a heartbeat that is sent from now on.
@@ -96,7 +94,7 @@ func TestShieldThatStaysSlowDoesNotExhaustTheHedges(t *testing.T) {
 func TestEdgeLeavesShieldsThatStayCutOffAfterAnOriginOutage(t *testing.T) {
 	var longestTime time.Duration
 	// The search interval has jitter, so not every outage ends early in one.
-	for outage := 10 * time.Second; outage < time.Minute && longestTime < 2*time.Second; outage += time.Second / 2 {
+	for outage := 10 * time.Second; outage < 15*time.Second; outage += time.Second / 2 {
 		synctest.Test(t, func(t *testing.T) {
 			f, edge := startRegion(t)
 			f.stopHeartbeats()
@@ -106,10 +104,7 @@ func TestEdgeLeavesShieldsThatStayCutOffAfterAnOriginOutage(t *testing.T) {
 			longestTime = max(longestTime, measureStaleTime(edge))
 		})
 	}
-	testutil.ExpectFailure(t, "shield-search-backs-off", func() error {
-		if longestTime >= 2*time.Second {
-			return fmt.Errorf("the edge needed %v to reach a working shield, expected less than 2s", longestTime)
-		}
-		return nil
-	})
+	if longestTime >= 2*time.Second {
+		t.Errorf("the edge needed %v to reach a working shield, expected less than 2s", longestTime)
+	}
 }

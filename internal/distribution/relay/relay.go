@@ -58,10 +58,12 @@ type Relay struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	// applyMutex orders updates from several streams and their callbacks, and guards subscribers and onReset.
+	// applyMutex orders updates from several streams and their callbacks, and guards this group.
 	applyMutex  sync.Mutex
 	subscribers []func(*media.Entry)
 	onReset     func()
+	// earlierTimelineIDs is only appended to, because replies share it.
+	earlierTimelineIDs []uint64
 
 	liveSegments   *cache.Cache[media.Digest, []byte]
 	replaySegments *cache.Cache[media.Digest, []byte]

@@ -72,8 +72,12 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 			change.LostCount++
 		}
 	}
+	// After a wipe, the shields drop their entries, so no gaps need to replace them.
+	if len(channel.Entries) == 0 && !end.BelongsTo(s.ID) {
+		end.Outline = nil
+	}
 	if end.LastSequence >= channel.LastSequence {
-		channel.skipLostEntries(end.ChannelStatus, command, s.Clock+saveClockMargin, change)
+		channel.skipLostEntries(end.Channel, end.ChannelStatus, command, s.Clock+saveClockMargin, change)
 		s.Channels[end.Channel] = channel
 	}
 }
@@ -110,7 +114,7 @@ func (s *State) applySpoolEnd(channel *Channel, request *upload.Entry, command *
 		channel.TimelineID = known.TimelineID
 	}
 	if known.LastSequence > channel.LastSequence && (isCurrentVersion || known.TimelineID == cmp.Or(channel.TimelineID, s.ID)) {
-		channel.skipLostEntries(known, command, s.Clock+saveClockMargin, change)
+		channel.skipLostEntries(request.Channel, known, command, s.Clock+saveClockMargin, change)
 		s.Channels[request.Channel] = channel
 	}
 }
@@ -131,11 +135,15 @@ func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
 
 // skipLostEntries extends the channel to known with gaps, so that no sequence number names a second segment.
 // It removes no entry, because known may be false or from a rehearsal.
-func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
+func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
 	change.LostCount += known.LastSequence - c.LastSequence
 	// The lease was for an entry before the lost ones.
 	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
-	switch last := c.findEntry(c.LastSequence); {
+	last := c.findEntry(c.LastSequence)
+	if last == nil && known.Outline != nil && command.Version >= reservationCommandVersion {
+		last = c.newOutlineEntry(name, known)
+	}
+	switch {
 	case command.Version < lossCommandVersion:
 		c.replayLostEntries(known, command.Retention, saveClock, change)
 		return
@@ -150,6 +158,16 @@ func (c *Channel) skipLostEntries(known upload.ChannelStatus, command *Command, 
 	}
 	if known.TrackOffsets != (upload.TrackOffsets{}) {
 		c.LostTrackOffsets = &known.TrackOffsets
+	}
+}
+
+// newOutlineEntry stands in for the entry before the lost ones up to known, if the channel has none.
+func (c *Channel) newOutlineEntry(name string, known upload.ChannelStatus) *media.Entry {
+	outline := known.Outline
+	return &media.Entry{
+		Channel: name, Sequence: c.LastSequence, Start: c.End, Discontinuity: c.Discontinuity,
+		TargetDuration: outline.TargetDuration, Container: outline.Container, Renditions: outline.Renditions,
+		Program: media.Program{Tracks: upload.TrackOffsets{}.NumberFiles(outline.Tracks), ProgramTime: known.SavedAt.Add(min(0, c.End-known.End))},
 	}
 }
 

@@ -246,3 +246,20 @@ func TestSecondRestoreReplacesTheGapsOfTheFirst(t *testing.T) {
 		t.Errorf("expected no lost entry at the shield, got %d", count)
 	}
 }
+
+func TestLossOfAWholeChannelLeavesGapsAndItsEnd(t *testing.T) {
+	end := newEntry(1, 3, "")
+	end.IsEnd, end.Duration = true, time.Millisecond
+	restored, lost := newState(t), newState(t, newEntry(1, 1, "a"), newEntry(1, 2, "b"), end)
+	known, entries := getWitnessStatus("shield", lost), lost.Channels["match"].Entries
+	known.Outline = upload.NewOutline(entries[2], nil)
+	gaps := witnesses["shield"](restored, known).Entries
+	if len(gaps) != len(entries) {
+		t.Fatalf("expected %d gaps, got %d", len(entries), len(gaps))
+	}
+	for index, expected := range entries {
+		if gap := gaps[index]; gap.Channel != "match" || gap.Revision != lostRevision || gap.IsEnd != expected.IsEnd || gap.GetEnd() != expected.GetEnd() {
+			t.Errorf("expected a gap that replaces %+v, got %+v", expected, gap)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -75,15 +76,19 @@ type ShieldStatus struct {
 	// Position is that of the shield's feed.
 	Position uint64                   `json:"position"`
 	Channels map[string]ChannelStatus `json:"channels"`
+	// EarlierTimelineIDs holds the logs that the shield has followed before. Its channels continue their sequence numbers.
+	EarlierTimelineIDs []uint64 `json:"earlier_timeline_ids,omitempty"`
 }
 
 // Merge returns the later Position, and for each channel the later status, or the only one that belongs to the log logID.
-// A shield of an earlier release names no log, and counts as one that follows logID.
+// A shield of an earlier release names no log, and counts as one that follows logID. So does one that has followed it before a wipe.
 func (s ShieldStatus) Merge(other ShieldStatus, logID uint64) ShieldStatus {
 	merged := ShieldStatus{Position: max(s.Position, other.Position), Channels: make(map[string]ChannelStatus)}
 	maps.Copy(merged.Channels, s.Channels)
 	for name, status := range other.Channels {
-		status.TimelineID = cmp.Or(status.TimelineID, logID)
+		if status.TimelineID == 0 || slices.Contains(other.EarlierTimelineIDs, logID) {
+			status.TimelineID = logID
+		}
 		if previous := merged.Channels[name]; previous.BelongsTo(logID) == status.BelongsTo(logID) {
 			// A shield that has restarted knows fewer discontinuities.
 			if status.LastSequence == previous.LastSequence && status.Outline.CountDiscontinuitiesAfter(0) > previous.Outline.CountDiscontinuitiesAfter(0) {

@@ -93,3 +93,12 @@ func FuzzReadManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestShieldThatHasFollowedALogBeforeAWipeIsItsWitness(t *testing.T) {
+	status := ShieldStatus{Channels: map[string]ChannelStatus{"match": {LastSequence: 10, TimelineID: 2}}, EarlierTimelineIDs: []uint64{1}}
+	for logID, expected := range map[uint64]bool{1: true, 2: true, 3: false} {
+		if actual := (ShieldStatus{}).Merge(status, logID).Channels["match"].BelongsTo(logID); actual != expected {
+			t.Errorf("BelongsTo(%d) is %t, expected %t", logID, actual, expected)
+		}
+	}
+}
