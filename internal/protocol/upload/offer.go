@@ -21,9 +21,10 @@ const (
 	ReconnectTimeout = 5 * time.Second
 	// MaxSpanCount bounds Offer.Spans.
 	MaxSpanCount = 4
-	// MaxReservedDuration and MaxReservedCount bound a Reservation.
+	// MaxReservedDuration bounds the time of a Reservation.
 	MaxReservedDuration = 10 * time.Minute
-	MaxReservedCount    = 4096
+	// MaxReservedCount bounds its gaps.
+	MaxReservedCount = 4096
 )
 
 // Offer states the source times of the segments that a standby holds. The replicas keep offers only in memory.
