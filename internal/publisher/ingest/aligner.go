@@ -151,7 +151,9 @@ type aligner struct {
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
-	lastSplice   splice
+	// isAudioSuspended means that audioQueue does not expire before the next segment.
+	isAudioSuspended bool
+	lastSplice       splice
 	// isOpaque is that of the last rendition's part.
 	isOpaque bool
 }

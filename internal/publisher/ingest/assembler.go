@@ -80,7 +80,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 	}
 	whole := segment.part
 	a.arrivalTime, a.hasEncryptedMedia = now, a.hasEncryptedMedia || whole.isEncrypted()
-	a.aligner.discardAudioAfterOutage(now)
+	a.aligner.restartAudioTimeouts(now)
 	if a.isSeparateAudio(now, whole) {
 		a.audioTime = now
 		for _, part := range a.fillAudioGaps(now, whole) {
@@ -274,6 +274,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 			holdDuration = max(0, now.Sub(a.arrivalTime))
 		}
 		if a.activeLadder.isEmpty() {
+			a.nextProgramTime = a.resumeProgramTime(pending, tracks)
 			a.resumeTimeline(pending, tracks)
 		}
 		a.submitRemainders(now, pending)

@@ -62,13 +62,15 @@ func (a *aligner) discardAudio(isDiscarded func(queuedAudio) bool) {
 	})
 }
 
-// discardAudioAfterOutage empties the queue if audio and video have both stopped, because its age then says nothing about video.
-func (a *aligner) discardAudioAfterOutage(now time.Time) {
-	if len(a.audioQueue) == 0 || a.hasRecentVideo(now) {
+// restartAudioTimeouts runs for each segment. If audio and video have both stopped before it, the age of the queued audio says nothing about its video.
+func (a *aligner) restartAudioTimeouts(now time.Time) {
+	if a.isAudioSuspended = false; len(a.audioQueue) == 0 || a.hasRecentVideo(now) {
 		return
 	}
-	if lastTime := a.audioQueue[len(a.audioQueue)-1].arrivalTime; a.hasRecentVideo(lastTime) && now.Sub(lastTime) > a.targetDuration*3/2 {
-		a.discardAudio(func(queuedAudio) bool { return true })
+	if last := a.audioQueue[len(a.audioQueue)-1]; a.hasRecentVideo(last.arrivalTime) && now.Sub(last.arrivalTime) > a.targetDuration*3/2 {
+		for index := range a.audioQueue {
+			a.audioQueue[index].arrivalTime = now
+		}
 	}
 }
 
@@ -166,14 +168,22 @@ func (a *assembler) hasAudioRemainder(pending *slot, tracks ladder) bool {
 
 // getAudioExpiry returns when discardExpiredAudio must be called to name queued audio that no slot has taken.
 func (a *aligner) getAudioExpiry() (time.Time, bool) {
-	if len(a.audioQueue) == 0 {
+	if len(a.audioQueue) == 0 || a.isAudioSuspended {
 		return time.Time{}, false
 	}
 	return a.audioQueue[0].arrivalTime.Add(audioQueueTimeout + time.Millisecond), true
 }
 
+// discardExpiredAudio keeps the audio of an encoder that has paused in all tracks, because its video can follow at any time.
 func (a *aligner) discardExpiredAudio(now time.Time) {
-	a.discardAudio(func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout })
+	isExpired := func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout }
+	if len(a.audioQueue) > 0 && isExpired(a.audioQueue[0]) {
+		lastTime := a.audioQueue[len(a.audioQueue)-1].arrivalTime
+		a.isAudioSuspended = a.hasRecentVideo(lastTime) && !a.hasRecentVideo(now)
+	}
+	if !a.isAudioSuspended {
+		a.discardAudio(isExpired)
+	}
 }
 
 // getOldestAudioTrack returns the track of the first queued audio, or "".

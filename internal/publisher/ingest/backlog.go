@@ -116,3 +116,23 @@ func (c *channel) releaseBacklog(now time.Time) {
 		c.passSegments(now)
 	}
 }
+
+// maxPauseCount bounds catalog.pauses.
+const maxPauseCount = 64
+
+type pauseInterval struct{ startTime, endTime time.Time }
+
+func (c *catalog) recordPause(startTime, endTime time.Time) {
+	c.pauses = append(c.pauses[max(0, len(c.pauses)+1-maxPauseCount):], pauseInterval{startTime, endTime})
+}
+
+// getPendingExpiry returns when a segment has waited for pendingTimeout. A pause does not count, because the upload that it waits for cannot be read then.
+func (c *catalog) getPendingExpiry(arrivalTime time.Time) time.Time {
+	expiry := arrivalTime.Add(pendingTimeout)
+	for _, pause := range c.pauses {
+		if pause.startTime.Before(expiry) {
+			expiry = expiry.Add(max(0, min(pause.endTime.Sub(pause.startTime), pause.endTime.Sub(arrivalTime))))
+		}
+	}
+	return expiry
+}

@@ -75,3 +75,34 @@ func TestTakeoverKeepsAnOvertakenSegmentOfTheBackup(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 p3 |q3 q4 q5 q6", "v")
 	})
 }
+
+func TestPauseDoesNotCountTowardsTheWaitForAPlaylist(t *testing.T) {
+	runScheduled(t, "50 s", func(t *testing.T, source *encoder) {
+		const pauseOffset = 4 * roundDuration
+		segments := cutPeriod("p", 0, 512)
+		uploads := scheduleBroadcast(t, segments, testTrack{name: "v"})
+		for index, next := range uploads {
+			if next.offset >= pauseOffset && next.path != "v/3.seg" {
+				uploads[index].offset = max(next.offset, pauseOffset+50*time.Second)
+			}
+		}
+		source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+		source.checkLabels(joinNames(segments), "v")
+	})
+}
+
+func TestAudioWaitsForItsVideoThroughAPauseOfTheEncoder(t *testing.T) {
+	for _, pause := range []time.Duration{14 * time.Second, 2 * audioQueueTimeout} {
+		runScheduled(t, pause, func(t *testing.T, source *encoder) {
+			segments := cutPeriod("p", 0, 96)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "a"}, testTrack{name: "v", delay: tick})
+			for index, next := range uploads {
+				if next.offset > 4*roundDuration {
+					uploads[index].offset += pause
+				}
+			}
+			source.pushUploads(uploads)
+			source.checkLabels(joinNames(segments), "v", "a")
+		})
+	}
+}

@@ -82,6 +82,8 @@ type catalog struct {
 	// uploadingPaths holds the paths of the uploads in progress. It alone is used without the channel's mutex.
 	uploadingPaths sync.Map
 	pending        []upload
+	// pauses holds the last intervals in which the publisher has read no upload, in order.
+	pauses []pauseInterval
 	// isNearlyFull means that pending has reached half of one of its limits.
 	isNearlyFull bool
 	// restoredTimes holds the first arrival of those pending files that the previous process has left.
@@ -163,7 +165,7 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 			if now.Before(c.getReadyTime(file)) {
 				waiting = append(waiting, file)
 			}
-		} else if segment, ok := c.resolveSegment(now, file); ok && now.Sub(file.arrivalTime) <= pendingTimeout {
+		} else if segment, ok := c.resolveSegment(now, file); ok && !now.After(c.getPendingExpiry(file.arrivalTime)) {
 			// The wait for a playlist is not part of the encoder's silence.
 			if segment.arrivalTime = now; !segment.isSaved {
 				ready = append(ready, segment)
@@ -173,7 +175,7 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 		}
 	}
 	c.pending = waiting
-	for len(c.pending) > maxPendingCount || c.measurePending() > maxLength || len(c.pending) > 0 && now.Sub(c.pending[0].arrivalTime) > pendingTimeout {
+	for len(c.pending) > maxPendingCount || c.measurePending() > maxLength || len(c.pending) > 0 && now.After(c.getPendingExpiry(c.pending[0].arrivalTime)) {
 		dropped = append(dropped, c.explainDrop(c.pending[0]))
 		c.pending = slices.Delete(c.pending, 0, 1)
 	}
@@ -283,7 +285,7 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 	if len(c.pending) == 0 {
 		return time.Time{}, false
 	}
-	deadline := c.pending[0].arrivalTime.Add(pendingTimeout + time.Millisecond)
+	deadline := c.getPendingExpiry(c.pending[0].arrivalTime).Add(time.Millisecond)
 	for _, file := range c.pending {
 		if readyTime := c.getReadyTime(file); readyTime.After(now) && readyTime.Before(deadline) {
 			deadline = readyTime

@@ -267,6 +267,7 @@ func (c *channel) detectPause(now time.Time) {
 	if isTimerLate || c.switcher.hasStandby() && now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration) {
 		c.switcher.resumeTime = now
 		c.beginBacklog(now)
+		c.catalog.recordPause(c.lastRunTime, now)
 	}
 	c.lastRunTime, c.timerDeadline = now, time.Time{}
 }

@@ -170,3 +170,22 @@ func TestShutdownBetweenTwoLateAudioFilesOfAnEntryLosesNeither(t *testing.T) {
 		source.checkLabels("|p0 p1 - p3 |x0", "a")
 	})
 }
+
+func TestDatesFollowTheClockThroughADowntime(t *testing.T) {
+	const stopOffset, startOffset = 72 * tick, 232 * tick
+	for _, fault := range []string{"restart", "crash"} {
+		for _, isNewEncoder := range []bool{false, true} {
+			runScheduled(t, fmt.Sprint(fault, " ", isNewEncoder), func(t *testing.T, source *encoder) {
+				startTime, uploads := time.Now(), scheduleBroadcast(t, cutPeriod("p", 0, 320), testTrack{name: "v"})
+				if isNewEncoder {
+					uploads = append(uploads[:9], scheduleBroadcast(t, cutPeriod("q", 0, 80), testTrack{name: "v", delay: 240 * tick})...)
+				}
+				source.pushUploads(addDowntime(uploads, fault, stopOffset, startOffset))
+				entries := source.sink.listSubmissions()
+				if offset := entries[len(entries)-1].ProgramTime.Sub(startTime); (offset - 304*tick).Abs() > tick {
+					t.Errorf("the last entry is dated %v after the start, expected %v", offset, 304*tick)
+				}
+			})
+		}
+	}
+}

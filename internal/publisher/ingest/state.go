@@ -38,7 +38,7 @@ type channelState struct {
 	InitVersions map[string][]initVersion `json:"init_versions,omitempty"`
 	// RestartCounts has the multivariant.restartCount of each of Ladders.
 	RestartCounts map[string]int `json:"restart_counts,omitempty"`
-	// LastEntry and EndedTracks let the next process end the stream. LastEntry has a ProgramTime only after a shutdown.
+	// LastEntry and EndedTracks let the next process end the stream.
 	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
 	EndedTracks  []string              `json:"ended_tracks,omitempty"`
 	IsOpaque     bool                  `json:"opaque,omitempty"`
@@ -69,16 +69,12 @@ func (c *channel) saveState() error {
 	state := channelState{
 		Version: stateVersion, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
 		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
-		Progress: c.encodeProgress(), OpenEntries: c.assembler.listSavedEntries(time.Now()),
+		LastEntry: c.assembler.lastHeader, Progress: c.encodeProgress(), OpenEntries: c.assembler.listSavedEntries(time.Now()),
 	}
 	for path, declared := range c.catalog.multivariants {
 		state.Ladders[path], state.RestartCounts[path] = declared.ladder, declared.restartCount
 	}
 	state.InitSections, state.InitVersions = c.catalog.initSections.encodeState()
-	if state.LastEntry = c.assembler.lastHeader; state.LastEntry != nil && !c.isClosed {
-		state.LastEntry = newGapSubmission(state.LastEntry)
-		state.LastEntry.ProgramTime = time.Time{}
-	}
 	fields, _ := json.Marshal(state) // The next call has the same error.
 	state.Checksum = new(computeChecksum(fields))
 	data, err := json.Marshal(state)

@@ -72,7 +72,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	}
 	minArrivalTime := s.leadTime.Add(-s.getTimeout() - s.measureAudioLag())
 	s.dropHeld(func(held heldSegment) bool {
-		return held.arrivalTime.Before(minArrivalTime) || now.Sub(held.arrivalTime) > pendingTimeout
+		return held.arrivalTime.Before(minArrivalTime) || now.After(s.catalog.getPendingExpiry(held.arrivalTime))
 	})
 	s.discardRestoredTracks(now, parsed)
 	if parsed.text != nil {

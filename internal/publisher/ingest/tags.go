@@ -120,5 +120,37 @@ func (a *assembler) computeProgramTime(source *slot, variants []variant) time.Ti
 	if source.epoch == a.lastEpoch && !a.nextProgramTime.IsZero() {
 		return a.nextProgramTime
 	}
-	return source.creationTime.Add(-source.duration).UTC()
+	return a.estimateProgramTime(source)
+}
+
+// estimateProgramTime returns the start of source by the publisher's clock. The parts of a split upload arrive at the end of the last one.
+func (a *assembler) estimateProgramTime(source *slot) time.Time {
+	last := source
+	for track, part := range source.parts {
+		for _, other := range a.aligner.slots {
+			if part.isSplit && source.files[track] == nil && other.creationTime.Equal(source.creationTime) && other.parts[track].digest == part.digest && other.start > last.start {
+				last = other
+			}
+		}
+	}
+	return source.creationTime.Add(source.start - last.getEnd() - source.restoredAge).UTC()
+}
+
+// resumeProgramTime returns the time of first, this process's first slot, if the previous process's last entry implies it, and else zero.
+func (a *assembler) resumeProgramTime(first *slot, tracks ladder) time.Time {
+	position := a.catalog.findSavedPosition(tracks)
+	if position == nil || a.nextProgramTime.IsZero() {
+		return time.Time{}
+	}
+	// ffmpeg's next number can follow an outage, which only its timestamps show.
+	if jump := first.start - position.End; !first.isOpaque && !first.isMarked && jump > first.duration/2 {
+		return slices.MinFunc([]time.Time{a.nextProgramTime.Add(jump), a.estimateProgramTime(first)}, time.Time.Compare)
+	}
+	for _, listed := range tracks.Variants {
+		sequence, isKnown := a.inferSequence(first, listed.Track)
+		if saved := a.catalog.savedProgress[listed.Track].Timeline; isKnown && saved != nil && (sequence == saved.NextSequence || first.isDowntime()) {
+			return a.nextProgramTime
+		}
+	}
+	return time.Time{}
 }
