@@ -70,6 +70,9 @@ func (a *assembler) beginEncoder() {
 	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount, a.lastSlot = nil, false, 0, nil
 	a.target.reset()
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
+	for _, queue := range a.textQueues {
+		queue.gaps, queue.missedSequences = nil, nil
+	}
 }
 
 // addSegment aligns segment.
@@ -104,6 +107,9 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 		a.burstTime = now
 	}
 	queue.recordUpload(segment)
+	if queue.recordSequence(segment); a.fillTextGap(queue, segment) {
+		return
+	}
 	if !queue.addText(cmp.Or(segment.listing.restoredTime, now), segment.text) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}

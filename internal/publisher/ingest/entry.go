@@ -203,7 +203,7 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 			track.Codecs = mergeCodecs(track.Codecs, tracks.findAudioCodec(track.Group))
 		}
 	case queue != nil:
-		segment, track.InitLength = queue.takeSegment(source)
+		segment, track.InitLength = a.takeText(source, tracks, listed.Path)
 		track.Container, track.Codecs = queue.format.Container, queue.format.Codecs
 	default:
 		track.Container, segment = media.ContainerWebVTT, []byte("WEBVTT\n\n")

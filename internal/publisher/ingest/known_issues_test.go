@@ -26,10 +26,6 @@ var knownIssues = map[string]struct {
 	"single-long-encrypted-segment": {"v", "|p0 p1 long q0 q1", func(t *testing.T) []timedUpload {
 		return scheduleBroadcast(t, slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32)), testTrack{name: "v", isEncrypted: true})
 	}},
-	"cue-overtaken-by-splice": {"s", "|p0 p1 p2 |x0 x1 x2", func(t *testing.T) []timedUpload {
-		uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 800, 48), cutPeriod("x", 0, 48)), testTrack{name: "s"}, testTrack{name: "v"})
-		return delayUpload(uploads, "s/2.seg", 3500*time.Millisecond)
-	}},
 	"unlisted-encrypted-segment": {"v", "|p0 p1 p2", func(t *testing.T) []timedUpload {
 		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", isEncrypted: true})
 		return append(uploads[:6], timedUpload{2 * pendingTimeout, uploads[0].path, uploads[0].body})

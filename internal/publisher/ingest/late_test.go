@@ -306,3 +306,25 @@ func TestTrailingAudioIsNoGapAfterASplice(t *testing.T) {
 		})
 	}
 }
+
+func TestCueThatASpliceOvertakesIsSavedBeforeIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		tickCount   int
+		path        string
+		lag         time.Duration
+		isEncrypted bool
+		expected    string
+	}{
+		"full segment":  {48, "s/2.seg", 0, false, "|p0 p1 p2 |x0 x1 x2"},
+		"short segment": {40, "s/2.seg", 0, false, "|p0 p1 p2 |x0 x1 x2"},
+		"AES-128":       {48, "s/2.seg", 0, true, "|p0 p1 p2 |x0 x1 x2"},
+		"trailing":      {64, "", 3 * time.Second, false, "|- - p0 p1 p2 p3 |- - x0"},
+	} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			segments := splicePeriods(cutPeriod("p", 800, testCase.tickCount), cutPeriod("x", 0, 48))
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: testCase.isEncrypted}, testTrack{name: "s", delay: testCase.lag})
+			source.pushUploads(delayUpload(uploads, testCase.path, 3500*time.Millisecond))
+			source.checkLabels(testCase.expected, "s")
+		})
+	}
+}

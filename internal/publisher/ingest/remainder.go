@@ -25,7 +25,7 @@ func (a *assembler) submitRemainders(now time.Time, next *slot) {
 			return a.isLeftover(remainder, next, queued.trackPart) && (next != nil || last.isLast || queued.getEnd() < remainder.start+minAudioSpan)
 		})
 		awaitsFile := slices.ContainsFunc(a.activeLadder.listAudioTracks(), func(track string) bool { return a.awaitsAudio(remainder, next, track) })
-		if !hasFile && !awaitsFile && !a.hasLeftoverCue(remainder, next) {
+		if !hasFile && !awaitsFile && !a.awaitsText(next) && !a.hasLeftoverCue(remainder, next) {
 			return
 		}
 		a.aligner.audioQueue = slices.DeleteFunc(a.aligner.audioQueue, func(queued queuedAudio) bool {

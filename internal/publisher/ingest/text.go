@@ -32,6 +32,11 @@ type textQueue struct {
 	// spliceCount and videoSpliceCount count the marked discontinuities of the uploads and of the slots.
 	// mismatchCount is the number of slots for which they have differed.
 	spliceCount, videoSpliceCount, mismatchCount int
+	// nextSequence follows the newest upload, and missedSequences holds the recent ones that have been overtaken.
+	nextSequence    uint64
+	missedSequences []uint64
+	lastCueStart    time.Duration
+	gaps            []textGap
 }
 
 type queuedCue struct {
@@ -148,8 +153,8 @@ func (q *textQueue) recordSlot(target *slot) {
 	}
 }
 
-// takeSegment returns the cues that begin before the end of target and have not been sent or last into it.
-func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
+// takeCues returns the cues that begin before the end of target and have not been sent or last into it.
+func (q *textQueue) takeCues(target *slot) []queuedCue {
 	if !target.isRemainder {
 		q.recordSlot(target)
 	}
@@ -172,7 +177,7 @@ func (q *textQueue) takeSegment(target *slot) (segment []byte, initLength int) {
 		}
 	}
 	q.cues = remaining
-	return q.encodeCues(taken)
+	return taken
 }
 
 // encodeCues uses the header of the cue with the earliest timestamp map, under which no other cue has a negative time.

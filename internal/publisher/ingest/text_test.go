@@ -20,7 +20,7 @@ func TestCuesAreCutAtTheSlotsBoundaries(t *testing.T) {
 	} {
 		start := 10*time.Second + time.Duration(index)*2*time.Second
 		queue.addText(time.Time{}, remux.ParseWebVTT([]byte(header+upload), start))
-		segment, _ := queue.takeSegment(&slot{start: start, duration: 2 * time.Second})
+		segment, _ := queue.encodeCues(queue.takeCues(&slot{start: start, duration: 2 * time.Second}))
 		var words []string
 		for _, cue := range remux.ParseWebVTT(segment, start).Cues {
 			words = append(words, strings.Fields(cue.Payload)[3])
