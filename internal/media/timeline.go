@@ -14,8 +14,8 @@ const (
 	MaxTrackCount        = 24
 	MaxSegmentLength     = 1<<24 - 1
 	// MaxBundleLength bounds what a viewer receives for one entry: a rendition with its selected tracks.
-	// A viewer's feedback has a byte for each of its blocks, and must fit a datagram.
-	MaxBundleLength = 21 << 20
+	// It covers the longest video, audio and clear subtitles together. A symbol has one byte for the number of its block.
+	MaxBundleLength = 34 << 20
 	// MaxFileCount bounds Track.Files.
 	MaxFileCount = 32
 	// MaxTagsLength bounds each list of tags or keys, and MaxTextLength every other string of an Entry.

@@ -43,6 +43,7 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 			feedback.Transfers[slot].Missing = segment.AppendMissingCounts(memory.missing[slot][:0])
 		}
 	}
+	limitReports(&feedback.Transfers, int(feedback.NextSequence%wire.TransferSlotCount))
 	if !v.hasUnfinishedTransfer() {
 		s.log.ForgetTail()
 	}
@@ -51,4 +52,14 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 		s.lastProbeTime, s.unansweredProbeTime = now, min(s.unansweredProbeTime, now)
 	}
 	v.host.SendDatagram(s.edge.peer, s.sealer.Seal(memory.datagram[:0], s.id, feedback))
+}
+
+// maxReportedBlockCount is the number of blocks for which a Feedback has room. It exceeds those of one transfer.
+const maxReportedBlockCount = 306
+
+// limitReports omits the blocks of the later transfer if they do not fit beside those in firstSlot. It is then repaired after that one.
+func limitReports(reports *[wire.TransferSlotCount]wire.TransferReport, firstSlot int) {
+	if later := &reports[(firstSlot+1)%wire.TransferSlotCount]; len(reports[firstSlot].Missing)+len(later.Missing) > maxReportedBlockCount {
+		later.Missing = nil
+	}
 }

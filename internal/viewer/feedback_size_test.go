@@ -20,6 +20,10 @@ func TestLongestFeedbackFitsADatagram(t *testing.T) {
 		Playback:  wire.PlaybackReport{IsPresent: true, Bitrate: 1e9, StartTime: year, Lag: year},
 		Transfers: [wire.TransferSlotCount]wire.TransferReport{report, report},
 	}
+	if limitReports(&feedback.Transfers, 0); len(feedback.Transfers[0].Missing) != receiver.MaxBlockCount || feedback.Transfers[1].Missing != nil {
+		t.Fatalf("got the reports %v, expected all blocks of the first transfer and none of the second", feedback.Transfers)
+	}
+	feedback.Transfers[1].Missing = make([]uint8, maxReportedBlockCount-receiver.MaxBlockCount)
 	for _, counter := range reflect.ValueOf(&feedback.Playback.PlaybackCounters).Elem().Fields() {
 		counter.SetUint(math.MaxUint32)
 	}
