@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"time"
@@ -23,6 +24,12 @@ type knownState struct {
 	// WaitingCount is set only by earlier versions, in place of countsName.
 	WaitingCount uint64 `json:"waiting_count,omitempty"`
 	lagComparison
+	// RemovedIndex is the highest index that has left the queue. Numbering is that of the acknowledged indexes up to SavedIndex.
+	RemovedIndex uint64    `json:"removed_index,omitempty"`
+	SavedIndex   uint64    `json:"saved_index,omitempty"`
+	Numbering    numbering `json:"numbering,omitzero"`
+	// SourceState is that of the newest queued record that has one.
+	SourceState json.RawMessage `json:"source_state,omitempty"`
 }
 
 // timeRecord is assignSourceTime for the successor of q.lastRecord, or of an earlier process's last record.
@@ -84,6 +91,7 @@ func (q *channelQueue) syncKnownState() {
 	q.recordWaitingCount(0)
 	q.mutex.Lock()
 	q.known.WaitingCount = 0
+	q.known.RemovedIndex = max(q.known.RemovedIndex, q.acknowledgedIndex, q.removedIndex.Load())
 	state := q.known
 	q.mutex.Unlock()
 	q.writeKnownState(state)
@@ -97,6 +105,8 @@ func (q *channelQueue) loadKnownStatus() {
 	if q.known.Validate() != nil {
 		q.known = knownState{}
 	}
+	// The source can keep an index for SubmitLate through a restart.
+	q.lastIndex, q.savedIndex, q.savedNumbering = q.known.RemovedIndex, q.known.SavedIndex, q.known.Numbering
 }
 
 func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
@@ -117,6 +127,9 @@ func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus, acknowledg
 	q.known.ChannelStatus = status
 	for _, saved := range acknowledged {
 		q.acknowledgedIndex = max(q.acknowledgedIndex, saved.Index)
+		if !saved.Entry.IsLate && !saved.IsPinned {
+			q.known.SavedIndex, q.known.Numbering = saved.Index, q.known.Numbering.selectEarliest(q.known.SavedIndex, q.numbering)
+		}
 	}
 	q.mutex.Unlock()
 	q.syncKnownState()
@@ -143,4 +156,18 @@ func (p *Publisher) IsStreamOpen(channel string) bool {
 	defer p.releaseChannel(queue)
 	known := queue.getKnownStatus()
 	return known.LastSequence > known.StreamEndSequence
+}
+
+// GetLastSubmission returns the highest index that the spool knows to have been used for channel, and the newest Submission.SourceState.
+func (p *Publisher) GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage) {
+	queue, err := p.acquireChannel(channel)
+	if err != nil {
+		return 0, nil
+	}
+	defer p.releaseChannel(queue)
+	queue.appendMutex.Lock()
+	defer queue.appendMutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return queue.lastIndex, queue.known.SourceState
 }

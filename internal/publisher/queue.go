@@ -117,8 +117,10 @@ func (p *Publisher) loadChannel(name string) error {
 	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
 		return err
 	}
-	queue.savedNumbering, queue.savedIndex = queue.numbering, queue.getSavedIndex()
-	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.savedIndex)
+	if queue.lastIndex = 0; queue.numbering != (numbering{}) {
+		queue.savedNumbering, queue.savedIndex = queue.numbering, queue.getSavedIndex()
+	}
+	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.getSavedIndex())
 	for _, stored := range records {
 		p.spoolLength += stored.fileLength
 		queue.enqueueRecord(stored)
@@ -261,6 +263,9 @@ func (q *channelQueue) enqueueRecord(stored *record) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if stored.SourceState != nil {
+		q.known.SourceState, stored.SourceState = stored.SourceState, nil
+	}
 	q.records = append(q.records, stored)
 	q.recordCount++
 	select {

@@ -32,7 +32,7 @@ const (
 	// damagedPrefix begins the name of a channel's directory that could not be deleted.
 	damagedPrefix = "damaged-"
 	// maxHeaderLength exceeds the JSON of any valid record.
-	maxHeaderLength = upload.MaxEncodedEntryLength
+	maxHeaderLength = upload.MaxEncodedEntryLength + MaxSourceStateLength
 	// diskRetryInterval limits the warnings about a full or failing disk.
 	diskRetryInterval = time.Second
 )
@@ -62,6 +62,8 @@ type record struct {
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
 	// RemovedIndex is the highest Index that had left the queue when the record was written. A full disk leaves knownName behind it.
 	RemovedIndex uint64 `json:"removed_index,omitempty"`
+	// SourceState is that of the Submission, until the record is queued.
+	SourceState json.RawMessage `json:"source_state,omitempty"`
 
 	// serial names the record's file, if it has one.
 	serial        uint64
@@ -105,6 +107,14 @@ type numbering struct {
 }
 
 func (n numbering) hasIndex(index uint64) bool { return n != numbering{} && index >= n.FirstIndex }
+
+// selectEarliest returns n if next continues it, as after a restart, and else next. n holds up to lastIndex.
+func (n numbering) selectEarliest(lastIndex uint64, next numbering) numbering {
+	if n.hasIndex(next.FirstIndex) && next.FirstIndex <= lastIndex+1 && next.FirstSequence-next.FirstIndex == n.FirstSequence-n.FirstIndex {
+		return n
+	}
+	return next
+}
 
 type identity struct {
 	Version     int    `json:"version"`

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
+
+// MaxSourceStateLength bounds Submission.SourceState, which shares the header of a spool file with the entry.
+const MaxSourceStateLength = 256 << 10
 
 // Submission is the next segment of a channel, in all renditions.
 type Submission struct {
@@ -19,6 +23,8 @@ type Submission struct {
 	Discontinuity bool
 	// ResumesSource says that the encoder is that of the previous process, and may be retrying what that one has missed.
 	ResumesSource bool `json:"-"`
+	// SourceState is spooled atomically with the submission, for Publisher.GetLastSubmission after a crash.
+	SourceState json.RawMessage `json:"-"`
 	// HoldDuration is how long the source held the complete segments, which is no part of its cadence.
 	HoldDuration time.Duration
 	// Renditions is in ascending order of Bitrate. The publisher computes Length and Digest.
@@ -52,7 +58,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
-	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), resumesSource: s.ResumesSource}, nil
+	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), SourceState: s.SourceState, resumesSource: s.ResumesSource}, nil
 }
 
 func markGap(rendition *media.Rendition) {

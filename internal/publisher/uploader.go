@@ -68,7 +68,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
 		q.removeOldest()
 		if !saved.Entry.IsLate {
-			q.savedNumbering, q.savedIndex = q.numbering, saved.Index
+			q.savedNumbering, q.savedIndex = q.savedNumbering.selectEarliest(q.savedIndex, q.numbering), saved.Index
 		}
 	}
 	q.recordWaitingCount(0)

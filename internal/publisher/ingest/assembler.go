@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,6 +33,8 @@ type assembler struct {
 	minPartCount int
 	fileGaps     []*fileGaps
 	savedEntries []savedEntry
+	// encodeCheckpoint returns the progress up to the newest output.
+	encodeCheckpoint func() json.RawMessage
 	// isRestorable is nil before a shutdown. It reports whether the next process will find an upload.
 	isRestorable func(*upload) bool
 
@@ -285,7 +288,8 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		}
 		a.submitRemainders(now, pending)
 		a.submitSlot(pending, tracks, max(holdDuration, pending.restoredAge, pending.measureRestoredAge(now)))
-		if a.lastSlot = pending; pending.isLast && a.aligner.findNextSlot(pending) == nil {
+		a.lastSlot = pending
+		if a.attachCheckpoint(); pending.isLast && a.aligner.findNextSlot(pending) == nil {
 			a.submitRemainders(now, nil)
 			// A later call would take the playlists of a restarted encoder for this one's.
 			pending.isLast = false

@@ -91,6 +91,8 @@ type catalog struct {
 	// savedProgress is that of the previous process. savedClockShift converts its opaque media times to this one's.
 	savedProgress   map[string]trackProgress
 	savedClockShift *time.Duration
+	// stateRevision is that of the state file.
+	stateRevision uint64
 	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
 	hasUnsavedState bool
 }

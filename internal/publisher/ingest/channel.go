@@ -76,6 +76,7 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 
 func (c *channel) resetPipeline() {
 	c.assembler = newAssembler(c.name, c.catalog, c.options.SegmentDuration, c.options.RenditionDeadline)
+	c.assembler.encodeCheckpoint = c.encodeCheckpoint
 	c.switcher = &switcher{assembler: c.assembler, catalog: c.catalog, runs: make(map[string][]*run), passed: make(map[string]passedTrack)}
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,6 +58,17 @@ func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publis
 		}
 	}
 	return nil
+}
+
+func (s *recordingSink) GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position, submission := range s.submissions {
+		if index = uint64(position); submission.Channel == channel && submission.SourceState != nil {
+			sourceState = submission.SourceState
+		}
+	}
+	return index, sourceState
 }
 
 // listSubmissions omits the ends of streams, as formatTimeline does.

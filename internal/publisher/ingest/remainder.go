@@ -32,6 +32,7 @@ func (a *assembler) submitRemainders(now time.Time, next *slot) {
 			return a.isLeftover(remainder, next, queued.trackPart) && remainder.takeFile(queued)
 		})
 		a.submitSlot(remainder, a.activeLadder, now.Sub(last.creationTime))
+		a.attachCheckpoint()
 	}
 }
 

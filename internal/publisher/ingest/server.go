@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"compress/zlib"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -51,6 +52,7 @@ var emptySegments = regexp.MustCompile(`/(\.?/)+`)
 type Sink interface {
 	Submit(ctx context.Context, submission *publisher.Submission) (index uint64, err error)
 	SubmitLate(ctx context.Context, index uint64, submission *publisher.Submission) error
+	GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage)
 }
 
 // Options configures Serve.

@@ -48,6 +48,8 @@ type channelState struct {
 	// Progress and OpenEntries let the next process continue the timeline.
 	Progress    map[string]trackProgress `json:"progress,omitempty"`
 	OpenEntries []savedEntry             `json:"open_entries,omitempty"`
+	// Revision counts the writes of the file.
+	Revision uint64 `json:"revision,omitempty"`
 	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
 }
@@ -67,7 +69,7 @@ func (c *channel) getStatePath() string {
 // saveState leaves hasUnsavedState set after an error, so that submitDue retries.
 func (c *channel) saveState() error {
 	state := channelState{
-		Version: stateVersion, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
+		Version: stateVersion, Revision: c.catalog.stateRevision + 1, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
 		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
 		LastEntry: c.assembler.lastHeader, Progress: c.encodeProgress(), OpenEntries: c.assembler.listSavedEntries(time.Now()),
 	}
@@ -81,7 +83,9 @@ func (c *channel) saveState() error {
 	if err == nil {
 		err = writeStateFile(c.getStatePath(), data)
 	}
-	c.catalog.hasUnsavedState = err != nil
+	if c.catalog.hasUnsavedState = err != nil; err == nil {
+		c.catalog.stateRevision = state.Revision
+	}
 	return err
 }
 
@@ -124,6 +128,7 @@ func (c *channel) loadState() error {
 	if state.Checksum != nil && *state.Checksum != computeChecksum(data) {
 		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
 	}
+	c.reconcileState(&state)
 	c.embedsAudio = state.EmbedsAudio || state.Version < firstSeparateAudioVersion
 	c.catalog.infersLadder = state.InfersLadder || state.LastEntry != nil && len(state.Ladders) == 0
 	if len(state.Ladder) > 0 {
