@@ -29,7 +29,7 @@ type history struct {
 	entries []*media.Entry
 	// expired holds the entries that were dropped last.
 	expired []*media.Entry
-	// firstSequence never decreases, so that a cached answer cannot bring back an entry that a playlist has dropped.
+	// firstSequence never decreases within an epoch, so that a cached answer cannot bring back an entry that a playlist has dropped.
 	firstSequence uint64
 	// epoch is the feed.Revisions.Epoch in which entries were fetched, at fetchTime.
 	epoch     uint64
@@ -74,6 +74,9 @@ func (s *store) findListedEntry(channel string, sequence uint64) *media.Entry {
 
 // updateEntries sets h.entries to the retained entries up to the last of recent.
 func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent []*media.Entry, epoch uint64) error {
+	if epoch != h.epoch {
+		h.firstSequence = 0 // A restore can bring entries back.
+	}
 	next, newest, from := recent[0], recent[len(recent)-1], max(h.firstSequence, 1)
 	olderCount := int(max(next.Sequence, from) - from)
 	older := feed.ClipEntries(h.entries, from, olderCount)

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -161,6 +162,35 @@ func TestEarlierFirstEntryAtTheOriginKeepsTheNewestEntries(t *testing.T) {
 		entries, _ := source.ListEntries(t.Context(), testChannel, 5, 36)
 		if retained := dropExpiredEntries(t.Context(), timeline, entries, timeline.ListRecent(testChannel)[0]); len(retained) != 36 {
 			t.Errorf("expected 36 entries, got %d", len(retained))
+		}
+	})
+}
+
+// restorableTimeline hides the entries before firstSequence.
+type restorableTimeline struct {
+	Timeline
+	firstSequence, epoch uint64
+}
+
+func (r *restorableTimeline) GetRevisions(string) feed.Revisions {
+	return feed.Revisions{Epoch: r.epoch}
+}
+
+func (r *restorableTimeline) ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
+	entries, err := r.Timeline.ListEntries(ctx, channel, from, count)
+	return feed.ClipEntries(entries, max(from, r.firstSequence), count), err
+}
+
+func TestHistoryRegainsRestoredEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timeline := &restorableTimeline{Timeline: relaytest.Start(t, newTestSource(40, media.ContainerMPEGTS))}
+		s := &store{timeline: timeline}
+		synctest.Wait()
+		for _, firstSequence := range []uint64{20, 1} {
+			timeline.firstSequence, timeline.epoch = firstSequence, timeline.epoch+1
+			if actual := testutil.RequireValue(s.listHistory(t.Context(), testChannel))[0].Sequence; actual != firstSequence {
+				t.Errorf("the history begins at %d, expected %d", actual, firstSequence)
+			}
 		}
 	})
 }

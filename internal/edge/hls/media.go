@@ -85,7 +85,8 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	liveEnd := cmp.Or(route.LiveEnd, newest.GetEnd())
 	position := liveEnd - route.ReplayOffset
 	if playlist.Kind == hlsformat.ReplayPlaylist {
-		playlist.OmitsEnds = route.ReplayOffset > 0
+		// A URL of version 0.5.0 has no LiveEnd, and its player knows the numbers of the origin.
+		playlist.OmitsEnds = route.LiveEnd > 0
 		if err := h.setReplayEntries(ctx, r, &playlist, position, liveEnd); err != nil {
 			return "", text, err
 		}

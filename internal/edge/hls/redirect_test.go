@@ -28,7 +28,7 @@ func TestRedirectedReplayContinuesAfterItsFirstEntries(t *testing.T) {
 				edge.expectStatus(ticket, "0/5.ts", http.StatusOK, ffmpegFields...)
 			}
 			edge.isDraining.Store(true)
-			response := edge.expectStatus(ticket, "0/replay.m3u8?replay=24s", http.StatusMovedPermanently, ffmpegFields...)
+			response := edge.expectStatus(ticket, "0/replay.m3u8?replay=24s&live_end=24s", http.StatusMovedPermanently, ffmpegFields...)
 			_, target, _ := strings.Cut(response.Header().Get("Location"), ticket+"/")
 			if text := edge.peer.getText(ticket, target, ffmpegFields...); !strings.HasSuffix(text, "\n"+expectedLastName+"\n") {
 				t.Errorf("hasStarted %t: expected %s as the last entry, got\n%s", hasStarted, expectedLastName, text)

@@ -92,7 +92,7 @@ func TestReplayPlaylistOmitsTheEndOfAnEarlierStream(t *testing.T) {
 		for index, expected := range []string{"2 1.ts 2.ts 3.ts", "3 2.ts 3.ts", "4 3.ts", "5", "5"} {
 			source.ExpireBefore(testChannel, uint64(index+1))
 			time.Sleep(5 * time.Second)
-			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=1s"), "OFFSET=-1.000 MEDIA-SEQUENCE:"+expected+" 5.ts 6.ts 7.ts ENDLIST")
+			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=1s&live_end=12.002s"), "OFFSET=-1.000 MEDIA-SEQUENCE:"+expected+" 5.ts 6.ts 7.ts ENDLIST")
 		}
 	})
 }
@@ -197,11 +197,11 @@ func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(8, media.ContainerMPEGTS), ampleCapacity)
 		ticket := edge.issueTicket()
 		for _, expected := range []string{"", " 6.ts", " 6.ts 7.ts", " 6.ts 7.ts 8.ts"} {
-			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=12s", chromiumFields...)
+			response := edge.sendRequest(ticket, "0/replay.m3u8?replay=12s&live_end=16s", chromiumFields...)
 			expectListing(t, startTagPattern.ReplaceAllString(response.Body.String(), ""), "MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts"+expected)
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
 			// A reload of another variant does not block.
-			edge.sendRequest(ticket, "1/replay.m3u8?replay=12s", chromiumFields...)
+			edge.sendRequest(ticket, "1/replay.m3u8?replay=12s&live_end=16s", chromiumFields...)
 			time.Sleep(1500 * time.Millisecond)
 		}
 	})
@@ -230,7 +230,7 @@ func TestReplayOfAPinnedPlayerBeginsAtOnePositionInAllStreams(t *testing.T) {
 			ticket := edge.issueTicket()
 			for _, directory := range []string{"0", hlsformat.FormatTrackID(&media.Track{Name: "en"})} {
 				for _, expected := range []string{"", " 8.bin"} {
-					text := edge.getText(ticket, directory+"/replay.m3u8?replay=4s", "Sec-Fetch-Dest", "video", "User-Agent", agent)
+					text := edge.getText(ticket, directory+"/replay.m3u8?replay=4s&live_end=8s", "Sec-Fetch-Dest", "video", "User-Agent", agent)
 					expectListing(t, startTagPattern.ReplaceAllString(text, ""), "MEDIA-SEQUENCE:5 5.bin 6.bin 7.bin"+expected)
 					edge.expectStatus(ticket, directory+"/5.bin", http.StatusOK)
 				}
@@ -398,6 +398,18 @@ func TestReplayOfGStreamerOnTheCDNGainsNoEarlierEntries(t *testing.T) {
 		time.Sleep(40 * time.Second)
 		if response := edge.sendPull(pullPath); response.Code != http.StatusOK || strings.Contains(response.Body.String(), "\n1.ts\n") {
 			t.Errorf("expected a playlist without 1.ts, got status %d and\n%s", response.Code, response.Body)
+		}
+	})
+}
+
+func TestReplayURLOfThePreviousReleaseKeepsTheNumbersOfTheOrigin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendStream(source, media.ContainerMPEGTS, 1)
+		appendStream(source, media.ContainerMPEGTS, 1)
+		edge := startTestEdge(t, source, ampleCapacity)
+		for _, fields := range [][]string{nil, ffmpegFields} {
+			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=9s", fields...), "OFFSET=-9.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts GAP 4.ts 5.ts 6.ts 7.ts ENDLIST")
 		}
 	})
 }

@@ -140,6 +140,7 @@ func (p *MediaPlaylist) omitsTrack(track *media.Track) bool {
 
 // appendSegment appends one entry of a playlist.
 func appendSegment(text []byte, programTime time.Time, tags string, duration time.Duration, uri string) []byte {
+	programTime, duration = hlstag.RoundInterval(programTime, duration)
 	return fmt.Appendf(hlstag.AppendProgramTime(text, programTime), "%s#EXTINF:%.3f,\n%s\n", tags, duration.Seconds(), uri)
 }
 

@@ -141,3 +141,22 @@ func TestBandwidthFollowsTheLargestRecentSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestDateAndDurationOfASegmentAddUpToTheNextDate(t *testing.T) {
+	// 94 AAC frames at 48 kHz.
+	const duration = 94 * 1024 * time.Second / 48000
+	var entries []*media.Entry
+	for index := range 6 {
+		entries = append(entries, &media.Entry{
+			Sequence: uint64(index + 1), Container: media.ContainerMPEGTS, SavedAt: time.Unix(9, 0).Add(time.Duration(index) * duration),
+			Duration: duration, TargetDuration: 2 * time.Second, Renditions: []media.Rendition{{Length: 1}},
+		})
+	}
+	var parsed reference.Media
+	testutil.RequireSuccess(t, parsed.Unmarshal(renderLivePlaylist(entries, 0)))
+	for index, next := range parsed.Segments[1:] {
+		if segment := parsed.Segments[index]; next.DateTime.Sub(*segment.DateTime) != segment.Duration.Round(time.Millisecond) {
+			t.Errorf("segment %d has the date %s and lasts %s, but the next date is %s", index, segment.DateTime, segment.Duration, next.DateTime)
+		}
+	}
+}

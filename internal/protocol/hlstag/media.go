@@ -73,3 +73,10 @@ func GetFileFormat(track *media.Track) (extension, contentType string) {
 		return ".bin", "application/octet-stream"
 	}
 }
+
+// RoundInterval rounds the start and the end of a segment to the milliseconds of a playlist, so that each date plus its duration is the next date.
+// At a difference of 1 ms Shaka Player loses its position in the playlist, and then shifts that stream at each reload with a discontinuity.
+func RoundInterval(programTime time.Time, duration time.Duration) (time.Time, time.Duration) {
+	start := programTime.Round(time.Millisecond)
+	return start, programTime.Add(duration).Round(time.Millisecond).Sub(start)
+}

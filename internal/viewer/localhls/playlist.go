@@ -83,11 +83,12 @@ func appendSkips(text []byte, skips []Skip) []byte {
 }
 
 func appendFile(text []byte, entry *Entry, next *file, hasTags bool) []byte {
+	programTime, duration := hlstag.RoundInterval(entry.ProgramTime.Add(next.StartOffset), next.Duration)
 	if !entry.ProgramTime.IsZero() {
-		text = hlstag.AppendProgramTime(text, entry.ProgramTime.Add(next.StartOffset))
+		text = hlstag.AppendProgramTime(text, programTime)
 	}
 	if hasTags {
 		text = append(text, entry.Tags...)
 	}
-	return fmt.Appendf(text, "#EXTINF:%.3f,\n%s\n", next.Duration.Seconds(), next.name)
+	return fmt.Appendf(text, "#EXTINF:%.3f,\n%s\n", duration.Seconds(), next.name)
 }
