@@ -266,7 +266,7 @@ func (c *channel) passSegments(now time.Time) {
 func (c *channel) detectPause(now time.Time) {
 	isTimerLate := !c.timerDeadline.IsZero() && now.Sub(c.timerDeadline) > maxUploadSkew
 	if isTimerLate || c.switcher.hasStandby() && now.Sub(c.lastRunTime) > getMaxDuration(c.assembler.aligner.targetDuration) {
-		c.switcher.resumeTime = now
+		c.switcher.recordResume(now)
 		c.beginBacklog(now)
 		c.catalog.recordPause(c.lastRunTime, now)
 	}

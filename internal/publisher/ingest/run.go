@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -21,6 +22,8 @@ type run struct {
 	clock         *playlistClock
 	digest        media.Digest
 	sender        uint32
+	// originTime is when the last segment was sent, minus the sum of the durations in its playlist.
+	originTime time.Time
 	// recentUploads holds its last segments. isRetry means that all have repeated segments on air.
 	recentUploads []uploadID
 	isRetry       bool
@@ -93,6 +96,7 @@ func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
 	r.initKeys, r.beginsPlaylist, r.clock, r.sender = segment.listing.initKeys, segment.listing.beginsPlaylist, segment.clock, segment.sender
+	r.originTime = cmp.Or(segment.dueTime, now).Add(-segment.listing.start - segment.listing.duration)
 	r.recentUploads = append(r.recentUploads[max(0, len(r.recentUploads)+1-maxListedSegments):], uploadID{r.sequence, r.end, r.digest})
 	if r.continuityCount++; !r.counters.Advance(segment.body) {
 		r.continuityCount = 0

@@ -14,8 +14,10 @@ import (
 // parsedSegment is an upload with its media. Either text or the part's clip is set.
 type parsedSegment struct {
 	trackSegment
-	part trackPart
-	text *remux.Text
+	// dueTime is when the segment would have arrived without a pause of the publisher, or zero outside of its backlog.
+	dueTime time.Time
+	part    trackPart
+	text    *remux.Text
 	// isLate means that later segments of its track have passed it.
 	isLate bool
 }

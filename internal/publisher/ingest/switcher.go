@@ -50,6 +50,9 @@ type switcher struct {
 	takeoverCount int
 	// resumeTime is when the publisher last continued after a pause while another encoder stood by.
 	resumeTime time.Time
+	// originTimes has those of the runs at resumeTime. leadDueTime is the latest dueTime on air.
+	originTimes map[*playlistClock]time.Time
+	leadDueTime time.Time
 	// isLeadOpaque means that the last segment of leadTrack had the times of its playlistClock.
 	isLeadOpaque bool
 }
@@ -81,6 +84,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	}
 	s.assembler.aligner.removeOldSlots(now)
 	s.catalog.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.catalog.hasUnsavedState
+	s.assignDueTime(now, parsed)
 	s.resumeTrack(now, parsed)
 	s.assignPeriod(now, parsed, source)
 	isOnAir := s.belongsOnAir(now, parsed, source)
@@ -352,6 +356,9 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 		s.recordPassed(now, segment)
 	}
 	if s.isLead(segment.parsedSegment) {
+		if segment.dueTime.IsZero() || segment.dueTime.After(s.leadDueTime) {
+			s.leadDueTime = segment.dueTime
+		}
 		s.leadTrack, s.leadTime, s.earlyAudio = segment.track, cmp.Or(segment.part.restoredTime, segment.arrivalTime), nil
 	} else if segment.text == nil && (s.leadTrack == "" || segment.part.start+segment.part.duration/2 > s.assembler.aligner.getEnd()) {
 		s.earlyAudio = append(s.earlyAudio[max(0, len(s.earlyAudio)+1-maxTrackCount):], segment)
@@ -395,7 +402,7 @@ func (s *switcher) findOvertaker(now time.Time, source *run) int {
 // A segment whose run has gone on air without it is from no other encoder.
 func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
 	for _, held := range s.held {
-		if !held.arrivalTime.Before(s.leadTime) && !held.run.wasOnAir && !held.run.isRetry && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
+		if s.isSentAfterLead(held) && !held.run.wasOnAir && !held.run.isRetry && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
 			candidate, ok = held, true
 		}
 	}
@@ -464,8 +471,8 @@ func (s *switcher) takeOver(now time.Time) {
 // followsLead reports whether held was sent after the last segment on air. The backlog of a pause
 // arrives in any order, so in it each segment counts as sent when it was due by its encoder's pace.
 func (s *switcher) followsLead(held heldSegment) bool {
-	if !held.arrivalTime.Before(s.leadTime) {
-		return true
+	if s.hasDueTimes(held) || s.isSentAfterLead(held) {
+		return s.isSentAfterLead(held)
 	}
 	slots, age := s.assembler.aligner.slots, time.Duration(held.run.sequence-held.listing.sequence)*held.part.duration
 	isBacklog := len(slots) > 0 && !held.arrivalTime.Before(s.resumeTime) && s.leadTime.Sub(s.resumeTime) <= reorderWindow
