@@ -40,10 +40,10 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 		total += skipped[index].duration
 		skipped[index].restoredTime, skipped[index].isOpaque = missed.Time.Add(min(total, elapsed-time.Millisecond)), part.isOpaque
 	}
-	// Without continuous timestamps, only the elapsed time tells a splice or a wrap from an encoder that has restarted.
+	// Without continuous timestamps, only the elapsed time tells a splice or a wrap from an encoder that has restarted. A retry adds to it.
 	excess, isListed := total+part.duration-elapsed, unlistedCount == 0 && elapsed <= 2*tolerance
 	isFirstLead := s.leadTime.IsZero() && s.isLead(segment)
-	if total > maxOutage || !isListed && (!isFirstLead || len(skipped) == 0 || excess > tolerance || !isContinuous && excess < -tolerance) {
+	if total > maxOutage || !isListed && (!isFirstLead || len(skipped) == 0 || excess > tolerance || !isContinuous && excess < -tolerance-pendingTimeout) {
 		return
 	}
 	end := missed.End

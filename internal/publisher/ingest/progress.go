@@ -129,13 +129,38 @@ func (c *catalog) restoreOffset(track string, clock *playlistClock) {
 		return
 	}
 	listed := c.listings[saved.Path]
-	// A restarted encoder reaches the same path later.
-	if end := listed.start + listed.duration; listed.clock == clock && clock.originTime.Add(end).Sub(saved.Time).Abs() <= 2*listed.duration {
+	// A backlog arrives late by up to the downtime, as does a restarted encoder that reaches the same path. Its tracks keep their relation too.
+	end := listed.start + listed.duration
+	if delay := clock.originTime.Add(end).Sub(saved.Time); listed.clock != clock {
+		c.alignBySequence(track, clock)
+	} else if delay >= -2*listed.duration && delay <= maxOutage {
 		// The first such clock keeps its offset, which other tracks may have followed already.
 		if c.savedClockShift == nil {
 			c.savedClockShift = new(end + clock.offset - saved.End)
 		}
 		clock.offset, clock.isExact = saved.End+*c.savedClockShift-end, true
+	}
+}
+
+// alignBySequence makes the undated clock of a rendition exact by another one that has had the same sequence numbers in the previous process.
+func (c *catalog) alignBySequence(track string, clock *playlistClock) {
+	tracks, own := c.findLadder(track), c.savedProgress[track].Timeline
+	if own == nil || clock.isExact || !clock.originDate.IsZero() || !tracks.hasVariant(track) {
+		return
+	}
+	listings := make(map[uint64]listing)
+	for _, listed := range c.listings {
+		if listed.clock == clock {
+			listings[listed.sequence] = listed
+		}
+	}
+	for _, other := range c.listings {
+		saved, listed := c.savedProgress[other.track].Timeline, listings[other.sequence]
+		if other.clock != clock && other.clock == c.clocks[other.track] && tracks.hasVariant(other.track) && saved != nil && saved.NextSequence == own.NextSequence &&
+			listed.clock != nil && listed.duration == other.duration {
+			clock.offset, clock.isExact, other.clock.isExact = other.start+other.clock.offset-listed.start, true, true
+			return
+		}
 	}
 }
 

@@ -189,3 +189,56 @@ func TestDatesFollowTheClockThroughADowntime(t *testing.T) {
 		}
 	}
 }
+
+func TestEncryptedRenditionsKeepTheirEntriesThroughALongDowntime(t *testing.T) {
+	const stopOffset, startOffset = 88 * tick, 216 * tick
+	segments := cutPeriod("p", 0, 320)
+	low, high := testTrack{name: "low", isEncrypted: true}, testTrack{name: "high", isEncrypted: true}
+	runScheduled(t, "backlog", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, segments, low, high)
+		for index, next := range uploads {
+			if divisor := 3 + 3*strings.Count(next.path, "low"); next.offset > stopOffset {
+				uploads[index].offset = max(next.offset, startOffset+(next.offset-stopOffset)/time.Duration(divisor))
+			}
+		}
+		source.pushUploads(addDowntime(uploads, "restart", stopOffset, startOffset))
+		source.checkLabels(strings.Replace(joinNames(segments), "p5", "|p5", 1), "low", "high")
+	})
+	runScheduled(t, "lagging rendition", func(t *testing.T, source *encoder) {
+		lagging := high
+		lagging.delay = roundDuration
+		source.pushUploads(addDowntime(scheduleBroadcast(t, segments, low, lagging), "restart", stopOffset, startOffset))
+		if lowLabels, highLabels := source.formatLabels("low"), source.formatLabels("high"); !strings.HasSuffix(lowLabels, "p18 p19") || !strings.HasSuffix(highLabels, "p18 p19") {
+			t.Errorf("the renditions are %q and %q, expected both to end with p18 p19", lowLabels, highLabels)
+		}
+	})
+}
+
+// addRetriedOutage removes the uploads from start to end, except those of the last 6 s, which follow at end.
+func addRetriedOutage(uploads []timedUpload, start, end time.Duration) []timedUpload {
+	uploads = slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > start && next.offset < end-6*time.Second })
+	for index, next := range uploads {
+		if next.offset > start {
+			uploads[index].offset = max(next.offset, end)
+		}
+	}
+	return uploads
+}
+
+func TestRetriesAfterAnOutageAreSavedBehindItsGaps(t *testing.T) {
+	const start, end = 88 * tick, 232 * tick
+	segments := cutPeriod("p", 0, 256)
+	runScheduled(t, "AES-128 after a restart", func(t *testing.T, source *encoder) {
+		source.pushUploads(addRetriedOutage(scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: true}), start, end), []timedUpload{{offset: start, path: "restart"}})
+		source.checkLabels("|p0 p1 p2 p3 p4 |- - - - - - p11 p12 p13 p14 p15", "v")
+	})
+	runScheduled(t, "overtaken audio after a restart", func(t *testing.T, source *encoder) {
+		uploads := addRetriedOutage(scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a"}), start, end)
+		source.pushUploads(delayUpload(uploads, "a/11.seg", 3*tick), []timedUpload{{offset: start, path: "restart"}})
+		source.checkLabels("|p0 p1 p2 p3 p4 |- - - - - - p11 p12 p13 p14 p15", "v", "a")
+	})
+	runScheduled(t, "audio after its video", func(t *testing.T, source *encoder) {
+		source.pushUploads(addRetriedOutage(scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a"}), start, end))
+		source.checkLabels("|p0 p1 p2 p3 p4 - - - - - - - p11 p12 p13 p14 p15", "v", "a")
+	})
+}

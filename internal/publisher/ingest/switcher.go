@@ -267,7 +267,7 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 	case segment.isLate:
 		return !s.isLead(segment) || timeline.findSlot(part) != nil
 	case !s.isLead(segment):
-		return s.isNewAudio(now, part, source, current)
+		return s.isNewAudio(now, part, source, current) || s.resumesAudio(now, segment, current)
 	case source == nil && current != nil && part.start >= current.end-keyframeTolerance:
 		// An outage of this track explains a jump up to the elapsed time.
 		return part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil

@@ -82,3 +82,20 @@ func (s *switcher) rewindToAudioEnd(held []heldSegment, first heldSegment) heldS
 		return earlier == first || earlier.run == first.run && lag > minAudioSpan && earlier.arrivalTime.After(s.leadTime.Add(minAudioSpan-lag))
 	})]
 }
+
+// resumesAudio reports whether segment follows an outage of the audio run current, and a burst of video has left a slot for it.
+func (s *switcher) resumesAudio(now time.Time, segment *parsedSegment, current *run) bool {
+	part, timeline := segment.part, s.assembler.aligner
+	if current == nil || segment.clock != current.clock || s.repeatsAudio(part) || s.hasStandby() {
+		return false
+	}
+	if part.sequence <= current.sequence {
+		// This process's first file of the track has overtaken it.
+		saved := s.catalog.savedProgress[segment.track].Timeline
+		return saved != nil && part.sequence >= saved.NextSequence && now.Sub(segment.clock.beginTime) <= maxLateness &&
+			isNear(current.end-part.getEnd(), time.Duration(current.sequence-part.sequence)*part.duration, part.duration)
+	}
+	return part.start >= current.end && now.Sub(current.arrivalTime) > s.getTimeout() && slices.ContainsFunc(timeline.slots, func(video *slot) bool {
+		return video.period == part.period && video.start < part.getEnd() && part.start < video.getEnd()
+	})
+}
