@@ -1,8 +1,8 @@
-# A second restore did not bring segments back
+# Gaps of an earlier loss hid a corrective restore
 
-- **Found by** a model that tested the operator's procedures independently.
-- **Symptom.** After a restore from old backups and then from newer ones, replays skipped segments that all replicas held.
-- **Cause.** Shields and edges laid the first restore's gaps over every answer, because those have the highest revision.
-- **Fix.** A shield reports its first such gap. An origin that holds that entry revises it and the newest ones, and a revision from a later position replaces the gap.
+- **Found by** a model that tested restores independently.
+- **Symptom.** After a restore from newer backups, running shields and edges kept up to 16 restored segments as gaps.
+- **Cause.** A shield reported only its first gap. If that was from an earlier loss, the restored log had it too, and saw nothing to correct.
+- **Fix.** The shield reports all of its gaps, at most 80, and the leader selects the first that its log contradicts.
 - **Cost.** None.
 - **Test.** `TestSecondRestoreReplacesTheGapsOfTheFirst`.

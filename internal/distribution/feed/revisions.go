@@ -94,18 +94,19 @@ func CountLostEntries(entries []*media.Entry) (count int) {
 
 func isLostRecord(record Record) bool { return record.Entry.Revision == LostRevision }
 
-// FindFirstLostSequence returns the first entry of channel that the Window holds with LostRevision, or 0.
-func (w *Window) FindFirstLostSequence(channel string) (sequence uint64) {
+// ListLostSequences returns the entries of channel that the Window holds with LostRevision, in ascending order.
+func (w *Window) ListLostSequences(channel string) (sequences []uint64) {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
 	if window := w.channels[channel]; window != nil {
 		for _, record := range slices.Concat(window.revisions, window.records) {
-			if isLostRecord(record) && (sequence == 0 || record.Entry.Sequence < sequence) {
-				sequence = record.Entry.Sequence
+			if isLostRecord(record) {
+				sequences = append(sequences, record.Entry.Sequence)
 			}
 		}
 	}
-	return sequence
+	slices.Sort(sequences)
+	return sequences
 }
 
 // revertLoss takes an entry from a later position than c's. If it revises one that c holds as lost, a newer

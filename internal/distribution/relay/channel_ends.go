@@ -27,7 +27,7 @@ func (r *Relay) getChannelEnds() upload.ShieldStatus {
 		recent := r.window.ListRecent(channel)
 		end := upload.NewChannelStatus(status.TimelineID, recent, r.window.GetStreamEndSequence(channel))
 		end.Outline = upload.NewOutline(recent[len(recent)-1], r.window.ListDiscontinuities(channel))
-		end.Outline.FirstLostSequence = r.window.FindFirstLostSequence(channel)
+		end.Outline.LostSequences = r.window.ListLostSequences(channel)
 		channels[channel] = end
 	}
 	return upload.ShieldStatus{Position: status.Position, Channels: channels, EarlierTimelineIDs: r.earlierTimelineIDs}

@@ -29,8 +29,8 @@ func (r *Replica) RecoverWithout(peerID uint64, acceptsLoss bool, wallTime time.
 		return ErrPeerReachable
 	case !partner.isReachable:
 		return ErrNoPeer
-	case !acceptsLoss && r.countAwaitedFiles() > 0:
-		return fmt.Errorf("%w: the absent replica may hold the only copy of %d", ErrMayLoseSegments, r.files.awaitedCount)
+	case !acceptsLoss && r.countSoleCopies(absent) > 0:
+		return fmt.Errorf("%w: the absent replica may hold the only copy of %d", ErrMayLoseSegments, r.countSoleCopies(absent))
 	case !acceptsLoss && !own.coversAllCommits(r.config.ID, partner.report) && !partner.report.coversAllCommits(partner.id, own):
 		return fmt.Errorf("%w, because a replica that has restarted cannot tell whether its disk is current", ErrMayLoseSegments)
 	case acceptsLoss:
@@ -41,6 +41,19 @@ func (r *Replica) RecoverWithout(peerID uint64, acceptsLoss bool, wallTime time.
 	r.recovery.highestTerm = max(r.recovery.highestTerm, uint64(wallTime.UnixMilli()))
 	r.processPendingWork()
 	return nil
+}
+
+// countSoleCopies is countAwaitedFiles, but also before the suspension of absent.
+func (r *Replica) countSoleCopies(absent *peer) (count int) {
+	if r.isLossAccepted(absent) {
+		return 0
+	}
+	for _, f := range r.files.byDigest {
+		if f.isAwaited() || f.isMissing() && f.savedCount > 0 && f.fetch.notFoundMask == 1<<r.getOtherPeer(absent.id).id {
+			count++
+		}
+	}
+	return count
 }
 
 // countAwaitedFiles returns the number of files that only an absent peer may hold, unless an operator has accepted their loss.

@@ -62,6 +62,20 @@ func TestAcceptedLossLastsUntilTheReadmission(t *testing.T) {
 	}
 }
 
+func TestRecoveryBeforeTheSuspensionNeedsConsentToALoss(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	a.saveSequence(1)
+	s.requireConvergence()
+	c.crashProcess()
+	digest := getDigest(newEntry(1, 1).Renditions)
+	a.disk.files[digest], b.disk.files[digest] = false, false
+	a.process.replica.HandleFileDamaged(digest)
+	s.runFor(5 * time.Second)
+	if err := s.recoverWithout(c, false); !errors.Is(err, replica.ErrMayLoseSegments) {
+		t.Errorf("expected ErrMayLoseSegments, got %v", err)
+	}
+}
+
 func TestUploadsInProgressDoNotDelayASuspension(t *testing.T) {
 	s, a, b, c := startCluster(t)
 	b.extraFetchDelay = 3 * uploadInterval

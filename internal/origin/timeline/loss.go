@@ -29,7 +29,9 @@ type ShieldEnd struct {
 // ListShieldEnds returns the statuses that are ahead of the State, in order of channel name.
 func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends []ShieldEnd) {
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
-		if status, lastSequence := statuses[name], s.GetChannelStatus(name).LastSequence; status.LastSequence > lastSequence || s.Channels[name].holdsLostEntry(status) {
+		status, lastSequence := statuses[name], s.GetChannelStatus(name).LastSequence
+		status.Outline = cmp.Or(s.Channels[name], &s.Retired).selectLostSequence(status.Outline)
+		if status.LastSequence > lastSequence || s.Channels[name].holdsLostEntry(status) {
 			if status.TimelineID == s.ID {
 				status.TimelineID = 0
 			}
@@ -37,6 +39,21 @@ func (s *State) ListShieldEnds(statuses map[string]upload.ChannelStatus) (ends [
 		}
 	}
 	return ends
+}
+
+// selectLostSequence returns outline, which may be nil, with its FirstLostSequence. Gaps that c has too, or that have expired, show no restore.
+func (c *Channel) selectLostSequence(outline *upload.Outline) *upload.Outline {
+	if outline == nil {
+		return nil
+	}
+	selected := *outline
+	selected.LostSequences = nil
+	for _, sequence := range slices.Backward(outline.LostSequences) {
+		if entry := c.findEntry(sequence); sequence > c.LastSequence || entry != nil && entry.Revision != lostRevision {
+			selected.FirstLostSequence = sequence
+		}
+	}
+	return &selected
 }
 
 // ListLatestRevisions returns the present form of those entries that are retained.

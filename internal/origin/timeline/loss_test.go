@@ -224,6 +224,12 @@ func TestLossKeepsTheDiscontinuitiesAndTracksThatAShieldHasSeen(t *testing.T) {
 }
 
 func TestSecondRestoreReplacesTheGapsOfTheFirst(t *testing.T) {
+	checkSecondRestore(t, 0)
+	checkSecondRestore(t, 2)
+}
+
+// checkSecondRestore takes the number of gaps that both backups have from an earlier loss.
+func checkSecondRestore(t *testing.T, gapCount uint64) {
 	const lastSequence = 40
 	complete, window := newState(t, newEntry(1, 1, "a")), feed.NewWindow()
 	publishChange := func(change Change) {
@@ -233,17 +239,18 @@ func TestSecondRestoreReplacesTheGapsOfTheFirst(t *testing.T) {
 		}
 		window.Publish(window.GetStatus().Position+1, records...)
 	}
+	publishChange(witnesses["shield"](complete, upload.ChannelStatus{LastSequence: 1 + gapCount, TimelineID: complete.ID}))
 	older := complete.Clone()
-	for sequence := uint64(2); sequence <= lastSequence; sequence++ {
+	for sequence := 2 + gapCount; sequence <= lastSequence; sequence++ {
 		publishChange(applyUpload(complete, newEntry(1, sequence, "a"), upload.ChannelStatus{}))
 	}
 	for _, restored := range []*State{older, complete} {
 		known := upload.NewChannelStatus(complete.ID, window.ListRecent("match"), 0)
-		known.Outline = &upload.Outline{FirstLostSequence: window.FindFirstLostSequence("match")}
+		known.Outline = &upload.Outline{LostSequences: window.ListLostSequences("match")}
 		publishChange(witnesses["shield"](restored, known))
 	}
-	if count := feed.CountLostEntries(window.GetRevisions("match").UpdateEntries(complete.Channels["match"].Entries)); count > 0 {
-		t.Errorf("expected no lost entry at the shield, got %d", count)
+	if count := feed.CountLostEntries(window.GetRevisions("match").UpdateEntries(complete.Channels["match"].Entries)); uint64(count) != gapCount {
+		t.Errorf("expected %d lost entries at the shield, got %d", gapCount, count)
 	}
 }
 

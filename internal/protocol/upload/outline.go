@@ -11,7 +11,9 @@ import (
 type Outline struct {
 	// DiscontinuitySequences has the sequence number of each of the latest discontinuities, in ascending order.
 	DiscontinuitySequences []uint64 `json:"discontinuity_sequences,omitempty"`
-	// FirstLostSequence, unless 0, is the first entry that the shield holds as lost.
+	// LostSequences lists the entries that the shield holds as lost, in ascending order.
+	LostSequences []uint64 `json:"lost_sequences,omitempty"`
+	// FirstLostSequence replaces LostSequences in the log. Unless 0, it is the first of them that the leader may hold.
 	FirstLostSequence uint64 `json:"first_lost_sequence,omitempty"`
 	// The other fields are those of the newest entry, without its segments.
 	Container      media.Container   `json:"container,omitempty"`
@@ -30,7 +32,7 @@ func NewOutline(newest *media.Entry, discontinuitySequences []uint64) *Outline {
 	for index := range gap.Tracks {
 		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
 	}
-	return &Outline{discontinuitySequences, 0, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
+	return &Outline{discontinuitySequences, nil, 0, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
 }
 
 // CountDiscontinuitiesAfter counts the known discontinuities after sequence. o may be nil.
