@@ -67,7 +67,9 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
 	})
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		httpcall.WriteJSON(writer, s.handler.GetStatus())
+		status := s.handler.GetStatus()
+		status.HasInvalidCertificate = env.CheckViewerCertificate() != nil
+		httpcall.WriteJSON(writer, status)
 	}), pki.RoleEdge)
 	env.Handle("GET "+hls.StatusPath+"/{edge}", http.HandlerFunc(s.serveWitnessRequest), pki.RoleEdge)
 	return s, nil

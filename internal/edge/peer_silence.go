@@ -110,7 +110,10 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Sta
 	if !isListed {
 		return hls.Status{}, nil
 	}
-	return poller.pollStatus(ctx, &peer)
+	status, err := poller.pollStatus(ctx, &peer)
+	// The players of an edge with an invalid certificate verify none.
+	status.HasInvalidCertificate = status.HasInvalidCertificate && s.env.CheckViewerCertificate() == nil
+	return status, err
 }
 
 // fetchPeerStatus reports an unreachable network only when ctx ends, like a silence, so that the heartbeats can show whose fault it is.

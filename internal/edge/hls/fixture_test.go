@@ -55,11 +55,12 @@ type testEdge struct {
 	unsentLimit  atomic.Int64
 	pathObserver atomic.Pointer[viewerhttp.PathObserver]
 	// peer is another edge, and placement is the answer of steering.
-	peer                    *testEdge
-	placement               []wire.Candidate
-	isRevoked               bool
-	otherEdges, remoteEdges []wire.Candidate
-	cdn                     *overflow.CDN
+	peer                      *testEdge
+	placement                 []wire.Candidate
+	isRevoked                 bool
+	otherEdges, remoteEdges   []wire.Candidate
+	hasInvalidPeerCertificate bool
+	cdn                       *overflow.CDN
 	// retransmittedLength is what TCP retransmits for each write.
 	retransmittedLength int
 }
@@ -98,7 +99,9 @@ func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, err
 		return Status{}, ctx.Err()
 	}
 	if e.peer != nil && id == e.peer.options.ID {
-		return e.peer.GetStatus(), nil
+		status := e.peer.GetStatus()
+		status.HasInvalidCertificate = e.hasInvalidPeerCertificate
+		return status, nil
 	}
 	return Status{}, nil
 }

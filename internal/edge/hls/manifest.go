@@ -319,7 +319,7 @@ func (h *Handler) updateServer(r *manifestRequest) {
 	isUnknown := false
 	for _, candidate := range peers {
 		status, _ := h.peers.watchPeer(candidate.ID)
-		if isUnknown = isUnknown || status == nil; !isUnknown && status.Reason == wire.ReasonJoin && !status.HasManyManifests {
+		if isUnknown = isUnknown || status == nil; !isUnknown && status.Reason == wire.ReasonJoin && !status.HasManyManifests && !status.HasInvalidCertificate {
 			r.server = candidate
 			return
 		}

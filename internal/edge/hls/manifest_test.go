@@ -274,6 +274,19 @@ func TestManifestLeavesRegionOfPrimary(t *testing.T) {
 	})
 }
 
+func TestManifestAvoidsAPeerWithAnInvalidCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		backup, invalid := startEdgeWithID(t, source, ampleCapacity, backupID), startEdgeWithID(t, source, ampleCapacity, 9)
+		backup.peer, backup.remoteEdges = invalid, []wire.Candidate{{ID: 9, HTTPSHost: "invalid.test"}, {ID: 8, HTTPSHost: "far.test"}}
+		backup.hasInvalidPeerCertificate = true
+		ticket := hlsformat.SealTicket(backup.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, 7}}, time.Now().Add(time.Hour))
+		if uri := backup.getManifest(ticket, getReloadQuery(backup.getManifest(ticket, ""))).ReloadURI; !strings.HasPrefix(uri, "https://far.test/") {
+			t.Errorf("the next manifest is at %s, expected far.test", uri)
+		}
+	})
+}
+
 func TestManifestLeavesTheRegionToWhichItsViewerIsRebalanced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(2, media.ContainerMPEGTS)

@@ -46,6 +46,8 @@ type Status struct {
 	Arrivals []wire.SessionID `json:"arrivals,omitzero"`
 	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
 	HasManyManifests bool `json:"many_manifests,omitempty"`
+	// HasInvalidCertificate is set while players that verify viewer.crt cannot connect.
+	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 }
 
 // Move is the reason for one viewer's move, and the bitrate that it plays.

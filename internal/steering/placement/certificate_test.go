@@ -21,3 +21,15 @@ func TestEdgeWithAnInvalidCertificateGetsOnlyUDPViewers(t *testing.T) {
 		}
 	}
 }
+
+func TestEdgeWithAnInvalidCertificateIsNoReserve(t *testing.T) {
+	for _, isInvalid := range []bool{false, true} {
+		placer, report := newPlacer(t, 1), newReport(1)
+		report.HasInvalidCertificate = isInvalid
+		placer.SetRemoteRegions([]placement.Region{{Name: "added"}})
+		placer.HandleSummary(0, "added", &placement.Summary{Edges: []placement.EdgeSummary{{Report: *report}}}, time.Millisecond)
+		if _, isFound := placer.ChooseReserve(0, nil); isFound == isInvalid {
+			t.Errorf("ChooseReserve returned %t for an edge with HasInvalidCertificate=%t", isFound, isInvalid)
+		}
+	}
+}

@@ -106,7 +106,7 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 	}
 	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
 	request.isFirstAttempt = p.recordAttempt(now, request)
-	request.UsesTLS = request.UsesTLS && (len(p.local.edges) == 0 || slices.ContainsFunc(p.local.edges, func(e *edge) bool { return e.supportsTransport(true) }))
+	request.UsesTLS = request.UsesTLS && p.requiresValidCertificates()
 	choice := regionChoice{Placer: p, now: now, request: request}
 	if request.Reason == wire.ReasonRebalance {
 		choice.chooseBetterEdges(&entry.decision)
@@ -119,6 +119,11 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 		entry.decision.RetryAfter = p.ScheduleRetry(now, request.HasPlayed)
 	}
 	return entry.decision
+}
+
+// requiresValidCertificates is false if no local edge has one, so that only players that verify none can play.
+func (p *Placer) requiresValidCertificates() bool {
+	return len(p.local.edges) == 0 || slices.ContainsFunc(p.local.edges, func(e *edge) bool { return e.supportsTransport(true) })
 }
 
 // ScheduleRetry returns the retry-after time for a viewer that is refused. One that has played does not wait behind the new ones.

@@ -11,13 +11,14 @@ import (
 // player that cannot learn new edges later. The edge is charged nothing, because few viewers ever reach it.
 // It does serve the player's steering manifest, so a region is the reserve of at most as many viewers as it has slots.
 func (p *Placer) ChooseReserve(now time.Duration, chosen []wire.Candidate) (wire.Candidate, bool) {
+	usesTLS := p.requiresValidCertificates()
 	for _, region := range p.remotes {
 		holdsChosen := slices.ContainsFunc(chosen, func(candidate wire.Candidate) bool { return region.pool.edgesByID[candidate.ID] != nil })
 		if holdsChosen || !region.wasAvailableAt(now) || p.random.Float64()*p.local.viewerCount > region.pool.usable.slots {
 			continue
 		}
 		reserve := drawWeighted(p.random, region.pool.edges, func(e *edge) float64 {
-			if !e.isOpen {
+			if !e.isOpen || !e.supportsTransport(usesTLS) {
 				return 0
 			}
 			return e.capacity
