@@ -1,9 +1,11 @@
-# Probes kept a backlog from clearing (partly open)
+# Probes kept a backlog from clearing
 
 - **Found by** a model, in a run on many machines with renditions of a few kbit/s.
 - **Symptom.** 500 simulated viewers behind one link, which could carry their lowest rendition, kept stalling 20 to 60 s after it filled, with 7 of 8 seeds.
 - **Cause.** Viewers that wait for the edge's capacity probe it, and the answers go ahead of media. With small segments they took what would have cleared the backlog.
 - **Fix.** Viewers in a long, overdue queue get `Overloaded`, as when the CPU is short. 15 of 16 seeds then had a stall ratio under 0.01.
-- **Still open.** With the sixteenth, repeated cuts went down to a tenth of the link's rate, and recovery took 28 s (`full-shared-link-collapses`). Omitting losses that are reported over 500 ms late made more than half of the seeds fail.
+- **Second cause.** With the sixteenth, repeated cuts went down to a tenth of the link's rate, and recovery took 28 s. A viewer reports a lost burst only when the next arrives, so each cut delayed the reports of earlier losses, which then caused the next cut.
+- **Second fix.** Feedback on over 1.4 times what the edge now sends neither deepens nor confirms a cut, unless most viewers show congestion. Of 40 seeds, 9 had a stall ratio above 0.01 before, and none after.
+- **Failed attempt.** Omitting losses that are reported over 500 ms late made more than half of the seeds fail.
 - **Cost.** Those viewers probe a third as often, and so notice the death of that edge later.
-- **Test.** `TestProbesDoNotSustainABacklog`.
+- **Tests.** `TestProbesDoNotSustainABacklog`, `TestLossFromBeforeACutDoesNotDeepenIt`, `TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition`.

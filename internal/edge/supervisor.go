@@ -114,6 +114,7 @@ func (s *supervisor) updateUplink(interval time.Duration, wasPaused bool) float6
 	s.uplink.Update(observation, interval)
 	capacity := s.uplink.GetCapacity()
 	if capacity < previousCapacity {
+		s.shared.Ledger.RecordUplinkCut(capacity)
 		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(configured))
 	}
 	s.shared.Pacer.SetCapacity(capacity)

@@ -24,6 +24,8 @@ const (
 	// A pause of the edge or of the viewers' hosts also delays every viewer. So delay must last for sustainedLength
 	// observations to show a new capacity. briefLength suffices with heavy loss, or at the capacity that is already known.
 	briefLength, sustainedLength = 2, 5
+	// A pause that drops packets causes no queue, and its losses are reported in fewer than unqueuedLossLength observations.
+	unqueuedLossLength = 4
 	// A saturated uplink delivers rates within steadyRatio of each other. A pause delivers little, and then a burst.
 	steadyRatio = 1.4
 )
@@ -78,10 +80,14 @@ type CapacityEstimator struct {
 	// without interruption. uplinkRates holds the delivered rates of all recent periods of saturation.
 	sentRates, deliveredRates, congestedRates, uplinkRates []float64
 
-	observationsSinceCut                int
-	provisionalCutCount                 int
-	wasLossy, wasSaturated, isConfirmed bool
-	wasCutForLoss                       bool
+	observationsSinceCut int
+	provisionalCutCount  int
+	// lossyCount is the number of consecutive observations with heavy loss.
+	lossyCount int
+	// hasEnoughViewers is set if minObservedViewers were in one observation since congestedRates was last empty.
+	hasEnoughViewers          bool
+	wasSaturated, isConfirmed bool
+	wasCutForLoss             bool
 	// hasDisputedRise is set while a queue stands that rose during a dispute, which can outlast the viewers' reports of the rise.
 	hasDisputedRise bool
 	// hadFewPrefixes and undoneCutCount are those of the observation that caused the latest cut.
@@ -106,7 +112,7 @@ func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.config
 // IsProvisional reports whether the latest cut may still be undone. One that has ended heavy loss is right, although the queue drains slowly.
 // One that no further cut has followed stands too.
 func (e *CapacityEstimator) IsProvisional() bool {
-	hasEndedLoss := e.wasCutForLoss && !e.wasLossy && e.observationsSinceCut >= briefLength
+	hasEndedLoss := e.wasCutForLoss && e.lossyCount == 0 && e.observationsSinceCut >= briefLength
 	return e.provisionalCutCount > 0 && e.provisionalCutCount <= maxCutCount && !hasEndedLoss && e.observationsSinceCut < 2*settlingLength
 }
 
@@ -132,18 +138,18 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	e.observationsSinceCut++
 
 	isObserved := observation.ViewerCount >= minObservedViewers ||
-		(len(e.congestedRates) > 0 || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
-	isLossy := delivered < (1-maxViewerLinkLoss)*sent || e.fraction < 1 && delivered < (1-maxUnexplainedLoss)*sent
+		(e.hasEnoughViewers || e.fraction < 1) && observation.ViewerCount >= minObservedViewers/2
 	hasMajority := e.hasCongestedMajority(observation)
+	isLossy := e.recordLoss(sent, delivered)
 	e.updateDisputedRise(hasMajority, observation.isDisputed)
 	hasSignal := (isLossy || hasMajority) && !observation.isDisputed
 	// Flows that back off from heavy loss send less, but still fill the uplink.
 	isSending := e.isNearPeak(e.sentRates) || isLossy && e.isNearPeak(e.deliveredRates)
-	if isObserved && hasSignal && isSending {
-		e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
-	} else {
-		e.congestedRates = nil
-	}
+	// A viewer notices a lost burst only when the next one arrives, which a cut delays.
+	// Feedback on far more than the edge now sends is thus about the losses that the cut has ended.
+	precedesCut := e.fraction < 1 && ratePerByte*observation.SentBytes > steadyRatio*e.fraction
+	// The first transfers that a narrowed uplink delays are few. They count once enough others have joined them.
+	e.recordCongestion((isObserved && !precedesCut || hasMajority) && hasSignal && isSending, isObserved, delivered)
 	isCutRecent := e.observationsSinceCut <= confirmationLength
 	// After a deep cut, a few transfers at a time take the whole capacity.
 	isFull := observation.ViewerCount > 0 && delivered >= peakFraction*e.fraction
@@ -153,13 +159,39 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	if !isCutRecent {
 		e.uplinkRates, e.cutRate = nil, 0
 	}
-	if e.wasSaturated = e.recordSaturation(isLossy && e.wasLossy); e.wasSaturated {
+	if e.wasSaturated = isObserved && e.recordSaturation(e.isLossConclusive(observation.hasFewPrefixes && !hasMajority)); e.wasSaturated {
 		e.hadFewPrefixes, e.undoneCutCount = observation.hasFewPrefixes, observation.undoneCutCount
 		e.lowerEstimate(isLossy)
 	} else if !hasSignal || !isCutRecent {
 		e.raiseEstimate()
 	}
-	e.wasLossy = isLossy
+}
+
+// recordLoss reports whether an observation has heavy loss, and updates lossyCount.
+func (e *CapacityEstimator) recordLoss(sent, delivered float64) bool {
+	isLossy := delivered < (1-maxViewerLinkLoss)*sent || e.fraction < 1 && delivered < (1-maxUnexplainedLoss)*sent
+	if e.lossyCount++; !isLossy {
+		e.lossyCount = 0
+	}
+	return isLossy
+}
+
+// recordCongestion extends or clears congestedRates.
+func (e *CapacityEstimator) recordCongestion(isCongested, isObserved bool, delivered float64) {
+	if !isCongested {
+		e.congestedRates, e.hasEnoughViewers = nil, false
+		return
+	}
+	e.hasEnoughViewers = e.hasEnoughViewers || isObserved
+	e.congestedRates = getSteadySuffix(getLatest(append(e.congestedRates, delivered), sustainedLength))
+}
+
+// isLossConclusive reports whether heavy loss has lasted long enough for a cut. mayBePause is set if one host's pause can explain it.
+func (e *CapacityEstimator) isLossConclusive(mayBePause bool) bool {
+	if mayBePause && e.fraction == 1 {
+		return e.lossyCount >= unqueuedLossLength
+	}
+	return e.lossyCount >= briefLength
 }
 
 func (e *CapacityEstimator) updateDisputedRise(hasMajority, isDisputed bool) {

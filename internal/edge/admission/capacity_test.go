@@ -161,3 +161,28 @@ func TestCutWithoutASuccessorDoesNotStayProvisional(t *testing.T) {
 		t.Error("the cut is still provisional, so no excess viewer is sent away")
 	}
 }
+
+func TestLossFromBeforeACutDoesNotDeepenIt(t *testing.T) {
+	for reportedRatio, isDeepeningExpected := range map[float64]bool{1: true, 2.5: false} {
+		estimator := NewCapacityEstimator(configuredCapacity)
+		feedObservations(estimator, sustainedLength, 30, 30, 8e6)
+		capacity := estimator.GetCapacity()
+		byteCount := capacity / 8 * ObservationInterval.Seconds()
+		for range settlingLength {
+			estimator.Update(Observation{ViewerCount: 30, SentBytes: reportedRatio * byteCount, DeliveredBytes: byteCount / 2}, ObservationInterval)
+		}
+		if actual := estimator.GetCapacity(); actual < capacity != isDeepeningExpected {
+			t.Errorf("loss in feedback on %v times the capacity changed it from %v to %v", reportedRatio, capacity, actual)
+		}
+	}
+}
+
+func TestCongestionOfFewViewersCountsOnceEnoughHaveIt(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	if feedObservations(estimator, 2*sustainedLength, minObservedViewers-1, minObservedViewers-1, 200e6); estimator.GetCapacity() != configuredCapacity {
+		t.Errorf("too few viewers cut the capacity to %v", estimator.GetCapacity())
+	}
+	if feedObservations(estimator, 1, minObservedViewers, minObservedViewers, 200e6); estimator.GetCapacity() >= 200e6 {
+		t.Errorf("got capacity %v, expected under 200e6", estimator.GetCapacity())
+	}
+}

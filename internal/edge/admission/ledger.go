@@ -35,6 +35,8 @@ const (
 	rebalancedPriorityTime = 10 * time.Second
 	// Renditions give way so that the backlog clears within backlogClearTime.
 	backlogClearTime = 2 * time.Second
+	// maxCutBacklogRatio times backlogClearTime at the capacity bounds the backlog that a cut adds, during which joins are refused.
+	maxCutBacklogRatio = 1.5
 	// joinBufferSegments is how much more than its rate a new viewer receives at first.
 	joinBufferSegments = 2
 	// Joins are refused while the backlog would take the whole capacity more than maxBacklogSegments
@@ -181,6 +183,17 @@ func (l *Ledger) AddBacklog(excessBits float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.backlogBits = max(l.backlogBits+excessBits, 0)
+}
+
+// RecordUplinkCut adds to the backlog what HLS viewers were granted beyond their part of capacity, if that is far too low.
+// They fetch the segments that their playlists have listed, so only later segments can make room for those.
+func (l *Ledger) RecordUplinkCut(capacity float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.load.Granted > overcommitFraction*capacity {
+		excessRate := l.load.TransportGranted[TransportHLS] * (1 - grantFraction*capacity/l.load.Granted)
+		l.backlogBits = max(l.backlogBits, min(excessRate, maxCutBacklogRatio*capacity)*backlogClearTime.Seconds())
+	}
 }
 
 // hasRoom reports whether a viewer slot and request.Floor are free.

@@ -176,3 +176,25 @@ func TestOvercommitmentOutlastsTheFirstViewersThatStepDown(t *testing.T) {
 		}
 	}
 }
+
+func TestDeepCutLowersRenditionsUntilListedHLSSegmentsAreSent(t *testing.T) {
+	ledger, rates := NewLedger(100e6, 100), []float64{100e3, 400e3, 1e6}
+	sessions := admitViewers(ledger, 60, Request{Viewer: Viewer{Transport: TransportHLS}, Floor: rates[0]})
+	playSegment := func(capacity float64) float64 {
+		ledger.SetLimits(capacity, 100)
+		for _, s := range sessions {
+			ledger.Grant(s, rates)
+		}
+		ledger.AdvanceTime(2 * time.Second)
+		return ledger.GetLoad().Granted / float64(len(sessions))
+	}
+	playSegment(100e6)
+	ledger.RecordUplinkCut(28e6)
+	if meanGrant := playSegment(28e6); meanGrant != rates[0] {
+		t.Errorf("the mean grant behind the listed segments is %v, expected %v", meanGrant, rates[0])
+	}
+	playSegment(28e6)
+	if meanGrant := playSegment(28e6); meanGrant < rates[1] {
+		t.Errorf("the mean grant after the backlog is %v, expected at least %v", meanGrant, rates[1])
+	}
+}

@@ -53,20 +53,6 @@ func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
 	})
 }
 
-func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T) {
-	testutil.SkipIfShort(t)
-	t.Parallel()
-	requireAtMost(t, "stall ratio with only the lowest rendition", measureCrowdedLink(t, netem.NewRandom(1, 1), 20*time.Second, 1.2e3).stallRatio, 0.01)
-	testutil.ExpectFailure(t, "full-shared-link-collapses", func() error {
-		for seed := uint64(16); seed < 100; seed++ {
-			if ratio := measureCrowdedLink(t, netem.NewRandom(seed, 1), 20*time.Second, 1.2e3, 3e3, 8e3).stallRatio; ratio > 0.01 {
-				return fmt.Errorf("seed %d: stall ratio is %.2f from 20 to 60 s after the link filled, expected at most 0.01", seed, ratio)
-			}
-		}
-		return nil
-	})
-}
-
 // The simulated steering refuses nobody, as if it had no load report.
 func TestEdgeRecoversFromTenTimesItsAudience(t *testing.T) {
 	testutil.SkipIfShort(t)

@@ -72,3 +72,12 @@ func TestProbesDoNotSustainABacklog(t *testing.T) {
 		requireAtLeast(t, "segments", result.segmentCount, 14*500)
 	}, 1, 2, 3, 4)
 }
+
+func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	requireAtMost(t, "stall ratio with only the lowest rendition", measureCrowdedLink(t, netem.NewRandom(1, 1), 20*time.Second, 1.2e3).stallRatio, 0.01)
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		requireAtMost(t, "stall ratio", measureCrowdedLink(t, random, 20*time.Second, 1.2e3, 3e3, 8e3).stallRatio, 0.01)
+	}, 16, 39)
+}
