@@ -151,6 +151,8 @@ type aligner struct {
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
+	// isInBacklog lifts maxSlotCount, because the uploads of a pause arrive in any order.
+	isInBacklog bool
 	// isAudioSuspended means that audioQueue does not expire before the next segment.
 	isAudioSuspended bool
 	lastSplice       splice
@@ -311,7 +313,7 @@ func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot
 }
 
 func (a *aligner) removeOldSlots(now time.Time) {
-	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount || now.Sub(a.slots[0].creationTime) > a.getMaxLateness()) {
+	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount && !a.isInBacklog || now.Sub(a.slots[0].creationTime) > a.getMaxLateness()) {
 		a.slots = slices.Delete(a.slots, 0, 1)
 	}
 }

@@ -106,3 +106,23 @@ func TestAudioWaitsForItsVideoThroughAPauseOfTheEncoder(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfALongPauseKeepsOvertakenFiles(t *testing.T) {
+	const pauseOffset, resumeOffset = 56 * tick, 56*tick + 100*time.Second
+	for seed := range *broadcastCount / 100 {
+		runScheduled(t, seed, func(t *testing.T, source *encoder) {
+			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 896)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"})
+			for index, next := range uploads {
+				if next.offset > pauseOffset && next.offset < resumeOffset {
+					uploads[index].offset = resumeOffset + next.offset/100
+					if random.IntN(8) == 0 {
+						uploads[index].offset += time.Duration(random.Int64N(int64(resumeOffset-next.offset) / 100))
+					}
+				}
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.checkLabels(joinNames(segments), "low", "high")
+		})
+	}
+}

@@ -91,6 +91,9 @@ type catalog struct {
 	// savedProgress is that of the previous process. savedClockShift converts its opaque media times to this one's.
 	savedProgress   map[string]trackProgress
 	savedClockShift *time.Duration
+	// startTime is when this process has begun to accept uploads. wasEnded means that the stream had ended before.
+	startTime time.Time
+	wasEnded  bool
 	// stateRevision is that of the state file.
 	stateRevision uint64
 	// hasUnsavedState means that the channel has changed in a way that must survive a crash.
@@ -206,7 +209,8 @@ func (c *catalog) measurePending() (length int) {
 }
 
 func (c *catalog) explainDrop(file upload) error {
-	if classifyFile(file) == kindFMP4 && len(c.initSections) == 0 {
+	isFromEarlierEncoder := func(version *initVersion) bool { return version.isRestored && !version.successorTime.IsZero() }
+	if classifyFile(file) == kindFMP4 && len(c.initSections) == 0 || slices.ContainsFunc(c.initSections[c.listings[file.path].initPath], isFromEarlierEncoder) {
 		return fmt.Errorf("%s: the initialization section is missing; restart the encoder, or give ffmpeg -hls_fmp4_init_resend 1", file.path)
 	}
 	return fmt.Errorf("%s: no media playlist lists the segment, or its initialization section is missing", file.path)
@@ -316,7 +320,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 		// An encoder that continues needs no new section, so a hung upload of another cannot stop it.
 		mayNeedNewInit := ok && (listed.clock.expectedSequence == 0 || listed.isDiscontinuity)
 		_, isReplaced := c.uploadingPaths.Load(listed.initPath)
-		ok = ok && segment.initSection != nil && (!mayNeedNewInit || !isReplaced)
+		ok = ok && segment.initSection != nil && (!mayNeedNewInit || !isReplaced) && !c.hasMissedInit(file, listed)
 	}
 	if !ok || file.arrivalTime.After(c.getListingExpiry(listed)) || now.Before(c.getReadyTime(file)) || c.isFromEarlierEncoder(listed) {
 		return segment, false

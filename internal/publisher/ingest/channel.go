@@ -216,7 +216,7 @@ func (c *channel) submitDue(now time.Time) {
 	}
 	defer c.recoverFromPanic()
 	c.detectPause(now)
-	c.assembler.embedsAudio = c.embedsAudio
+	c.assembler.embedsAudio, c.assembler.aligner.isInBacklog = c.embedsAudio, c.backlog != nil
 	if c.backlog != nil && !now.Before(c.getReleaseTime()) {
 		c.releaseBacklog(now)
 	}

@@ -3,8 +3,11 @@ package ingest
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 const (
@@ -23,6 +26,10 @@ type initVersion struct {
 	ZeroTime time.Time `json:"zero_time,omitzero"`
 	// UseTime is that of the last upload or use.
 	UseTime time.Time `json:"use_time,omitzero"`
+	// isRestored means that only an earlier process has received it. successorTime is when an encoder
+	// that has started after UseTime has begun its playlist, or zero.
+	isRestored    bool
+	successorTime time.Time
 }
 
 // initTable holds the versions of each path, in order of their last upload.
@@ -42,7 +49,7 @@ func (t initTable) addUpload(file upload) {
 	if index := findVersion(versions, file.body); index >= 0 {
 		added = versions[index]
 	}
-	added.UseTime = file.arrivalTime
+	added.UseTime, added.isRestored = file.arrivalTime, false
 	versions = slices.DeleteFunc(slices.Clone(versions), func(other *initVersion) bool { return other == added })
 	t[file.path] = append(versions[max(0, len(versions)+1-maxRunCount):], added)
 	for len(t) > maxInitCount || t.measureLength() > maxInitTotalLength {
@@ -80,6 +87,26 @@ func (t initTable) recordUse(segment *parsedSegment) (isAmbiguous bool) {
 	used.IsActive, used.Sequence, used.UseTime = true, segment.listing.sequence, segment.arrivalTime
 	used.ZeroTime = segment.arrivalTime.Add(-segment.part.getEnd())
 	return isAmbiguous
+}
+
+// hasMissedInit reports whether file is from an encoder that has started while the publisher was down. The stored
+// section is then that of an earlier encoder, and can decode it wrongly.
+func (c *catalog) hasMissedInit(file upload, listed listing) bool {
+	versions := c.initSections[listed.initPath]
+	newest, usual := versions[len(versions)-1], cmp.Or(listed.usualDuration, listed.duration)
+	if !newest.isRestored || newest.UseTime.IsZero() || float64(listed.sequence)*float64(usual) > math.MaxInt64/2 {
+		return false
+	}
+	startTime := file.arrivalTime.Add(-listed.duration - time.Duration(listed.sequence)*usual)
+	if startTime.Sub(newest.successorTime).Abs() > maxLateness {
+		savedDigest, isSaved := c.savedProgress[listed.track].Digests[listed.sequence]
+		if startTime.Before(newest.UseTime.Add(-usual)) || startTime.After(c.startTime) ||
+			!c.wasEnded && listed.sequence+maxListedSegments > newest.Sequence && (!isSaved || savedDigest == media.ComputeDigest(file.body)) {
+			return false
+		}
+	}
+	newest.successorTime = startTime
+	return true
 }
 
 // chooseVersion returns segment, which was parsed with the newest version, with the section of its own encoder. source can be nil.
@@ -147,6 +174,7 @@ func (t initTable) decodeState(bodies map[string][]byte, stored map[string][]ini
 		if len(t[path]) == 0 {
 			t[path] = []*initVersion{{}}
 		}
-		t[path][len(t[path])-1].Body = body
+		newest := t[path][len(t[path])-1]
+		newest.Body, newest.isRestored = body, true
 	}
 }

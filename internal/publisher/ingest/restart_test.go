@@ -242,3 +242,17 @@ func TestRetriesAfterAnOutageAreSavedBehindItsGaps(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 p3 p4 - - - - - - - p11 p12 p13 p14 p15", "v", "a")
 	})
 }
+
+func TestEncoderThatStartsInADowntimeGetsNoEarlierInitSection(t *testing.T) {
+	for _, isEnded := range []bool{false, true} {
+		runScheduled(t, isEnded, func(t *testing.T, source *encoder) {
+			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v", width: 160, isEnded: isEnded}))
+			source.channel.closeChannel()
+			uploads := testTrack{name: "v", width: 320}.scheduleUploads(t, cutPeriod("q", 0, 112))
+			source.pushUploads(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset < 40*tick }), []timedUpload{{offset: 40 * tick, path: "crash"}})
+			source.checkLabels("|p0 p1 p2 p3", "v")
+			source.putFile("v/init.mp4", encodeInitSection(t, 320))
+			source.checkLabels("|p0 p1 p2 p3 |q2 q3 q4 q5 q6", "v")
+		})
+	}
+}

@@ -212,6 +212,7 @@ func (e *encoder) restartPublisher(isCrash bool) {
 	e.channel.mutex.Lock()
 	e.channel.isClosed = true
 	e.channel.mutex.Unlock()
+	e.channel.options.startTime = time.Now()
 	e.channel = newChannel("final", e.channel.options, e.channel.reporter, &memoryBudget{freeLength: maxHeldMemory})
 }
 

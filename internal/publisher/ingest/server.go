@@ -71,6 +71,9 @@ type Options struct {
 	// EndDelay is how long after EXT-X-ENDLIST an encoder can start again without ending the stream.
 	EndDelay time.Duration
 	Logger   *slog.Logger
+
+	// startTime is that of Serve.
+	startTime time.Time
 }
 
 // Validate checks the options that a user sets.
@@ -99,6 +102,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if err := errors.Join(options.Validate(), disk.CreateDirectory(options.StateDirectory)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	options.startTime = time.Now()
 	metrics := telemetry.NewRegistry()
 	s := &server{options: options, reporter: newReporter(options.Logger, metrics)}
 	s.channels = newRegistry(&s.options, s.reporter)

@@ -140,6 +140,7 @@ func (c *channel) loadState() error {
 	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
 	c.catalog.savedProgress, c.assembler.savedEntries = state.Progress, state.OpenEntries
 	c.catalog.wasOpaque, c.switcher.isLeadOpaque = state.IsOpaque, state.IsOpaque
+	c.catalog.startTime, c.catalog.wasEnded = c.options.startTime, state.IsEnded || len(state.EndedTracks) > 0
 	if c.isEnded = state.IsEnded; state.LastEntry == nil {
 		return nil
 	}
