@@ -194,3 +194,20 @@ func TestJumpOfAFrozenPageCountsByItsDistance(t *testing.T) {
 	}
 	runRecordCases(t, []recordCase{{"far enough", jumpBy(segmentDuration), nil}, {"too short", jumpBy(100 * time.Millisecond), []string{check.LiveLag}}})
 }
+
+func TestPlayheadPassesThroughGaps(t *testing.T) {
+	// Sequence numbers 5 to 9 are gaps.
+	addGaps := func(run *record.Record) {
+		for index := 5; index < 10; index++ {
+			run.Uploads[index].Renditions[0].Length = 0
+			event := &run.Sessions[0].Events[index]
+			event.Type, event.LastSequence, event.Detail = record.EventSkip, event.Sequence, record.SkipGap
+		}
+	}
+	delayPlayback := editSession(func(session *record.Session) {
+		for index := 10; index < segmentCount; index++ {
+			session.Events[index].PlayAt += 4 * time.Second
+		}
+	})
+	runRecordCases(t, []recordCase{{"in time", addGaps, nil}, {"late after them", applyAll(addGaps, delayPlayback), []string{check.LiveLag}}})
+}

@@ -15,7 +15,7 @@ const (
 )
 
 // playhead follows a viewer's position in the stream.
-// It advances at the reported speed from the client's PlayAt, stops at the end of the received media, and moves with jumps.
+// It advances at the reported speed from the client's PlayAt, stops at the end of the received media and gaps, and moves with jumps.
 type playhead struct {
 	positions            positions
 	time, position       time.Duration
@@ -39,6 +39,10 @@ func (p *playhead) applyEvent(event record.Event) {
 			start = p.position + event.Distance
 		}
 		p.position, p.slowRanges = max(p.position, start+event.Offset), nil
+		return
+	}
+	if event.Type == record.EventSkip {
+		p.bufferEnd = max(p.bufferEnd, p.positions.getStart(event.LastSequence+1))
 		return
 	}
 	// The client chooses when a segment plays, but cannot play it before it has arrived.
@@ -66,7 +70,8 @@ func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return
 	}
-	events := slices.Concat(listPlayedMedia(session), listEvents(session, record.EventJump))
+	gaps := slices.DeleteFunc(listEvents(session, record.EventSkip), func(skip record.Event) bool { return skip.Detail != record.SkipGap })
+	events := slices.Concat(gaps, listPlayedMedia(session), listEvents(session, record.EventJump))
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
 	acknowledgements := c.timeline.acknowledgementsByChannel[session.Channel]
 	head := playhead{positions: newPositions(acknowledgements, c.run.SegmentDuration), hasRelativeJumps: session.Host == record.HostBrowser}
