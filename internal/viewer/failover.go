@@ -65,7 +65,7 @@ func (v *Viewer) recordAnswer(now time.Duration, status *wire.Status) {
 		s.dueTime = max(s.dueTime, s.nextSendTime)
 	}
 	switch s.silentMissCount = 0; {
-	case isExcused, isPrompt && !isEdgeLate, v.isTicketReused(): // If steering is silent too, the link was at fault.
+	case isExcused, isPrompt && !isEdgeLate, v.isTicketReused(), now < s.linkRecoveryTime: // If steering was silent too, the link was at fault.
 		v.recordProgress(now)
 	case isEdgeLate && s.missCount > 0 && now >= s.dueTime+overdueTimeout: // The probes stay unanswered.
 	default:
@@ -81,15 +81,19 @@ func (v *Viewer) recordProgress(now time.Duration) {
 	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
 }
 
-// awaitRetransmission follows an answer of the home region's steering, and reports whether it is late. On a stream, the viewer's own link has then
-// been down. TCP has doubled its timeout meanwhile, so the edge's connection can stay silent for as long again, in which it misses no probe.
-func (v *Viewer) awaitRetransmission(now time.Duration) bool {
+// detectLinkOutage follows an answer of the home region's steering, and reports whether it is late. The viewer's own link has then been down.
+// TCP has doubled its timeout meanwhile, so a stream to the edge can stay silent for as long again, in which it misses no probe.
+// With datagrams, the probes so far say nothing about a silent edge, so any answer to the confirming ones is progress.
+func (v *Viewer) detectLinkOutage(now time.Duration) bool {
 	s := v.session
-	if !v.isStreamPath || s == nil || !v.needsFailover() || v.search.wasRefused || now-v.attempt.startTime < v.roundTrip+silenceTimeout {
+	if s == nil || !v.needsFailover() || v.search.wasRefused || now-v.attempt.startTime < v.roundTrip+silenceTimeout {
 		return false
 	}
-	if s.retransmissionTime < v.edgeLossTime {
+	switch {
+	case v.isStreamPath && s.retransmissionTime < v.edgeLossTime:
 		s.retransmissionTime = now + min(now-v.edgeLossTime+2*silenceTimeout, maxRetransmissionWait)
+	case !v.isStreamPath && !v.isEdgeAnswering():
+		s.linkRecoveryTime = now + confirmingMissCount*probeInterval + v.roundTrip
 	}
 	return true
 }

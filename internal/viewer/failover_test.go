@@ -314,6 +314,33 @@ func TestOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
 	}
 }
 
+func TestLostAnswerAfterAnOutageOfTheViewersOwnLinkCausesNoMove(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSimulation(t, seed)
+		s.setLink(createLinkClass(20e6, 150*millisecond, 0))
+		s.start()
+		s.runFor(6*second + s.drawDuration(segmentDuration))
+		s.filterDownstream = func([]byte) bool { return false }
+		for !s.viewer.hasEdgeFailed() {
+			s.runFor(10 * millisecond)
+		}
+		s.runFor(400 * millisecond)
+		// The link returns with steering's answer, and the edge's datagrams that accompany it are lost.
+		recoveryTime := NoDeadline
+		s.filterDownstream = func(datagram []byte) bool {
+			if header, _ := wire.ParseHeader(datagram); header.Type == wire.TypeJoinReply {
+				recoveryTime = min(recoveryTime, s.now+140*millisecond)
+				return true
+			}
+			return s.now > recoveryTime
+		}
+		s.runFor(6 * second)
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		s.finish()
+	}
+}
+
 func TestLossyLinkAtTheLowestBitrateCausesNoMove(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()

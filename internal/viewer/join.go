@@ -210,7 +210,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.attempt.denialTime = min(v.attempt.denialTime, now+denialHoldDuration)
 		return
 	}
-	if region != v.homeRegion || !v.awaitRetransmission(now) {
+	if region != v.homeRegion || !v.detectLinkOutage(now) || !v.isStreamPath {
 		// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
 		v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	}

@@ -35,6 +35,8 @@ type session struct {
 	unansweredProbeTime time.Duration
 	// Until retransmissionTime, a stream may be silent because of an outage of the viewer's own link.
 	retransmissionTime time.Duration
+	// Until linkRecoveryTime, the edge can still answer the first probes after an outage of the viewer's own link.
+	linkRecoveryTime time.Duration
 	// Until lateAnswerHoldTime, only silence fails the edge.
 	lateAnswerHoldTime time.Duration
 	// dueTime is when the edge owes more media. It is polled from then on, whatever it announces.
@@ -66,7 +68,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	}
 	v.closeSession(now)
 	v.session = &session{
-		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix, retransmissionTime: immediately,
+		id: a.id, edge: a.ticket.candidates[candidate], ticket: a.ticket, sealer: a.sealer, edgeNoncePrefix: noncePrefix, retransmissionTime: immediately, linkRecoveryTime: immediately,
 		symbolTimeoutTime: NoDeadline, unansweredProbeTime: NoDeadline, dueTime: now + v.playhead.live.targetDuration, lateAnswerHoldTime: holdTime, move: moveRequest{startTime: now}, isReplay: a.isReplay,
 		// From resumeTimeout after the loss of an edge, the promise to resume is void, and only the lag limit remains.
 		skipHoldTime: min(now+v.playhead.live.targetDuration, v.edgeLossTime+resumeTimeout),
