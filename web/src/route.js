@@ -17,6 +17,8 @@ const PLAYLIST_SLACK_MS = 400;
 /** A probe needs a new connection, so its timeout is twice connectMs, within this range. */
 const MIN_PROBE_TIMEOUT_MS = 1000;
 const MAX_PROBE_TIMEOUT_MS = 2400;
+/** The backups are probed too after this fraction of that timeout. A working edge answers within half of it. */
+const BACKUP_PROBE_FRACTION = 0.6;
 /** The next server is asked too after connectMs without a response, within this range. */
 const MIN_HEDGE_DELAY_MS = 200;
 const MAX_HEDGE_DELAY_MS = 800;
@@ -46,6 +48,8 @@ export class EdgeRoute {
   #edge;
   /** @type {Edge[]} The untried edges of the placement. */
   #backups = [];
+  /** The backups were probed together with the silent edge, and none has answered. */
+  #areBackupsSilent = false;
   /** @type {string[]} */
   #failedPathwayIDs = [];
   /** @type {Promise<void> | undefined} */
@@ -165,13 +169,15 @@ export class EdgeRoute {
       if (this.#fruitlessJoinCount++ > 0) {
         await waitForRetry(this.#retrySeconds * 1000 + drawBackoffMs(this.#fruitlessJoinCount - 1), signal);
       }
-      const failedPathwayIDs = [...this.#failedPathwayIDs.splice(0), ...backups.map(({ pathwayID }) => pathwayID)];
+      // Steering takes the last ID for a failure report, and a backup may still answer.
+      const failedPathwayIDs = [...backups.map(({ pathwayID }) => pathwayID), ...this.#failedPathwayIDs.splice(0)];
       const needsFiles = !previous && this.#context.isLive;
       return joinChannel(this.#context, { needsFiles, failedPathwayIDs, hedgeDelayMs, setCondition: (condition) => (this.condition = condition) }, signal)
         // A session outlasts its token.
         .catch((error) => (error.code === "token_expired" && this.#context.placement) || Promise.reject(error));
     };
-    this.#context.placement = this.#placement = await hedgeAttempts([...probes, join], hedgeDelayMs, this.#signal);
+    this.#context.placement = this.#placement = await hedgeAttempts([...probes, join], this.#areBackupsSilent ? 0 : hedgeDelayMs, this.#signal);
+    this.#areBackupsSilent = false;
     [this.#edge, ...this.#backups] = this.#placement.edges;
     if (!previous && this.#placement.files.size > 0) {
       this.#joinMs = performance.now() - startTime;
@@ -218,13 +224,14 @@ export class EdgeRoute {
     }
     for (;;) {
       const { edge } = await this.findEdge();
-      const { baseURL } = edge;
+      const [{ baseURL }, requestTime] = [edge, performance.now()];
       const reply = await this.#fetchFromEdge(edge, url, transfer, signal).catch(() => undefined);
       signal.throwIfAborted();
       if (!reply) {
         this.#leaveEdge(edge, "unreachable", "the edge does not answer");
       } else if (reply.status === 503 && !reply.headers.has("Spillway-Move")) {
-        await waitForRetry(drawBackoffMs(0), signal);
+        // A blocking reload has already waited, and a further delay would postpone the news of a backlog.
+        await waitForRetry(Math.max(0, requestTime + drawBackoffMs(0) - performance.now()), signal);
       } else if (reply.status === 400 && url.includes("_HLS_msn")) {
         // This edge is further behind than a blocking reload may ask.
         url = url.replace(/_HLS_msn=\d+/, "");
@@ -280,8 +287,15 @@ export class EdgeRoute {
 
   /** @param {Headers} headers */
   #recordAnswer(headers) {
-    this.#answerTime = performance.now();
+    [this.#answerTime, this.#areBackupsSilent] = [performance.now(), false];
     this.#handleHeaders(headers);
+  }
+
+  /** Opens connections to the backups, so that a search need not wait for those of a silent region. */
+  #probeBackups() {
+    const { signal } = deriveController(this.#signal, MAX_PROBE_TIMEOUT_MS);
+    this.#areBackupsSilent = true;
+    Promise.any(this.#backups.map(({ baseURL }) => this.#openConnection(new URL(baseURL).origin, signal))).then(() => (this.#areBackupsSilent = false), () => {});
   }
 
   /**
@@ -297,9 +311,12 @@ export class EdgeRoute {
         await waitForRetry(Math.ceil(delayMs), signal);
       }
       const silenceStartTime = this.#answerTime;
-      const probe = deriveController(signal, Math.min(Math.max(2 * this.#connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS));
+      const timeoutMs = Math.min(Math.max(2 * this.#connectMs || 3 * this.#joinMs, MIN_PROBE_TIMEOUT_MS), MAX_PROBE_TIMEOUT_MS);
+      const probe = deriveController(signal, timeoutMs);
+      const backupTimer = setTimeout(() => this.#probeBackups(), BACKUP_PROBE_FRACTION * timeoutMs);
       const url = this.#playlistURL.replace(BASE_URL_PATTERN, edge.baseURL);
       const response = await fetch(url, { method: "HEAD", cache: "no-store", signal: probe.signal }).catch(() => undefined);
+      clearTimeout(backupTimer);
       // Status 403 is an answer too: the ticket has expired since the request began.
       if ((response?.ok || response?.status === 403) && !response.headers.has("Spillway-Move")) {
         this.#recordAnswer(response.headers);

@@ -3,7 +3,6 @@ import FakeTimers from "@sinonjs/fake-timers";
 
 export const TARGET_SECONDS = 2;
 const LIVE_WINDOW_LENGTH = 6;
-const ROUND_TRIP_MS = 30;
 
 /** Returns a seeded generator of numbers from 0 up to 1. */
 export function createRandom(seed) {
@@ -29,6 +28,7 @@ class Deployment {
   lastSequence = Infinity;
   hasEnded = false;
   validToken = "first";
+  roundTripMs = 30;
   /** The query of a media playlist's URL. It is empty on a CDN. */
   playlistQuery = "?reload=blocking";
   /** Further headers of a media playlist. */
@@ -54,7 +54,7 @@ class Deployment {
     const url = new URL(address);
     const [, , credential, directory, name] = url.pathname.split("/");
     this.requests.push(url);
-    await sleep(ROUND_TRIP_MS, signal);
+    await sleep(this.roundTripMs, signal);
     for (const deadline = performance.now() + 6000; Number(url.searchParams.get("_HLS_msn")) > this.getNewestSequence() && !this.faults[url.host]; ) {
       await sleep(10);
       signal.throwIfAborted();

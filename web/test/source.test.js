@@ -8,10 +8,11 @@ import { createEnvironment } from "./environment.js";
 const RESUME_LIMIT_MS = 5000;
 
 /** Opens a live source. fetchSegment waits for the next segment with a blocking reload, as hls.js does. */
-async function openSource(t, options, missingByteCount) {
+async function openSource(t, options, missingByteCount, roundTripMs) {
   const environment = createEnvironment(t);
   const { signal, deployment } = environment;
   deployment.missingByteCount = missingByteCount;
+  deployment.roundTripMs = roundTripMs ?? deployment.roundTripMs;
   const context = { video: environment.video, options: { ...environment.options, ...options }, isLive: true, tracks: {}, reportNotice() {} };
   const source = new HLSSource({ ...context, tokens: new TokenCache(context.options, signal) }, undefined, signal);
   await environment.waitForResult(source.open({ library: Promise.resolve(true), getPosition() {} }));
@@ -178,4 +179,32 @@ test("a slow segment does not postpone the discovery of a silent region", async 
   globalThis.fetch = (url, init) => new Promise((resolve) => setTimeout(resolve, 400)).then(() => fetch(url, init));
   await waitForResult(nextSegment);
   assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
+});
+
+test("a region that goes silent just after a segment is left in time on a long path", async (t) => {
+  const { deployment, fetchSegment, waitForResult } = await openSource(t, {}, undefined, 300);
+  const faultTime = performance.now();
+  deployment.faults = { e1: "hung", e2: "hung", s1: "hung", s2: "hung" };
+  await waitForResult(fetchSegment());
+  assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
+});
+
+test("a late stream causes no request to a backup edge", async (t) => {
+  const { deployment, clock, fetchSegment } = await openSource(t);
+  deployment.lastSequence = deployment.getNewestSequence();
+  fetchSegment().catch(() => {});
+  await clock.tickAsync(20_000);
+  assert.deepEqual(deployment.requests.filter(({ host }) => host === "e2"), []);
+});
+
+test("a save just after a blocking reload has timed out is seen without a backoff", async (t) => {
+  const { deployment, clock, readFile, waitForResult } = await openSource(t);
+  t.mock.method(Math, "random", () => 0.99);
+  deployment.lastSequence = deployment.getNewestSequence();
+  const reload = readFile(`live.m3u8?_HLS_msn=${deployment.lastSequence + 1}`);
+  await clock.tickAsync(6050);
+  const saveTime = performance.now();
+  deployment.lastSequence = Infinity;
+  await waitForResult(reload);
+  assert.ok(performance.now() - saveTime < 200, `it took ${performance.now() - saveTime} ms`);
 });
