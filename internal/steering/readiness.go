@@ -22,19 +22,19 @@ func (s *server) checkReadiness() error {
 	if !isStarting && status.CountEdges(placement.EdgeActive)+status.CountEdges(placement.EdgeSilent) == 0 && len(status.Regions) == 0 {
 		return errNoEdge
 	}
-	if names, isEveryEdge := status.ListEdgesWithoutTicketKey(); len(names) > 0 && isEveryEdge {
+	if names, isEveryEdge := status.ListEdgesWithoutTicketKey(status.TicketKeyID); len(names) > 0 && isEveryEdge {
 		return errTicketKey
 	}
 	return nil
 }
 
-// ListEdgesWithoutTicketKey returns the edges that refuse this node's tickets, and whether those are all edges with a current report.
-func (s *Status) ListEdgesWithoutTicketKey() (names []string, isEveryEdge bool) {
+// ListEdgesWithoutTicketKey returns the edges that refuse the tickets of keyID, and whether those are all edges with a current report.
+func (s *Status) ListEdgesWithoutTicketKey(keyID uint32) (names []string, isEveryEdge bool) {
 	var currentCount int
 	for index := range s.Edges {
 		if edge := &s.Edges[index]; HasCurrentReport(edge) {
 			currentCount++
-			if edge.LacksTicketKey(s.TicketKeyID) {
+			if edge.LacksTicketKey(keyID) {
 				names = append(names, edge.Name)
 			}
 		}

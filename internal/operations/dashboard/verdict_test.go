@@ -103,6 +103,17 @@ func TestVerdictNamesNodesWithWrongSecrets(t *testing.T) {
 	s.expectVerdict(t, overview.SeverityCritical, "the ticket key of region-1-steering-3 is missing on region-1-edge-2.")
 }
 
+func TestVerdictNamesARegionThatMissedATicketRotation(t *testing.T) {
+	s := newSimulation(2, 1)
+	s.editSteering = func(nodeName string, status *steering.Status) {
+		status.TicketKeyID, status.Edges[0].TicketKeyIDs = 3, []uint32{3, 1}
+		if strings.HasPrefix(nodeName, "region-2") {
+			status.TicketKeyID, status.Edges[0].TicketKeyIDs = 1, []uint32{1}
+		}
+	}
+	s.expectVerdict(t, overview.SeverityCritical, "is missing on region-2-edge-1.")
+}
+
 func TestVerdictNamesASteeringNodeWithOtherTokenKeys(t *testing.T) {
 	for _, test := range []struct {
 		ids      []auth.TokenKeyID

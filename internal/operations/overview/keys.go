@@ -9,15 +9,21 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
-// assessTicketKeys finds the steering nodes and edges of which one has missed a rotation.
+// assessTicketKeys finds the steering nodes and edges of which one has missed a rotation. A ticket can name an edge of any region.
 func (o *Overview) assessTicketKeys(verdict *Verdict) {
 	var steeringNames, edgeNames []string
+	edgeNamesByKeyID := map[uint32][]string{}
 	for _, node := range o.Nodes {
 		if node.Steering == nil {
 			continue
 		}
-		if names, _ := node.Steering.ListEdgesWithoutTicketKey(); len(names) > 0 {
-			steeringNames, edgeNames = append(steeringNames, node.Name), append(edgeNames, names...)
+		keyID := node.Steering.TicketKeyID
+		if _, isKnown := edgeNamesByKeyID[keyID]; !isKnown {
+			edgeNamesByKeyID[keyID] = o.listEdgesWithoutTicketKey(keyID)
+			edgeNames = append(edgeNames, edgeNamesByKeyID[keyID]...)
+		}
+		if len(edgeNamesByKeyID[keyID]) > 0 {
+			steeringNames = append(steeringNames, node.Name)
 		}
 	}
 	if len(steeringNames) > 0 {
@@ -26,6 +32,16 @@ func (o *Overview) assessTicketKeys(verdict *Verdict) {
 			"Joins fail, because the ticket key of %s is missing on %s. Copy the current ticket.keys to every machine, and run `spillway reload`.",
 			FormatNames(steeringNames), FormatNames(slices.Compact(edgeNames)))
 	}
+}
+
+func (o *Overview) listEdgesWithoutTicketKey(keyID uint32) (names []string) {
+	for _, node := range o.Nodes {
+		if node.Steering != nil {
+			regionNames, _ := node.Steering.ListEdgesWithoutTicketKey(keyID)
+			names = append(names, regionNames...)
+		}
+	}
+	return names
 }
 
 // assessTokenKeys names the steering nodes whose token keys differ from the most common ones. That is critical if a node lacks a key that signs.
