@@ -15,12 +15,14 @@ import (
 var timestampMapLine = regexp.MustCompile(`X-TIMESTAMP-MAP=.*\n`)
 
 // WithHeader returns WebVTT whose cues are later by delay, under the timestamp map of header. A cue from before that map's origin starts there.
-func (t *Text) WithHeader(header []byte, delay time.Duration) *Text {
+// Timestamps wrap after 26.5 hours, so each cue gets the time nearest to expectedTime.
+func (t *Text) WithHeader(header []byte, delay, expectedTime time.Duration) *Text {
 	converted := &Text{Container: t.Container, Header: header}
-	origin := findLocalOrigin(t.Header) + convertToTicks(delay, mpegTSTimeScale)
-	shift := convertTicks(subtractTimestamps(origin, findLocalOrigin(header)), mpegTSTimeScale)
+	origin := convertTicks(findLocalOrigin(header), mpegTSTimeScale)
+	period := convertTicks(timestampModulus, mpegTSTimeScale)
 	for _, cue := range t.Cues {
-		converted.Cues = append(converted.Cues, Cue{cue.Start + delay, cue.End + delay, cue.FormatPayload(cue.Offset - shift), cue.Offset - shift + delay})
+		shift := delay + (origin + expectedTime - cue.Start - delay).Round(period)
+		converted.Cues = append(converted.Cues, Cue{cue.Start + shift, cue.End + shift, cue.FormatPayload(origin - shift), origin})
 	}
 	return converted
 }

@@ -19,6 +19,9 @@ var errEncrypted = errors.New("the channel is encrypted, so it cannot be convert
 
 var errSeparateAudio = errors.New("the selected audio cannot be multiplexed with the video: select another track, or play the channel through `spillway gateway`")
 
+// maxTimestampHole is the largest forward step of MPEG-TS timestamps that ffmpeg does not take for a discontinuity.
+const maxTimestampHole = 10 * time.Second
+
 // recorder writes a stream's media and subtitles.
 type recorder struct {
 	settings *Settings
@@ -31,6 +34,10 @@ type recorder struct {
 	// cueDelay continues the times of the cues across the discontinuities up to lastSegment, as those of the recorded picture continue.
 	cueDelay                  time.Duration
 	firstSegment, lastSegment *client.Segment
+	// recordedDuration is the sum of the segments' durations.
+	recordedDuration time.Duration
+	// hasOwnTimestampMap is false if the cues keep the encoder's times, because those of the video are encrypted.
+	hasOwnTimestampMap bool
 }
 
 func newRecorder(settings *Settings) *recorder {
@@ -67,6 +74,7 @@ func (r *recorder) writePart(part *client.Part) error {
 
 func (r *recorder) writeSegment(segment *client.Segment) error {
 	r.updateCueDelay(segment)
+	r.recordedDuration += segment.Duration
 	if err := r.writeSubtitles(segment.Tracks); err != nil || r.settings.Media == nil || segment.Sequence == r.partSequence {
 		return err
 	}
@@ -107,8 +115,13 @@ func (r *recorder) updateCueDelay(segment *client.Segment) {
 	}
 	before, beforeErr := parseClip(previous)
 	after, afterErr := parseClip(segment)
-	if beforeErr == nil && afterErr == nil {
-		r.cueDelay += before.GetStart() + before.GetDuration() - after.GetStart()
+	if beforeErr != nil || afterErr != nil {
+		return
+	}
+	// MPEG-TS is recorded with the encoder's timestamps, so the time of skipped segments remains a hole in it.
+	step, skippedDuration := after.GetStart()-before.GetStart()-before.GetDuration(), time.Duration(segment.Sequence-previous.Sequence-1)*previous.Duration
+	if r.writer.IsMP4() || step < 0 || step > skippedDuration+maxTimestampHole {
+		r.cueDelay -= step
 	}
 }
 
@@ -123,6 +136,7 @@ func (r *recorder) chooseHeader(text *remux.Text) []byte {
 	}
 	if r.firstSegment != nil {
 		if clip, err := parseClip(r.firstSegment); err == nil {
+			r.hasOwnTimestampMap = true
 			return remux.ReplaceTimestampMap(text.Header, clip.GetStart())
 		}
 	}
@@ -141,7 +155,11 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	text := &remux.Text{Header: track.Data[:track.InitLength]}
 	if track.Container == client.ContainerWebVTT {
 		text = remux.ParseWebVTT(track.Data, 0)
-		text = text.WithHeader(r.chooseHeader(text), r.cueDelay)
+		header, expectedTime := r.chooseHeader(text), r.recordedDuration
+		if !r.hasOwnTimestampMap && len(text.Cues) > 0 {
+			expectedTime = max(expectedTime, text.Cues[0].Start-text.Cues[0].Offset)
+		}
+		text = text.WithHeader(header, r.cueDelay, expectedTime)
 	} else {
 		fragments, err := remux.DelayFMP4Cues(text.Header, track.Data[track.InitLength:], r.cueDelay)
 		if err != nil {

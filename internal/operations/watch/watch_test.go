@@ -165,10 +165,55 @@ func encodeFMP4WebVTT(startMilliseconds ...int) (initSection, fragments string) 
 	return encodeBox("moov" + encodeBox("trak"+encodeBox("mdia"+header+handler))), fragments
 }
 
-func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
+// encodeVideo returns 2 s of MPEG-TS whose first timestamp is startSeconds.
+func encodeVideo(t *testing.T, startSeconds int) []byte {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
 	}
+	arguments := fmt.Sprintf("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -output_ts_offset %d -muxdelay 0 -f mpegts -", startSeconds)
+	return testutil.RequireValue(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output())
+}
+
+func TestSubtitlesFollowTheTimestampsOfTheRecordedVideo(t *testing.T) {
+	const hour = 3600
+	type input struct{ sequence, discontinuity, startSeconds, durationSeconds, expectedSeconds int }
+	formatTiming := func(seconds int) string {
+		return fmt.Sprintf("%02d:%02d:%02d.000 --> %02[1]d:%02[2]d:%02[3]d.500\ngoal\n\n", seconds/hour, seconds/60%60, seconds%60)
+	}
+	for name, inputs := range map[string][]input{
+		"gaps before a discontinuity": {{1, 0, 60, 2, 0}, {4, 1, 66, 2, 6}},
+		"splice to later timestamps":  {{1, 0, 60, 2, 0}, {2, 1, 1000, 2, 2}},
+		"old encoder":                 {{1, 0, 14 * hour, 2, 0}},
+		"long recording":              {{1, 0, hour, 10 * hour, 0}, {2, 0, 11 * hour, 10 * hour, 10 * hour}, {3, 0, 28 * hour, 2, 27 * hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var output strings.Builder
+			recorder := newRecorder(&Settings{Subtitles: &output})
+			for _, c := range inputs {
+				segment := client.Segment{
+					Sequence: uint64(c.sequence), Discontinuity: uint32(c.discontinuity), Duration: time.Duration(c.durationSeconds) * time.Second,
+					Container: client.ContainerMPEGTS, Data: encodeVideo(t, c.startSeconds),
+				}
+				segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n" + formatTiming(c.startSeconds))}}
+				testutil.RequireSuccess(t, recorder.writeSegment(&segment))
+				if expected := formatTiming(c.expectedSeconds); !strings.HasSuffix(output.String(), expected) {
+					t.Fatalf("got %q, expected the suffix %q", &output, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestSubtitlesOfAnOldEncoderKeepTheirTimesBesideEncryptedVideo(t *testing.T) {
+	const cue = "14:00:00.000 --> 14:00:01.000\ngoal"
+	track := client.Track{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n" + cue)}
+	if actual := recordRestart(t, []byte("ciphertext"), track); !strings.Contains(actual, cue) {
+		t.Errorf("got %q, expected the cue %q", actual, cue)
+	}
+}
+
+func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 	checkTimes := func(data []byte) error {
 		const expected = "MPEGTS:5400000\n\n00:00:00.500 --> 00:00:01.000\ngoal\n\n00:00:02.500 --> 00:00:03.000\ngoal\n\n00:00:04.500 --> 00:00:05.000\ngoal\n\n"
 		track := client.Track{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n01:00.500 --> 01:01.000\ngoal")}
@@ -177,8 +222,7 @@ func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 		}
 		return nil
 	}
-	encoder := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -output_ts_offset 60 -muxdelay 0 -f mpegts -")...)
-	video := testutil.RequireValue(encoder.Output())
+	video := encodeVideo(t, 60)
 	testutil.RequireSuccess(t, checkTimes(video))
 	initSection, fragment := encodeFMP4WebVTT(60_000)
 	_, expected := encodeFMP4WebVTT(60_000, 62_000, 64_000)
