@@ -55,8 +55,8 @@ export class HLSSource {
   #boundary;
   /** @type {{name: string, uri: string} | undefined} The selected audio track, while another or none plays in its place. */
   #interruptedAudio;
-  /** @type {MediaPlaylist | undefined} The latest live playlist of a rendition that the engine has read. */
-  #videoTimeline;
+  /** @type {{url: string, timeline: MediaPlaylist} | undefined} The latest live playlist of a rendition that the engine has read. */
+  #videoPlaylist;
   #hasAudioResumed = false;
   /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
@@ -257,13 +257,27 @@ export class HLSSource {
     }
     checkTracks(this.#multivariant, reply.headers?.get("Spillway-Tracks") ?? this.#multivariant);
     if (isRendition) {
-      this.#videoTimeline = parseMediaPlaylist(text, url);
+      this.#videoPlaylist = { url: url.replace(/_HLS_msn=\d+/, ""), timeline: parseMediaPlaylist(text, url) };
       this.#pollInterruptedAudio().catch(() => {}); // The next playlist causes another attempt.
     }
-    if (this.#hasAudioResumed || (url.includes("/audio-") && this.#videoTimeline && isInterrupted(parseMediaPlaylist(text, url), this.#videoTimeline))) {
+    if (this.#hasAudioResumed || (url.includes("/audio-") && (await this.#hasAudioStopped(parseMediaPlaylist(text, url), signal)))) {
       throw new TrackChangeError(`the audio track has ${this.#hasAudioResumed ? "resumed" : "stopped"}`);
     }
     return reply;
+  }
+
+  /**
+   * Confirms an interruption with a new playlist of the video, because the engine's can be older than audioTimeline.
+   * @param {MediaPlaylist} audioTimeline
+   * @param {AbortSignal} signal
+   */
+  async #hasAudioStopped(audioTimeline, signal) {
+    const video = this.#videoPlaylist;
+    if (!video || !isInterrupted(audioTimeline, video.timeline)) {
+      return false;
+    }
+    const { status, body } = await this.#fetchFile(video.url, new Transfer(), signal);
+    return status === 200 && isInterrupted(audioTimeline, parseMediaPlaylist(decodeText(body), video.url));
   }
 
   async #pollInterruptedAudio() {

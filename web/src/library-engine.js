@@ -4,7 +4,7 @@ import { PlaybackError, TrackChangeError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
-import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds } from "./timeline.js";
+import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, measureBufferedGaps, measureOmittedTime } from "./timeline.js";
 import { deriveController } from "./wait.js";
 import { WebVTTExtractor } from "./webvtt-mp4.js";
 
@@ -97,6 +97,11 @@ export class LibraryEngine {
   /** @type {InitPTSFoundData["timestampOffsets"]} The media timestamp at time 0, by discontinuity number. */
   #timestampOffsets = [];
   #lastSkippedSequence = 0;
+  /** @type {LevelDetails["fragments"][number] | undefined} The newest fragment that a playlist has listed. */
+  #newestFragment;
+  /** The media time that the next jump passes beyond its distance on the element's timeline. */
+  #omittedSeconds = 0;
+  #defaultHoleSeconds;
   #nextLimitNoticeTime = 0;
 
   /**
@@ -112,6 +117,7 @@ export class LibraryEngine {
     this.#playback = playback;
     this.#cues = context.cues;
     this.#expectedTime = start.time;
+    this.#defaultHoleSeconds = hls.config.maxBufferHole;
     this.transport = playback.source.transport;
     this.#cues.changeTimeline(start.resumeTime ?? start.time);
     if (start.resumeTime === undefined) {
@@ -165,6 +171,7 @@ export class LibraryEngine {
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#expirePlaylists(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#discardStalePlaylists(details));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#recordOmittedTime(details));
     hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
@@ -173,8 +180,11 @@ export class LibraryEngine {
   }
 
   #limitBuffer() {
-    const { isLive, seeks } = this.#context;
-    this.#hls.config.maxMaxBufferLength = (!isLive && seeks.expectsSeek() ? 1 : FORWARD_BUFFER_SEGMENTS) * this.#start.timeline.targetduration;
+    const { isLive, seeks, video } = this.#context;
+    // hls.js loads only one segment beyond a hole that is longer than maxBufferHole, and counts a shorter one as buffered.
+    const gapSeconds = isLive ? 0 : measureBufferedGaps(video, video.currentTime, (time) => this.#findGapEnd(this.#hls.levels, time));
+    this.#hls.config.maxBufferHole = this.#defaultHoleSeconds + gapSeconds;
+    this.#hls.config.maxMaxBufferLength = (!isLive && seeks.expectsSeek() ? 1 : FORWARD_BUFFER_SEGMENTS) * this.#start.timeline.targetduration + gapSeconds;
   }
 
   /** hls.js goes to this time after an error of its first segment or key, and when the picture has left the playlist. null keeps the position. */
@@ -211,6 +221,21 @@ export class LibraryEngine {
         level.details = undefined;
       }
     }
+  }
+
+  /** @param {LevelDetails} details */
+  #recordOmittedTime({ fragments, endSN, targetduration }) {
+    const previous = this.#newestFragment;
+    if (fragments.length > 0 && endSN > (previous?.sn ?? -1)) {
+      this.#omittedSeconds += previous && this.transport === "hls" ? measureOmittedTime(previous, fragments[0], targetduration) : 0;
+      this.#newestFragment = fragments[fragments.length - 1];
+    }
+  }
+
+  /** @param {number} seconds The distance on the element's timeline. */
+  #reportJump(seconds) {
+    this.#context.reportNotice({ kind: "jump", seconds: seconds + this.#omittedSeconds });
+    this.#omittedSeconds = 0;
   }
 
   /** @param {Fragment} fragment */
@@ -313,7 +338,7 @@ export class LibraryEngine {
 
   /** Reacts to a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */
   #detectSeek() {
-    const { video, isLive, reportNotice, handleRewind } = this.#context;
+    const { video, isLive, handleRewind } = this.#context;
     const [previousTime, seconds] = [this.#expectedTime, video.seeking ? video.currentTime - this.#expectedTime : 0];
     if (!this.#playingFragment) {
       return;
@@ -325,28 +350,37 @@ export class LibraryEngine {
       this.#cues.seekTo(video.currentTime);
     } else if (seconds > HOLE_SECONDS) {
       // hls.js has passed a hole in the buffer, or media that the playlist no longer covers.
-      reportNotice({ kind: "jump", seconds });
+      this.#reportJump(seconds);
     }
   }
 
   /** @param {number} time */
   #jumpTo(time) {
-    const { video, reportNotice } = this.#context;
+    const { video } = this.#context;
     const seconds = Number((time - (video.currentTime || this.#expectedTime)).toFixed(2));
     // hls.js extends the duration after the playlist, and the browser would clamp a seek beyond it.
     if (time <= video.duration && seconds > 0) {
-      reportNotice({ kind: "jump", seconds });
+      this.#reportJump(seconds);
       video.currentTime = this.#expectedTime = time;
     }
   }
 
+  /**
+   * Returns a time just after the gap that all of variants, or the audio, have at time, or 0.
+   * @param {{details?: LevelDetails}[]} variants
+   * @param {number} time
+   */
+  #findGapEnd(variants, time) {
+    const { audioTracks, audioTrack } = this.#hls;
+    return Math.max(...[variants, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), time)));
+  }
+
   /** The element would show a frozen picture for as long as a gap has sound, and would stop at a gap in the sound. */
   #passGap() {
-    const { levels, audioTracks, audioTrack } = this.#hls;
     const time = (this.#context.video.currentTime || this.#expectedTime) + HOLE_SECONDS;
     // hls.js has the other renditions' playlists only once it has given up on a segment.
-    const variants = this.#lastSkippedSequence >= Number(this.#locatePicture().fragment.sn) ? levels : [];
-    const gapEnd = Math.max(...[variants, [audioTracks[audioTrack]]].map((streams) => findGapEnd(streams.flatMap((stream) => stream?.details ?? []), time)));
+    const variants = this.#lastSkippedSequence >= Number(this.#locatePicture().fragment.sn) ? this.#hls.levels : [];
+    const gapEnd = this.#findGapEnd(variants, time);
     if (gapEnd > 0) {
       this.#jumpTo(gapEnd);
     }

@@ -30,6 +30,8 @@ const MIN_USUAL_SECONDS = 2;
 export const FORWARD_BUFFER_SEGMENTS = 3;
 /** A picture within this distance of its target is not corrected. */
 const TOLERANCE_SECONDS = 0.08;
+/** A gap's hole in the buffer differs by up to this much at each end from the playlist's times. */
+const GAP_TOLERANCE_SECONDS = 0.25;
 /** The change of speed grows in this range with the distance, up to 1 s. That restores an empty buffer in 35 s with segments of 2 s. */
 const MIN_SPEED_CORRECTION = 0.04;
 const MAX_SPEED_CORRECTION = 0.1;
@@ -91,7 +93,11 @@ export function findGapEnd(timelines, time) {
  */
 export function isInterrupted({ fragments, edge, live }, videoTimeline) {
   const newest = fragments.filter(({ start, duration }) => start + duration > edge - 1.5 * videoTimeline.targetduration);
-  return live && newest.length > 1 && newest.every(({ gap }) => gap) && !videoTimeline.fragments.slice(-2).some(({ gap }) => gap);
+  if (!live || newest.length < 2 || !newest.every(({ gap }) => gap) || videoTimeline.fragments.slice(-2).some(({ gap }) => gap)) {
+    return false;
+  }
+  // A video playlist that ends before these gaps cannot show whether the video has them too.
+  return !videoTimeline.fragments.slice(-1).some(({ programDateTime, duration }) => Number(programDateTime) + duration * 500 < Number(newest[0].programDateTime));
 }
 
 /**
@@ -169,6 +175,35 @@ export function getBufferedSeconds({ buffered }, time) {
     }
   }
   return 0;
+}
+
+/**
+ * Returns the total duration of the gaps in the buffer from time on, up to its first hole that is no gap.
+ * @param {Pick<HTMLVideoElement, "buffered">} video
+ * @param {number} time
+ * @param {(time: number) => number} getGapEnd As findGapEnd.
+ */
+export function measureBufferedGaps({ buffered }, time, getGapEnd) {
+  let gapSeconds = 0;
+  for (let index = 0; index + 1 < buffered.length; index++) {
+    const [holeStart, holeEnd] = [buffered.end(index), buffered.start(index + 1)];
+    if (buffered.start(index) <= time && time < holeStart && getGapEnd(holeStart + GAP_TOLERANCE_SECONDS) > holeEnd - GAP_TOLERANCE_SECONDS) {
+      [gapSeconds, time] = [gapSeconds + holeEnd - holeStart, holeEnd];
+    }
+  }
+  return gapSeconds;
+}
+
+/**
+ * Returns the media time between two fragments that their timeline lacks. hls.js does not align playlists that are over a minute apart.
+ * @param {Timeline["fragments"][number]} earlier
+ * @param {Timeline["fragments"][number]} later
+ * @param {number} targetSeconds
+ */
+export function measureOmittedTime(earlier, later, targetSeconds) {
+  // The dates also count the time in which no encoder ran, and the target duration is only a bound.
+  const seconds = Math.min((Number(later.programDateTime) - Number(earlier.programDateTime)) / 1000, (later.sn - earlier.sn) * targetSeconds) - (later.start - earlier.start);
+  return later.sn > earlier.sn + 1 && seconds > targetSeconds ? seconds : 0;
 }
 
 /** The longest replay window of a default deployment. */

@@ -57,7 +57,7 @@ export function createLibraryEnvironment(t) {
     const timeline = parseMediaPlaylist(text, url);
     const listTags = (sn) => (new RegExp(`#(EXT-X-CUE.*)\n.*\n${sn}\\.ts`).exec(text)?.slice(1) ?? []).map((name) => [name]);
     const offset = 2 * (timeline.fragments[0].sn - (hls.firstSequence ??= timeline.fragments[0].sn));
-    const fragments = timeline.fragments.map(({ sn, start, duration }) => ({ sn, duration, start: start + offset, end: start + offset + duration, tagList: listTags(sn) }));
+    const fragments = timeline.fragments.map(({ sn, start, duration, programDateTime }) => ({ sn, duration, programDateTime, start: start + offset, end: start + offset + duration, tagList: listTags(sn) }));
     hls.latestLevelDetails = { ...timeline, fragments, edge: timeline.edge + offset, fragmentStart: offset, startSN: fragments[0].sn, endSN: fragments.at(-1).sn };
     hls.emit(Hls.Events.LEVEL_UPDATED, "", { details: hls.latestLevelDetails });
     return hls.latestLevelDetails;

@@ -174,3 +174,37 @@ test("a gap of 1 ms is no skip", async (t) => {
   await clock.tickAsync(1);
   assert.deepEqual(events.notice.filter(({ kind }) => kind === "skip"), [{ kind: "skip", first: 102, last: 102 }]);
 });
+
+test("a replay's buffer continues across a gap, but not across other holes", async (t) => {
+  const { video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  startPlayer({ replaySeconds: 40 });
+  const { hls, sequence } = await waitForEngine();
+  const [details, defaultSeconds] = [hls.latestLevelDetails, hls.config.maxBufferHole];
+  const missing = details.fragments.find(({ sn }) => sn === sequence + 2);
+  Object.defineProperty(hls, "levels", { value: [{ details }] });
+  video.buffered = { length: 2, start: (index) => [0, missing.end][index], end: (index) => [missing.start, missing.end + 2][index] };
+  await clock.tickAsync(200);
+  assert.equal(hls.config.maxBufferHole, defaultSeconds);
+  missing.gap = true;
+  await clock.tickAsync(200);
+  assert.ok(hls.config.maxBufferHole > missing.duration);
+  assert.equal(hls.config.maxMaxBufferLength, 6 + missing.duration);
+  await clock.tickAsync(7000);
+  assert.equal(hls.config.maxBufferHole, defaultSeconds);
+});
+
+test("a jump includes the time that hls.js omits between two distant playlists", async (t) => {
+  const { deployment, video, clock, startPlayer, waitForEngine, loadPlaylist, listJumps } = createLibraryEnvironment(t);
+  deployment.getTags = (sequence) => `#EXT-X-PROGRAM-DATE-TIME:${new Date(2000 * sequence).toISOString()}\n`;
+  startPlayer();
+  const { hls } = await waitForEngine();
+  await clock.tickAsync(200);
+  Object.assign(video, { paused: true, duration: Infinity });
+  await clock.tickAsync(120_000);
+  // The next playlist begins 100 s too early.
+  hls.firstSequence += 50;
+  await loadPlaylist(hls);
+  video.paused = false;
+  await clock.tickAsync(200);
+  assert.deepEqual(listJumps().map((seconds) => Math.round(seconds / 10)), [12]);
+});

@@ -208,3 +208,12 @@ test("a save just after a blocking reload has timed out is seen without a backof
   await waitForResult(reload);
   assert.ok(performance.now() - saveTime < 200, `it took ${performance.now() - saveTime} ms`);
 });
+
+test("gaps of all tracks are no stopped audio, even if the audio's playlist lists them first", async (t) => {
+  const { deployment, clock, readFile, source, signal, waitForResult } = await openSource(t);
+  const lastSequence = deployment.getNewestSequence();
+  deployment.getTags = (sequence) => (sequence > lastSequence ? "#EXT-X-GAP\n" : "");
+  await waitForResult(readFile("live.m3u8"));
+  await clock.tickAsync(8000);
+  assert.equal((await waitForResult(source.readFile("https://e1/hls/first/audio-00000001/live.m3u8", new Transfer(), signal))).status, 200);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findTrack, parseMediaPlaylist } from "../src/playlist.js";
-import { chooseLiveStart, chooseSpeed, convertTime, findGapEnd, findPlayableStart, getLiveTarget, locatePosition } from "../src/timeline.js";
+import { chooseLiveStart, chooseSpeed, convertTime, findGapEnd, findPlayableStart, getLiveTarget, isInterrupted, locatePosition } from "../src/timeline.js";
 import { createRandom } from "./environment.js";
 
 /** A negative duration is that of a gap. */
@@ -84,4 +84,10 @@ test("a target duration far above the usual segment does not enlarge the lag", (
     return (timeline.edge - getLiveTarget(timeline, 0, { currentTime: timeline.edge }).time).toFixed(1);
   };
   assert.deepEqual([[2, 1.4, 2.9, 2, 1.9, 2], [4, 2, 2, 1.8, 2, 2], [4, 4, 0.2, 4, 4, 4]].map(measurePeakLag), ["5.2", "6.0", "10.4"]);
+});
+
+test("audio gaps that are newer than the video's playlist are no interruption", () => {
+  const addDates = (timeline) => ({ ...timeline, fragments: timeline.fragments.map(({ start, duration, gap }) => ({ start, duration, gap, programDateTime: 1000 * start })) });
+  const audioTimeline = addDates(createTimeline(1, [2, 2, -2, -2]));
+  assert.deepEqual([[2, 2], [2, 2, 2]].map((durations) => isInterrupted(audioTimeline, addDates(createTimeline(1, durations)))), [false, true]);
 });
