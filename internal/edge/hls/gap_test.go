@@ -1,9 +1,11 @@
 package hls
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -75,6 +77,22 @@ func TestScriptPlayerOnTheCDNGetsALowerRenditionInPlaceOfAGap(t *testing.T) {
 			if appendEntry(source, media.ContainerMPEGTS, 0); index == 1 {
 				source.AddLateSegment(gap, 2, []byte("late"))
 			}
+		}
+	})
+}
+
+func TestEndedPlaylistOfAScriptPlayerEndsWithMedia(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		appendEntry(source, media.ContainerMPEGTS, 0, 0, 1, 2)
+		gap := appendEntry(source, media.ContainerMPEGTS, 0, 0, 1, 2)
+		end := media.Entry{Channel: testChannel, Duration: time.Millisecond, TargetDuration: gap.TargetDuration, Renditions: slices.Clone(gap.Renditions)}
+		end.IsEnd = true
+		source.Append(end)
+		edge := startTestEdge(t, source, ampleCapacity)
+		for _, target := range []string{"0/live.m3u8", "0/replay.m3u8"} {
+			expectListing(t, edge.getText(edge.issueTicket(), target), "MEDIA-SEQUENCE:1 1.ts ENDLIST")
+			expectListing(t, edge.getText(edge.issueTicket(), target, ffmpegFields...), "MEDIA-SEQUENCE:1 1.ts GAP 2.ts GAP 3.ts ENDLIST")
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (p *MediaPlaylist) Render() []byte {
 	text := p.appendDateRanges(p.renderHeader())
 	var keys hlstag.KeyState
 	var tags string
-	var followsMedia bool
+	followsMedia, finalGapIndex := false, p.findFinalGapIndex()
 	discontinuity, mappedURI, listedLength := p.Entries[0].Discontinuity, "", len(text)
 	for entryIndex, entry := range p.Entries {
 		if !p.listsEntry(entryIndex) {
@@ -110,16 +110,24 @@ func (p *MediaPlaylist) Render() []byte {
 			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+name)
 			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
 			fileIndex++
-			if tags = ""; !isGap || !p.defersGap(followsMedia) {
+			if tags = ""; !isGap || !p.defersGap(followsMedia) && entryIndex < finalGapIndex {
 				listedLength = len(text)
 			}
 			followsMedia = !isGap
 		}
 	}
-	if p.hasEnded || p.Entries[len(p.Entries)-1].IsEnd {
-		return append(text, "#EXT-X-ENDLIST\n"...)
+	return p.finishText(text, listedLength)
+}
+
+// finishText removes the deferred gaps, which follow listedLength, and appends the end of the stream.
+func (p *MediaPlaylist) finishText(text []byte, listedLength int) []byte {
+	if !p.hasEnded && !p.Entries[len(p.Entries)-1].IsEnd {
+		return text[:listedLength]
 	}
-	return text[:listedLength]
+	if p.DefersFirstGap {
+		text = text[:listedLength]
+	}
+	return append(text, "#EXT-X-ENDLIST\n"...)
 }
 
 func (p *MediaPlaylist) getPreviousEntry(index int) *media.Entry {

@@ -32,6 +32,15 @@ func ClipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry 
 	return entries
 }
 
+// findFinalGapIndex returns the index of the first entry that ClipTrailingGaps has withheld until the end of the stream, or len(p.Entries).
+// Its gaps stay unlisted, because hls.js and Shaka Player do not end at a gap.
+func (p *MediaPlaylist) findFinalGapIndex() int {
+	if lastIndex := len(p.Entries) - 1; p.DefersFirstGap && p.Entries[lastIndex].IsEnd {
+		return len(ClipTrailingGaps(p.Entries[:lastIndex], p.Kind))
+	}
+	return len(p.Entries)
+}
+
 // defersGap reports whether a gap is omitted while it is the last file. followsMedia is set if the previous file is no gap.
 func (p *MediaPlaylist) defersGap(followsMedia bool) bool {
 	return p.DefersGaps || p.DefersFirstGap && followsMedia && p.Kind == LivePlaylist
