@@ -105,6 +105,7 @@ func (q *channelQueue) loadKnownStatus() {
 	if q.known.Validate() != nil {
 		q.known = knownState{}
 	}
+	q.loadTime, q.loadedSourceTime = time.Now(), q.known.SourceTime
 	// The source can keep an index for SubmitLate through a restart.
 	q.lastIndex, q.savedIndex, q.savedNumbering = q.known.RemovedIndex, q.known.SavedIndex, q.known.Numbering
 }

@@ -27,3 +27,25 @@ func TestOlderCopyOfTheSpoolAddsNoGapsForSavedTime(t *testing.T) {
 		origin.requireLabels("a0 a1 a2 gap a4")
 	})
 }
+
+func TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+			a.submitLabels("a0")
+			directory := origin.TempDir()
+			testutil.RequireSuccess(origin, os.CopyFS(directory, os.DirFS(a.options.SpoolDirectory)))
+			age, expected := segmentDuration, "a0 a1 a3"
+			if isCopy {
+				a.submitLabels("a1", "a2")
+				age, expected = 2*segmentDuration, "a0 a1 a2 a3"
+			}
+			a.stop()
+			// Without the copy, a1 has arrived in one burst with a0.
+			restarted, waiting := origin.startPublisher(directory, 0), newLiveSubmission("a1")
+			waiting.HoldDuration, waiting.ResumesSource = age, true
+			testutil.RequireValue(restarted.Submit(origin.Context(), waiting))
+			restarted.submitLabels("a3")
+			origin.requireLabels(expected)
+		})
+	}
+}

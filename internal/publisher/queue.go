@@ -77,6 +77,8 @@ type channelQueue struct {
 	refusalDelay time.Duration
 	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
 	known knownState
+	// loadedSourceTime is that of the newest record that the spool knew of at loadTime.
+	loadTime, loadedSourceTime time.Time
 	// hasTimedRecord is false until this process's first submission.
 	hasTimedRecord bool
 	// acknowledgedIndex is the highest index that known includes, even while its record is still queued.
@@ -124,6 +126,7 @@ func (p *Publisher) loadChannel(name string) error {
 	for _, stored := range records {
 		p.spoolLength += stored.fileLength
 		queue.enqueueRecord(stored)
+		queue.loadedSourceTime = selectLatest(queue.loadedSourceTime, stored.SourceTime)
 	}
 	queue.firstNewIndex = queue.lastIndex + 1
 	for _, serial := range damagedSerials {
@@ -164,6 +167,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 		return nil
 	}
 	stored.Index = q.lastIndex + q.damagedCount + 1
+	stored.isRestored = stored.Entry.HoldDuration > 0 && stored.SubmitTime.Before(q.loadTime)
 	q.timeRecord(stored)
 	// The source has restarted with this process.
 	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended

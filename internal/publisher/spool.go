@@ -69,6 +69,8 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
+	// isRestored means that an earlier process has received the segments, and this one has submitted them.
+	isRestored bool
 	// yieldsLease marks an end or a gap in place of which a standby may have segments.
 	yieldsLease bool
 	// maySkipTime is set when the record is queued, and isSkipPermitted once it need not wait for another publisher.

@@ -93,6 +93,10 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 		return nil
 	}
 	q.clearNumbering()
+	if isLeaseOwned && q.isSavedSinceCopy(oldest, lease) {
+		q.discardRecord(oldest, "this publisher has saved the segment since this copy of its spool was made")
+		return nil
+	}
 	if isLeaseOwned && isGapForSavedTime(oldest, lease) {
 		q.discardRecord(oldest, "this publisher has saved the time of the gap")
 		return nil
@@ -142,6 +146,12 @@ func isGapForSavedTime(stored *record, lease *upload.Lease) bool {
 	entry := &stored.Entry
 	return entry.HoldDuration > 0 && !entry.IsEnd && !entry.IsLate && !hasSegments(entry) &&
 		stored.SubmitTime.Add(-entry.Duration/2).UnixNano() <= lease.SourceUnixNanos
+}
+
+// isSavedSinceCopy reports whether the spool is an older copy, and stored is a segment that was waiting in it, from before the channel's end.
+func (q *channelQueue) isSavedSinceCopy(stored *record, lease *upload.Lease) bool {
+	isOlderCopy := !q.loadedSourceTime.IsZero() && q.loadedSourceTime.UnixNano() < lease.SourceUnixNanos
+	return isOlderCopy && stored.isRestored && stored.SubmitTime.Add(-stored.Entry.Duration/2).UnixNano() <= lease.SourceUnixNanos
 }
 
 // hasExpired reports whether the origin has refused oldest although its publisher, which owns reply.Lease, had saved it.

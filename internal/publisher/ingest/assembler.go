@@ -33,6 +33,8 @@ type assembler struct {
 	minPartCount int
 	fileGaps     []*fileGaps
 	savedEntries []savedEntry
+	// encoderStartTime is after the creation of every slot of an earlier encoder.
+	encoderStartTime time.Time
 	// encodeCheckpoint returns the progress up to the newest output.
 	encodeCheckpoint func() json.RawMessage
 	// isRestorable is nil before a shutdown. It reports whether the next process will find an upload.
@@ -72,6 +74,9 @@ func newAssembler(channel string, catalog *catalog, minTargetDuration, rendition
 func (a *assembler) beginEncoder() {
 	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount, a.lastSlot = nil, false, 0, nil
 	a.target.reset()
+	if count := len(a.aligner.slots); count > 0 {
+		a.savedEntries, a.encoderStartTime = nil, a.aligner.slots[count-1].creationTime.Add(time.Nanosecond)
+	}
 	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
 	for _, queue := range a.textQueues {
 		queue.gaps, queue.missedSequences = nil, nil

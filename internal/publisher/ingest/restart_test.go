@@ -256,3 +256,18 @@ func TestEncoderThatStartsInADowntimeGetsNoEarlierInitSection(t *testing.T) {
 		})
 	}
 }
+
+func TestSavedGapsTakeNoFilesOfTheNextEncoder(t *testing.T) {
+	for _, restartOffsets := range [][]time.Duration{{156 * tick}, {120 * tick, 156 * tick}} {
+		runScheduled(t, restartOffsets, func(t *testing.T, source *encoder) {
+			uploads := slices.DeleteFunc(scheduleBroadcast(t, cutPeriod("p", 0, 112), testTrack{name: "v"}), func(next timedUpload) bool { return next.path == "v/4.seg" })
+			for _, offset := range restartOffsets {
+				uploads = append(uploads, timedUpload{offset: offset, path: "restart"})
+			}
+			source.pushUploads(uploads, testTrack{name: "v", delay: 120 * tick}.scheduleUploads(t, cutPeriod("q", 0, 96)))
+			if labels, expected := strings.ReplaceAll(source.formatLabels("v"), "|", ""), "p0 p1 p2 p3 - p5 p6 q0 q1 q2 q3 q4 q5"; labels != expected {
+				t.Errorf("track v is %q, expected %q", labels, expected)
+			}
+		})
+	}
+}

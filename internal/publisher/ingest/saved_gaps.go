@@ -49,9 +49,19 @@ func (a *assembler) listSavedEntries(now time.Time) []savedEntry {
 			gaps[audio.slot] = append(gaps[audio.slot], &savedGap{audio.path, segmentIndex, audio.firstSequence, audio.track.Files, nil})
 		}
 	}
-	entries := slices.Clone(a.savedEntries)
+	var entries []savedEntry
+	for _, entry := range a.savedEntries {
+		// continueProgress forgets a playlist that has begun anew.
+		entry.Gaps = slices.DeleteFunc(slices.Clone(entry.Gaps), func(gap *savedGap) bool { return a.catalog.savedProgress[gap.Track].Time.IsZero() })
+		entries = append(entries, entry)
+	}
 	for submitted := range gaps {
-		if submitted.submission.isSpooled {
+		// The next process matches files by path and number, which another encoder process uses again.
+		gaps[submitted] = slices.DeleteFunc(gaps[submitted], func(gap *savedGap) bool {
+			clock := a.catalog.clocks[gap.Track]
+			return clock != nil && clock.isRestart && submitted.creationTime.Before(clock.beginTime)
+		})
+		if submitted.submission.isSpooled && !submitted.creationTime.Before(a.encoderStartTime) {
 			entries = append(entries, savedEntry{submitted.submission.index, submitted.submission.header, submitted.start, submitted.creationTime, gaps[submitted]})
 		}
 	}
