@@ -59,7 +59,7 @@ func (r *Replica) GetStatus() Status {
 		IsDiskFull:          r.isDiskFull,
 		PendingSyncDuration: time.Duration(r.getPendingSyncTicks()) * TickInterval,
 		LogID:               r.log.committed.LogID,
-		SuspendedID:         r.getIgnoredID(),
+		SuspendedID:         r.getReportedSuspendedID(),
 		AbandonedID:         r.suspension.abandonedID,
 		FileCount:           r.files.presentCount,
 		MissingFileCount:    r.files.missingCount,

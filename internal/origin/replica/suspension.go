@@ -54,6 +54,14 @@ func (r *Replica) getIgnoredID() uint64 {
 	return r.log.committed.SuspendedID
 }
 
+// getReportedSuspendedID omits a peer whose suspension is not committed, because a replica that restarts still needs its answer.
+func (r *Replica) getReportedSuspendedID() uint64 {
+	if id := r.getIgnoredID(); id == r.config.ID || id == r.suspension.abandonedID || id == r.log.committed.SuspendedID {
+		return id
+	}
+	return 0
+}
+
 // isIgnoredBySuspension reports whether a message would let a suspended replica count or lead.
 func (r *Replica) isIgnoredBySuspension(sender *peer, messageType raftpb.MessageType) bool {
 	if messageType == raftpb.MsgTimeoutNow {

@@ -180,3 +180,19 @@ func TestRecoverWithoutEndsEveryWait(t *testing.T) {
 		})
 	}
 }
+
+func TestReportedSuspensionPermitsARestart(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	a.saveSequence(1)
+	c.crashProcess()
+	s.runFor(replica.SuspensionDelay - time.Second)
+	for range 100_000 {
+		if a.process.replica.GetStatus().SuspendedID == c.id && b.process.replica.GetStatus().SuspendedID == c.id {
+			break
+		}
+		s.runFor(50 * time.Microsecond)
+	}
+	a.crashProcess()
+	a.startProcess()
+	s.requireWithin(time.Minute, "the restarted replica is ready", a.isReady)
+}
