@@ -198,6 +198,7 @@ func TestJumpOfAFrozenPageCountsByItsDistance(t *testing.T) {
 func TestPlayheadPassesThroughGaps(t *testing.T) {
 	// Sequence numbers 5 to 9 are gaps.
 	addGaps := func(run *record.Record) {
+		addFault(run, record.RolePublisher, "publisher-1")
 		for index := 5; index < 10; index++ {
 			run.Uploads[index].Renditions[0].Length = 0
 			event := &run.Sessions[0].Events[index]

@@ -70,7 +70,7 @@ func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return
 	}
-	gaps := slices.DeleteFunc(listEvents(session, record.EventSkip), func(skip record.Event) bool { return skip.Detail != record.SkipGap })
+	gaps := slices.DeleteFunc(listEvents(session, record.EventSkip, record.EventSkipNotice), func(skip record.Event) bool { return skip.Detail != record.SkipGap })
 	events := slices.Concat(gaps, listPlayedMedia(session), listEvents(session, record.EventJump))
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
 	acknowledgements := c.timeline.acknowledgementsByChannel[session.Channel]
