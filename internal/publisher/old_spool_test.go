@@ -44,6 +44,11 @@ func TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment(t *testing.T) {
 			restarted, waiting := origin.startPublisher(directory, 0), newLiveSubmission("a1")
 			waiting.HoldDuration, waiting.ResumesSource = age, true
 			testutil.RequireValue(restarted.Submit(origin.Context(), waiting))
+			if gap := newLiveSubmission(""); isCopy {
+				// Ingest's state is as old, so it submits a gap for a2.
+				gap.HoldDuration = segmentDuration
+				testutil.RequireValue(restarted.Submit(origin.Context(), gap))
+			}
 			restarted.submitLabels("a3")
 			origin.requireLabels(expected)
 		})
