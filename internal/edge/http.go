@@ -57,7 +57,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	}
 	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router}
 	s.peers.Store(newPeerNodes(env.GetConfig(), env.Name))
-	env.OnReload(func(deployment *config.Config) { s.peers.Store(newPeerNodes(deployment, env.Name)) })
+	env.OnReload(func(deployment *config.Config) { s.replacePeers(newPeerNodes(deployment, env.Name)) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{
 		Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress,
 		GetCapacity: func() float64 { return float64(env.GetNode().Capacity) },

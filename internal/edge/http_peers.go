@@ -30,7 +30,9 @@ const (
 
 // peerNodes holds the nodes that an edge calls in order to move HLS viewers.
 type peerNodes struct {
-	own config.Node
+	// formerIDs holds the edges that an earlier configuration of this process has listed.
+	formerIDs map[wire.EdgeID]bool
+	own       config.Node
 	// edges has one random order, which keeps the number of edges that this one polls small.
 	edges, steering []config.Node
 	edgesByID       map[wire.EdgeID]config.Node
@@ -70,6 +72,19 @@ func (n *peerNodes) selectByRegion(nodes []config.Node, edge wire.EdgeID, count 
 		}
 	}
 	return inside, outside
+}
+
+// replacePeers applies the nodes of a reloaded configuration.
+func (s *httpsService) replacePeers(nodes *peerNodes) {
+	previous := s.peers.Load()
+	nodes.formerIDs = map[wire.EdgeID]bool{}
+	for id := range previous.formerIDs {
+		nodes.formerIDs[id] = true
+	}
+	for id := range previous.edgesByID {
+		nodes.formerIDs[id] = true
+	}
+	s.peers.Store(nodes)
 }
 
 func (s *httpsService) GetViewerAddress(id wire.EdgeID) string {

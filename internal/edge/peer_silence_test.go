@@ -57,3 +57,17 @@ func TestSilenceOfAPeerNeedsAWorkingLink(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovedEdgeIsLeavingAndAnUnknownOneWorks(t *testing.T) {
+	const removedID, unknownID = wire.EdgeID(1), wire.EdgeID(2)
+	var service httpsService
+	service.peers.Store(&peerNodes{edgesByID: map[wire.EdgeID]config.Node{removedID: {}}})
+	for reloadCount := 1; reloadCount <= 2; reloadCount++ {
+		service.replacePeers(&peerNodes{})
+		for id, expected := range map[wire.EdgeID]wire.JoinReason{removedID: wire.ReasonLeave, unknownID: wire.ReasonJoin} {
+			if status, err := service.FetchStatus(t.Context(), id); err != nil || status.Reason != expected {
+				t.Errorf("after %d reloads, edge %d has the reason %v and the error %v, expected %v", reloadCount, id, status.Reason, err, expected)
+			}
+		}
+	}
+}
