@@ -12,4 +12,5 @@
   `bench` measured the same stall ratio as without the hold (0.439 and 0.441), and its generator used 230 MiB in place of 111.
 - **Remaining:** The CDN cannot hold a shared playlist (`hls_js_repeats_last_segment_on_cdn`). By its source, hls.js can also repeat the segment when a hold expires, but an outage of 35 s had no repeat (10 before).
   A last segment of about half the target duration makes the two players look alike.
+- **Rejected for the CDN,** from the player's source: a longer `EXTINF`, which it replaces by the timestamps; and withholding the last audio file, which would leave the guide's settings at most 1 s of buffer.
 - **Test:** `TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream`.

@@ -10,4 +10,4 @@
 
 **Cost.** Playlists of the start pathway and of replays still have the gap, as has a rendition without a lower one of the same codecs.
 
-**Tests.** `TestScriptPlayerGetsALowerRenditionInPlaceOfAGap`, `TestScriptPlayerOnTheCDNGetsALowerRenditionInPlaceOfAGap`.
+**Tests.** `TestScriptPlayerGetsALowerRenditionInPlaceOfAGap`, `TestScriptPlayerOnTheCDNGetsALowerRenditionInPlaceOfAGap`. `default_hls_js_avoids_rendition_after_listed_gap` plays a replay, and is expected to fail.

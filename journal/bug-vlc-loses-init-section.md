@@ -8,6 +8,6 @@
 
 **Fix.** VLC's playlists list the first segment after a discontinuity as the whole saved segment, which begins with the initialization section. On the CDN it has its own live playlist for that.
 
-**Cost.** Encrypted channels, replays on the CDN and the gateway do not have it.
+**Cost.** Encrypted channels and replays on the CDN do not have it.
 
 **Tests.** `TestVLCGetsTheInitSectionInTheFirstSegmentAfterADiscontinuity`, `TestVLCAndGStreamerPlayThroughAnEncoderRestartInFMP4`.
