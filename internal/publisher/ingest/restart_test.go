@@ -271,3 +271,18 @@ func TestSavedGapsTakeNoFilesOfTheNextEncoder(t *testing.T) {
 		})
 	}
 }
+
+func TestCrashBetweenEncryptedRenditionsLosesNoRetriedFile(t *testing.T) {
+	const crashOffset, startOffset = 64*tick + tick/2, 232 * tick
+	runScheduled(t, "21 s", func(t *testing.T, source *encoder) {
+		low, high := testTrack{name: "low", isEncrypted: true}, testTrack{name: "high", isEncrypted: true, delay: 2 * tick}
+		segments := cutPeriod("p", 0, 320)
+		source.pushUploads([]timedUpload{{0, "master.m3u8", formatMultivariant(low, high)}, {offset: crashOffset, path: "pause"}, {offset: startOffset, path: "crash"}},
+			addRetriedOutage(low.scheduleUploads(t, segments), crashOffset, startOffset), addRetriedOutage(high.scheduleUploads(t, segments), crashOffset, startOffset+2*tick))
+		for _, track := range []string{"low", "high"} {
+			if labels, expected := source.formatLabels(track), "- p11 p12 p13 p14 p15 p16 p17 p18 p19"; !strings.HasSuffix(labels, expected) {
+				t.Errorf("track %s is %q, expected the suffix %q", track, labels, expected)
+			}
+		}
+	})
+}

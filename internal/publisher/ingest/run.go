@@ -31,6 +31,8 @@ type run struct {
 	// continuityCount is the number of consecutive segments that continued counters. Some encoders restart them in each.
 	continuityCount           int
 	creationTime, arrivalTime time.Time
+	// restoredTime is when an earlier process has received the last segment, or zero.
+	restoredTime time.Time
 	// initSection is kept from the first segment, because another encoder can overwrite the file at initPath.
 	initPath, initKeys string
 	initSection        []byte
@@ -94,6 +96,7 @@ func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Ad
 
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
+	r.restoredTime = segment.listing.restoredTime
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection
 	r.initKeys, r.beginsPlaylist, r.clock, r.sender = segment.listing.initKeys, segment.listing.beginsPlaylist, segment.clock, segment.sender
 	r.originTime = cmp.Or(segment.dueTime, now).Add(-segment.listing.start - segment.listing.duration)

@@ -270,7 +270,7 @@ func (s *switcher) belongsOnAir(now time.Time, segment *parsedSegment, source *r
 		return s.isNewAudio(now, part, source, current) || s.resumesAudio(now, segment, current)
 	case source == nil && current != nil && part.start >= current.end-keyframeTolerance:
 		// An outage of this track explains a jump up to the elapsed time.
-		return part.getEnd()-current.end <= now.Sub(current.arrivalTime)+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
+		return part.getEnd()-current.end <= now.Sub(cmp.Or(current.restoredTime, current.arrivalTime))+s.getTimeout()-timeline.targetDuration || timeline.findSlot(part) != nil
 	case current != nil && segment.listing.beginsPlaylist && segment.clock != current.clock && segment.listing.sequence < current.sequence:
 		// A restarted encoder repeats the timestamps of the previous process's gaps.
 		return false
