@@ -4,7 +4,8 @@
 - **Symptom.** An edge without spare CPU time closed the connection of a viewer that had lost its slot, with no response.
 - **Cause.** The request was aborted like a new connection, although its handshake was already paid for.
 - **Fix.** It gets the usual refusal with `Retry-After`, and the connection is then closed.
-- **New connections** were all closed, however few came, also those of admitted players. A full edge now accepts 30 per second for each core that it can get.
-- **Open.** Further ones are still closed without an answer, because an answer costs the TLS handshake that the node has no time for.
-- **Cost.** One short response for each such connection, and up to about 3% of the CPU time for the handshakes; neither was measured.
-- **Tests.** `TestOverloadedEdgeAnswersAConnectedViewerWithoutASlot`, `TestClosedGateAdmitsCallersWithinItsRate`, and `TestShedViewerGetsRetryAfter`, which is expected to fail.
+- **Open.** A new connection is still closed without an answer, because an answer costs the TLS handshake that the node has no time for.
+- **Attempt.** A full edge accepted 30 connections per second for each core that it could get. In `bench peer overload --roles edge --factors 3 --throttles stop --scale 0.4` on three cores,
+  its useful work was 0.59 to 0.95 (four runs, mean 0.76), against 0.77 to 1.92 without that (eight runs, mean 1.39). The cause of that loss was not traced, and the change was undone.
+- **Cost.** One short response for each such connection, not measured.
+- **Tests.** `TestOverloadedEdgeAnswersAConnectedViewerWithoutASlot`, and `TestShedViewerGetsRetryAfter`, which is expected to fail.

@@ -19,10 +19,6 @@ import (
 // sweepInterval is the period of the work that need not follow every observation.
 const sweepInterval = time.Second
 
-// handshakesPerCoreSecond is the rate at which a full edge still accepts connections, so that it can answer with Retry-After,
-// or serve an admitted player that has reconnected. At up to 1 ms each, they take 3% of the CPU time.
-const handshakesPerCoreSecond = 30
-
 // supervisor sets the edge's limits from what its uplink and its CPU carry.
 type supervisor struct {
 	*server
@@ -142,7 +138,6 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
 	isBusy := sample.SaturatedTime > 0 || s.processor.GetUtilization() > admission.TargetUtilization
 	isFull := isBusy && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers
-	s.env.ViewerGate.SetClosedRate(handshakesPerCoreSecond * s.processor.GetAvailableCores())
 	if wasFull := s.env.ViewerGate.IsClosed.Swap(isFull); isFull && !wasFull {
 		s.requestReport()
 	}

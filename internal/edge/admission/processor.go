@@ -152,9 +152,6 @@ func (e *ProcessorEstimator) addSample(newest ProcessorSample) (sum ProcessorSam
 // GetUtilization returns the busy fraction of the available cores, or of the busiest worker if that is higher.
 func (e *ProcessorEstimator) GetUtilization() float64 { return min(e.utilization, 1) }
 
-// GetAvailableCores returns the CPU time per second that the process can get.
-func (e *ProcessorEstimator) GetAvailableCores() float64 { return e.availableCores }
-
 // IsBehind reports whether work has recently queued for the CPU, and shedding viewers
 // would end that. Those of an edge with almost no CPU time must leave by themselves.
 func (e *ProcessorEstimator) IsBehind() bool {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -39,10 +37,9 @@ func (m *QueueMonitor) HasStandingQueue(now, arrivalTime time.Time) bool {
 
 // Gate gives new work a lower priority than all other goroutines. The zero value is ready, and it is safe for concurrent use.
 type Gate struct {
-	// IsClosed makes Admit refuse everything beyond the rate of SetClosedRate.
-	IsClosed      atomic.Bool
-	RefusalCount  atomic.Uint64
-	closedLimiter rate.Limiter
+	// IsClosed makes Admit refuse everything.
+	IsClosed     atomic.Bool
+	RefusalCount atomic.Uint64
 
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
@@ -50,16 +47,10 @@ type Gate struct {
 	yielder Yielder
 }
 
-// SetClosedRate sets how many callers per second may still queue while IsClosed is set. It is 0 at first.
-func (g *Gate) SetClosedRate(callersPerSecond float64) {
-	g.closedLimiter.SetLimit(rate.Limit(callersPerSecond))
-	g.closedLimiter.SetBurst(1 + int(callersPerSecond))
-}
-
 // Admit returns true for one caller in each round of the runnable goroutines. While
 // the queue stands, it returns false for those that have waited too long since arrivalTime.
 func (g *Gate) Admit(arrivalTime time.Time) bool {
-	if !g.IsClosed.Load() || g.closedLimiter.Allow() {
+	if !g.IsClosed.Load() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		if !g.monitor.HasStandingQueue(time.Now(), arrivalTime) {

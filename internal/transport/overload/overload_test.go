@@ -23,25 +23,6 @@ func TestOnlyAStandingQueueIsRefused(t *testing.T) {
 	}
 }
 
-func TestClosedGateAdmitsCallersWithinItsRate(t *testing.T) {
-	var gate Gate
-	gate.IsClosed.Store(true)
-	const closedRate = 100
-	startTime, admittedCount := time.Now(), 0
-	gate.SetClosedRate(closedRate)
-	testutil.WaitUntil(t, "the closed gate admits 3 callers", func() bool {
-		for range 1000 {
-			if gate.Admit(time.Now()) {
-				admittedCount++
-			}
-		}
-		return admittedCount >= 3
-	})
-	if limit := 1 + closedRate*(1+time.Since(startTime).Seconds()); float64(admittedCount) > limit {
-		t.Errorf("the closed gate admitted %d callers, expected at most %.0f", admittedCount, limit)
-	}
-}
-
 // startAdmittedWork keeps one processor busy with a goroutine, and returns the number of its turns.
 func startAdmittedWork(t *testing.T) *atomic.Int64 {
 	processorCount := runtime.GOMAXPROCS(1)
