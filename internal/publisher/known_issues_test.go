@@ -74,3 +74,19 @@ func TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip(t *testing.T) {
 	replay := simulatePublishers(t, schedules)
 	testutil.ExpectFailure(t, "disconnected-publisher-cannot-fill-gaps", func() error { return checkReplay(replay, schedules) })
 }
+
+// Some stock players freeze at a gap, but pass a discontinuity.
+func TestReplacementOfADeadPublisherLeavesNoGaps(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0", "a1")
+		a.stop()
+		time.Sleep(5 * segmentDuration)
+		b.submitLabels(listSegmentLabels("b", 7, 10)...)
+		testutil.ExpectFailure(origin, "dead-publisher-leaves-reserved-gaps", func() error {
+			if actual, expected := strings.Join(origin.listLabels(), " "), "a0 a1 b7 b8 b9"; actual != expected {
+				return fmt.Errorf("expected %q, got %q", expected, actual)
+			}
+			return nil
+		})
+	})
+}

@@ -92,19 +92,20 @@ func TestShieldThatStaysSlowDoesNotExhaustTheHedges(t *testing.T) {
 }
 
 func TestEdgeLeavesShieldsThatStayCutOffAfterAnOriginOutage(t *testing.T) {
-	var longestTime time.Duration
 	// The search interval has jitter, so not every outage ends early in one.
-	for outage := 10 * time.Second; outage < 15*time.Second; outage += time.Second / 2 {
-		synctest.Test(t, func(t *testing.T) {
-			f, edge := startRegion(t)
-			f.stopHeartbeats()
-			f.setLinks(nearShields, replicaNames, blocked)
-			time.Sleep(outage)
-			f.startHeartbeats()
-			longestTime = max(longestTime, measureStaleTime(edge))
+	for outage := 10 * time.Second; outage < time.Minute; outage += time.Second / 2 {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f, edge := startRegion(t)
+				f.stopHeartbeats()
+				f.setLinks(nearShields, replicaNames, blocked)
+				time.Sleep(outage)
+				f.startHeartbeats()
+				if staleTime := measureStaleTime(edge); staleTime >= 2*time.Second {
+					t.Errorf("the edge needed %v to reach a working shield, expected less than 2s", staleTime)
+				}
+			})
 		})
-	}
-	if longestTime >= 2*time.Second {
-		t.Errorf("the edge needed %v to reach a working shield, expected less than 2s", longestTime)
 	}
 }
