@@ -2,7 +2,7 @@
 
 - **Found by** a model, while it built [the budget for TCP](tcp-egress.md).
 - **Symptom.** On a full edge of 20 Mbit/s with 59 viewers, the 45 on TCP lost their network for 0.4 to 1.4 s at a time. As it returned, the link carried up to 1.043, 1.010 and 1.003 times the capacity in 2 s (three runs).
-  A campaign once saw 1.03 as an edge's isolation ended, which fits this cause but was not traced. Isolating the edge itself four times gave at most 0.988.
+  A campaign once saw 1.03 as an edge's isolation ended, which had [another cause](bug-node-traffic-exceeds-capacity.md).
 - **Cause.** Other viewers got the time that stalled connections left. The kernel then sent what those held, without the pacer, at the end of a window that was already full.
 - **Fix.** `viewerhttp/reserve.go` delays the pacer whenever the bytes of the last 2 s, plus those that stalled connections hold, would exceed the configured capacity. Two runs then peaked at 0.960 and 0.959, and no UDP viewer stalled.
 - **Failed attempt.** Dividing the capacity among the stalled connections with `SO_MAX_PACING_RATE`. On a short path the kernel still sends about 11 kB of each at once.

@@ -108,6 +108,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
+	env.SetWriteObserver(newNodeTrafficMeter(s.shared.Pacer, s.shared.Epoch).chargeWrite)
 	if err := s.applyConfig(env.GetConfig()); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -46,6 +47,7 @@ func paceResponses(handler http.Handler, pacer *pacing.Pacer, epoch time.Time) h
 		paced := pacedWriter{ResponseWriter: writer, pacer: pacer, epoch: epoch, socket: connection.GetSocket()}
 		if paced.socket != nil {
 			pacing.LimitUnsentLength(paced.socket, max(1, pacer.GetMaxBurstSize()))
+			node.StopObservingWrites(connection.Conn)
 			paced.recordWrite = meter.TrackPeer(connection)
 		}
 		handler.ServeHTTP(paced, request.WithContext(ctx))

@@ -59,6 +59,7 @@ type Environment struct {
 	state          atomic.Pointer[state]
 	statusSource   atomic.Pointer[func() any]
 	readinessCheck atomic.Pointer[func() error]
+	writeObserver  atomic.Pointer[func(byteCount int)]
 	isServing      atomic.Bool
 	hasBeenReady   atomic.Bool
 
@@ -82,7 +83,7 @@ func NewEnvironment(options Options) (*Environment, error) {
 	env.state.Store(initial)
 	env.logLevel.Set(initial.config.LogLevel)
 	env.Logger = telemetry.NewLogger(options.LogOutput, &env.logLevel).With("node", env.Name)
-	env.HTTPClient = newClient(env.Network, env.state.Load)
+	env.HTTPClient = newClient(observedDialer{env.Network, env}, env.state.Load)
 	env.metrics = newProcessMetrics(env)
 	env.registerCommonEndpoints(registry)
 	return env, nil

@@ -74,7 +74,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		limited := connlimit.NewFairListener(overload.NewListener(listener, &e.NodeGate), func() int { return maxConnections })
+		limited := connlimit.NewFairListener(observedListener{overload.NewListener(listener, &e.NodeGate), e}, func() int { return maxConnections })
 		serveResult <- server.Serve(tlsbatch.NewListener(limited, e.newServerTLSConfig()))
 	}()
 

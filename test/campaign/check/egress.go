@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// egressWindow is one segment of the campaign. The requests that an edge sends to other nodes are under 1% of it.
+	// egressWindow is one segment of the campaign.
 	egressWindow = 2 * time.Second
 	// busyUtilization is the share of the capacity from which a window counts as a case.
 	busyUtilization = 0.7
