@@ -4,7 +4,7 @@ import { PlaybackError, TrackChangeError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
-import { chooseSpeed, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, measureBufferedGaps, measureOmittedTime } from "./timeline.js";
+import { chooseSpeed, convertTime, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, locatePosition, measureBufferedGaps, measureOmittedTime } from "./timeline.js";
 import { deriveController } from "./wait.js";
 import { WebVTTExtractor } from "./webvtt-mp4.js";
 
@@ -78,6 +78,14 @@ function isPlaceholder(gap) {
 }
 
 /**
+ * @param {LevelDetails} details
+ * @param {number} seconds
+ */
+function shiftFragments({ fragments }, seconds) {
+  fragments.forEach((fragment) => fragment.setStart(fragment.start + seconds));
+}
+
+/**
  * LibraryEngine plays any source through hls.js, and makes the picture follow the source's target.
  * @implements {Engine}
  */
@@ -101,6 +109,8 @@ export class LibraryEngine {
   #newestFragment;
   /** The media time that the next jump passes beyond its distance on the element's timeline. */
   #omittedSeconds = 0;
+  /** @type {LevelDetails | undefined} The latest playlist of a rendition that is on the element's timeline. */
+  #alignedDetails;
   #defaultHoleSeconds;
   #nextLimitNoticeTime = 0;
 
@@ -164,6 +174,9 @@ export class LibraryEngine {
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.INIT_PTS_FOUND, (_, { timestampOffsets }) => (this.#timestampOffsets = timestampOffsets));
     hls.on(Events.FRAG_BUFFERED, (_, { frag }) => this.#addEventMessages(frag));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#alignRendition(details));
+    hls.on(Events.AUDIO_TRACK_UPDATED, (_, { details }) => this.#alignTrack(details));
+    hls.on(Events.SUBTITLE_TRACK_UPDATED, (_, { details }) => this.#alignTrack(details));
     const fetchHistory = () => playback.source.fetchHistory?.(deriveController(playback.controller.signal, HISTORY_TIMEOUT_MS).signal);
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#cues.addFragments(details.fragments, (index) => playback.source.describeSegment(index)?.sequence, fetchHistory));
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
@@ -185,6 +198,33 @@ export class LibraryEngine {
     const gapSeconds = isLive ? 0 : measureBufferedGaps(video, video.currentTime, (time) => this.#findGapEnd(this.#hls.levels, time));
     this.#hls.config.maxBufferHole = this.#defaultHoleSeconds + gapSeconds;
     this.#hls.config.maxMaxBufferLength = (!isLive && seeks.expectsSeek() ? 1 : FORWARD_BUFFER_SEGMENTS) * this.#start.timeline.targetduration + gapSeconds;
+  }
+
+  /**
+   * Reports whether hls.js has started details at time 0 because it has ended. Its oldest segments
+   * still expire, so that it can begin later than a playlist that was loaded before it.
+   * @param {LevelDetails} details
+   */
+  #needsAlignment({ live, fragments }) {
+    return this.transport === "hls" && !live && fragments[0]?.start === 0;
+  }
+
+  /** @param {LevelDetails} details */
+  #alignRendition(details) {
+    const reference = this.#alignedDetails;
+    if (reference && this.#needsAlignment(details)) {
+      const position = { sequence: Math.max(details.startSN, reference.startSN), offsetSeconds: 0 };
+      shiftFragments(details, locatePosition(reference, position) - locatePosition(details, position));
+    }
+    this.#alignedDetails = details.fragments.length > 0 ? details : reference;
+  }
+
+  /** @param {LevelDetails} details A track has sequence numbers of its own, so it is aligned by the picture's date. */
+  #alignTrack(details) {
+    if (this.#needsAlignment(details)) {
+      const { time } = this.#locatePicture();
+      shiftFragments(details, time - convertTime(this.#alignedDetails ?? this.#start.timeline, details, time));
+    }
   }
 
   /** hls.js goes to this time after an error of its first segment or key, and when the picture has left the playlist. null keeps the position. */
@@ -325,6 +365,12 @@ export class LibraryEngine {
   getLastSequence() {
     const details = this.#hls.latestLevelDetails;
     return details?.live === false ? this.#playback.source.describeSegment(details.endSN)?.sequence : undefined;
+  }
+
+  findFinalGap() {
+    const [details, { video, isLive }] = [this.#hls.latestLevelDetails, this.#context];
+    const remaining = !isLive && this.#playingFragment && details?.live === false ? details.fragments.filter(({ end }) => end > video.currentTime + HOLE_SECONDS) : [];
+    return remaining.every(({ gap }) => gap) ? remaining[0]?.sn : undefined;
   }
 
   getFigures() {

@@ -9,6 +9,11 @@ export function readFile(hls, request) {
   return new Promise((resolve) => new hls.config.loader().load({ responseType: "text", ...request }, {}, { onSuccess: ({ data }) => resolve(data), onError: resolve }));
 }
 
+/** The method of a Fragment of hls.js. */
+export function setStart(start) {
+  [this.start, this.end] = [start, start + this.duration];
+}
+
 export function postEvent(worker, data) {
   worker.dispatchEvent(new MessageEvent("message", { data }));
 }
@@ -57,7 +62,7 @@ export function createLibraryEnvironment(t) {
     const timeline = parseMediaPlaylist(text, url);
     const listTags = (sn) => (new RegExp(`#(EXT-X-CUE.*)\n.*\n${sn}\\.ts`).exec(text)?.slice(1) ?? []).map((name) => [name]);
     const offset = 2 * (timeline.fragments[0].sn - (hls.firstSequence ??= timeline.fragments[0].sn));
-    const fragments = timeline.fragments.map(({ sn, start, duration, programDateTime }) => ({ sn, duration, programDateTime, start: start + offset, end: start + offset + duration, tagList: listTags(sn) }));
+    const fragments = timeline.fragments.map(({ sn, start, duration, programDateTime }) => ({ sn, duration, programDateTime, setStart, start: start + offset, end: start + offset + duration, tagList: listTags(sn) }));
     hls.latestLevelDetails = { ...timeline, fragments, edge: timeline.edge + offset, fragmentStart: offset, startSN: fragments[0].sn, endSN: fragments.at(-1).sn };
     hls.emit(Hls.Events.LEVEL_UPDATED, "", { details: hls.latestLevelDetails });
     return hls.latestLevelDetails;
