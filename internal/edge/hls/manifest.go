@@ -204,7 +204,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 	}
 	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
 		move, shouldMove := status.findMove(r.ticket.Session)
-		if !shouldMove && status.lacksArrival(r.ticket.Session) && r.isArrivalOverdue(startTime) {
+		if !shouldMove && status.lacksArrival(&r.ticket) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
 		}
 		if shouldMove {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -44,6 +45,9 @@ type Status struct {
 	FreeFloor     float64 `json:"free_floor,omitempty"`
 	// Arrivals holds the sessions that joined within arrivalLifetime, in ascending order. It is nil if they are unknown or too many.
 	Arrivals []wire.SessionID `json:"arrivals,omitzero"`
+	// ArrivalsSince is the exclusive lower bound of Ticket.IssuedAt in Arrivals, in Unix milliseconds. It follows this edge's
+	// wall clock, which can differ from the reader's. An edge of version 0.5.0 omits it.
+	ArrivalsSince int64 `json:"arrivals_since,omitempty"`
 	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
 	HasManyManifests bool `json:"many_manifests,omitempty"`
 	// HasInvalidCertificate is set while players that verify viewer.crt cannot connect.
@@ -70,9 +74,9 @@ func (s *Status) canServe(id wire.SessionID) bool {
 	return !shouldMove || move.Reason == wire.ReasonRebalance
 }
 
-func (s *Status) lacksArrival(id wire.SessionID) bool {
-	_, isFound := slices.BinarySearch(s.Arrivals, id)
-	return s.Arrivals != nil && !isFound
+func (s *Status) lacksArrival(ticket *auth.Ticket) bool {
+	_, isFound := slices.BinarySearch(s.Arrivals, ticket.Session)
+	return s.Arrivals != nil && !isFound && ticket.IssuedAt.UnixMilli() > s.ArrivalsSince
 }
 
 // GetStatus returns the answer for StatusPath. The caller must not modify it.
@@ -88,12 +92,12 @@ func (h *Handler) GetStatus() Status {
 }
 
 func (h *Handler) updateSessionStatus(now time.Time) {
-	status := &Status{Moves: map[wire.SessionID]Move{}, Arrivals: []wire.SessionID{}}
+	status := &Status{Moves: map[wire.SessionID]Move{}, Arrivals: []wire.SessionID{}, ArrivalsSince: now.Add(-arrivalLifetime).UnixMilli()}
 	for _, s := range h.sessions.listSessions() {
 		if move, shouldMove := s.findMove(now); shouldMove && len(status.Moves) < maxMoveCount {
 			status.Moves[s.ticket.Session] = move
 		}
-		if now.Sub(s.ticket.IssuedAt) < arrivalLifetime {
+		if s.ticket.IssuedAt.UnixMilli() > status.ArrivalsSince {
 			status.Arrivals = append(status.Arrivals, s.ticket.Session)
 		}
 	}
