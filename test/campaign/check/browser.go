@@ -42,7 +42,7 @@ func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 	latest, tolerance := expected, first.Distance+maxPictureStep
 	if notices := listEvents(period, record.EventJump, record.EventSkip); len(notices) > 0 && notices[0].Time <= first.Time {
 		for sequence := starts.findSequence(expected); starts.getStart(sequence) <= latest+tolerance; sequence++ {
-			if hasGap(c.timeline.firstAcknowledgements[entryKey{period.Channel, sequence}]) {
+			if entry := (entryKey{period.Channel, sequence}); hasGap(c.timeline.firstAcknowledgements[entry]) || c.timeline.isEmpty(entry) {
 				latest = starts.getStart(sequence + 1)
 			}
 		}

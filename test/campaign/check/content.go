@@ -84,6 +84,15 @@ func hasMedia(upload record.Upload, bitrate int64) bool {
 	})
 }
 
+// isEmpty reports whether entry is a gap in every rendition: it was saved without media, or the origin filled it in before a later save.
+func (t *timeline) isEmpty(entry entryKey) bool {
+	if saved, isSaved := t.firstAcknowledgements[entry]; isSaved {
+		return !hasMedia(saved, 0)
+	}
+	_, isSent := t.firstUploadTimes[entry]
+	return !isSent && slices.ContainsFunc(t.acknowledgementsByChannel[entry.channel], func(saved record.Upload) bool { return saved.Sequence > entry.sequence })
+}
+
 func (c *checker) checkHealth() {
 	c.CaseCounts[Health] = len(c.run.Faults) + len(c.run.Sessions)
 	for _, failure := range c.run.Failures {

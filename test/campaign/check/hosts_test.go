@@ -214,6 +214,25 @@ func TestBrowser(t *testing.T) {
 			run.Uploads[4].Renditions = append(run.Uploads[4].Renditions, record.Rendition{Bitrate: 2 * bitrate})
 		})
 	}
+	seekIntoUnsentGap := func(delay time.Duration) func(*record.Record) {
+		return applyAll(seekIntoGap(delay), addNotice(record.EventJump), func(run *record.Record) {
+			run.Uploads, run.Readbacks = slices.Delete(run.Uploads, 4, 5), slices.Delete(run.Readbacks, 4, 5)
+			run.Sessions[0].Events[4].Type, run.Sessions[0].Events[4].LastSequence = record.EventSkip, 4
+		})
+	}
+	// The picture waits at the end of segment 4 while the page reports 5 to 8 as skipped.
+	waitThroughSkips := func(areGaps bool) func(*record.Record) {
+		return applyAll(changeDelay(time.Second, time.Second), killPublisher, func(run *record.Record) {
+			session := run.Sessions[0]
+			for sequence := uint64(5); sequence <= 8; sequence++ {
+				session.Events[sequence].Type, session.Events[sequence].LastSequence = record.EventSkip, sequence
+				session.Parts = slices.DeleteFunc(session.Parts, func(sample record.Event) bool { return sample.Sequence == sequence })
+				if areGaps {
+					run.Uploads[sequence].Renditions = []record.Rendition{{Bitrate: bitrate}}
+				}
+			}
+		})
+	}
 	loseTracks := editSession(func(session *record.Session) {
 		for index := range session.Parts[:60] {
 			session.Parts[index].Detail = record.TracksMissing
@@ -236,6 +255,10 @@ func TestBrowser(t *testing.T) {
 		{"seek into a gap", applyAll(seekIntoGap(9*time.Second), addNotice(record.EventJump)), nil},
 		{"seek into a gap without a notice", seekIntoGap(9 * time.Second), []string{check.Seek}},
 		{"seek beyond a gap", applyAll(seekIntoGap(7*time.Second), addNotice(record.EventJump)), []string{check.Seek}},
+		{"seek into a gap that no publisher has sent", seekIntoUnsentGap(9 * time.Second), nil},
+		{"seek beyond a gap that no publisher has sent", seekIntoUnsentGap(7 * time.Second), []string{check.Seek}},
+		{"frozen picture during gaps", waitThroughSkips(true), nil},
+		{"frozen picture during skipped media", waitThroughSkips(false), []string{check.Continuity, check.LiveLag}},
 		{"picture without its tracks", applyAll(play, loseTracks), []string{check.Tracks}},
 		{"repeated picture", changeDelay(time.Second, 3*time.Second), []string{check.Picture}},
 	})

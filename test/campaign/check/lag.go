@@ -70,7 +70,7 @@ func (c *checker) checkLiveLag(session *record.Session) {
 	if session.ReplayOffset > 0 {
 		return
 	}
-	gaps := slices.DeleteFunc(listEvents(session, record.EventSkip, record.EventSkipNotice), func(skip record.Event) bool { return skip.Detail != record.SkipGap })
+	gaps := slices.DeleteFunc(listEvents(session, record.EventSkip, record.EventSkipNotice), func(skip record.Event) bool { return !c.isGapSkip(session, skip) })
 	events := slices.Concat(gaps, listPlayedMedia(session), listEvents(session, record.EventJump))
 	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
 	acknowledgements := c.timeline.acknowledgementsByChannel[session.Channel]
@@ -99,6 +99,19 @@ func (c *checker) checkLiveLag(session *record.Session) {
 				"%s played %v behind the end of segment %d", describeSession(session), lag.Round(time.Millisecond), newestSequence)
 		}
 	}
+}
+
+// isGapSkip reports whether skip passes only gaps. A page does not state the reason for a skip, so the uploads decide.
+func (c *checker) isGapSkip(session *record.Session, skip record.Event) bool {
+	if session.Host != record.HostBrowser || skip.Detail != "" {
+		return skip.Detail == record.SkipGap
+	}
+	for sequence := skip.Sequence; sequence <= skip.LastSequence; sequence++ {
+		if !c.timeline.isEmpty(entryKey{session.Channel, sequence}) {
+			return false
+		}
+	}
+	return true
 }
 
 // lacksSupply reports whether, in the last maxRecoveryTime, the viewer may have had no working edge to learn the live point from.

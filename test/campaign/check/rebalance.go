@@ -70,7 +70,14 @@ func (c *checker) checkRebalancing(session *record.Session) {
 // hasRebalancingReason reports whether move returns the viewer to its region, or leaves a source edge whose link is full or degraded.
 func (c *checker) hasRebalancingReason(session *record.Session, source string, move record.Event) bool {
 	period := record.Interval{Start: move.Time - effectSegmentCount*c.run.SegmentDuration, End: move.Time}
-	isReturn := c.run.EdgeRegions[source] != session.HomeRegion && c.run.EdgeRegions[move.Edge] == session.HomeRegion
+	homeRegion := session.HomeRegion
+	for _, join := range listEvents(session, record.EventJoin) {
+		// A join that has itself placed the viewer on the new edge is no return.
+		if join.Time <= move.Time-minRebalanceInterval {
+			homeRegion = join.Detail
+		}
+	}
+	isReturn := c.run.EdgeRegions[source] != homeRegion && c.run.EdgeRegions[move.Edge] == homeRegion
 	isFull := slices.ContainsFunc(c.listEgressUsage(source), func(window egressUsage) bool {
 		return window.Start >= period.Start && window.Start < period.End && window.utilization >= fullUtilization
 	})

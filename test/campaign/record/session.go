@@ -81,6 +81,8 @@ const (
 	EventRestart EventType = "restart"
 	// EventPageSeek is a browser's seek by Distance backwards from Offset within Sequence. Without a Distance it returns to live.
 	EventPageSeek EventType = "page_seek"
+	// EventJoin is a placement of a steered HLS player. It names no region, so its home becomes that of the steering node, which is in Detail.
+	EventJoin EventType = "join"
 	// EventDiagnostic is an error that hls.js reports within a page. No check reads it.
 	EventDiagnostic EventType = "diagnostic"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.

@@ -15,13 +15,15 @@ const (
 	placementPath       = "placement?address=203.0.113.7"
 )
 
-// placeViewer asks the steering nodes as a broadcaster's backend does, and returns the viewer's URL followed by its fallbacks.
-func (w *Workload) placeViewer(ctx context.Context, channel string, choice int) ([]string, error) {
+// placeViewer asks the steering nodes as a broadcaster's backend does, and returns the viewer's URL followed by its fallbacks,
+// and the choice of the node that has answered.
+func (w *Workload) placeViewer(ctx context.Context, channel string, choice int) (urls []string, answeredChoice int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	type answer struct {
-		urls []string
-		err  error
+		urls   []string
+		choice int
+		err    error
 	}
 	answers := make(chan answer)
 	for attempt := choice; ; attempt++ {
@@ -29,16 +31,16 @@ func (w *Workload) placeViewer(ctx context.Context, channel string, choice int) 
 			urls, err := w.requestPlacement(ctx, strings.TrimSuffix(w.formatJoinURL(channel, attempt), "index.m3u8")+placementPath)
 			if _, isResponse := errors.AsType[*statusError](err); err == nil || isResponse || errors.Is(err, errProtocol) {
 				select {
-				case answers <- answer{urls, err}:
+				case answers <- answer{urls, attempt, err}:
 				case <-ctx.Done():
 				}
 			}
 		}()
 		select {
 		case first := <-answers:
-			return first.urls, first.err
+			return first.urls, first.choice, first.err
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, 0, ctx.Err()
 		case <-time.After(placementHedgeDelay):
 		}
 	}

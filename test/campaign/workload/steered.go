@@ -55,7 +55,7 @@ func (w *Workload) playSteeredHLS(ctx context.Context, viewer Viewer, addEvent f
 	}
 	player := &hlsPlayer{workload: w, httpClient: &http.Client{Timeout: steeredRequestTimeout, Transport: joinClient.Transport}, addEvent: addEvent}
 	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) error {
-		playlist, joinURL, err := w.fetchFirstPlaylist(ctx, joinClient, viewer, attempt)
+		playlist, joinURL, err := w.fetchFirstPlaylist(ctx, joinClient, viewer, attempt, addEvent)
 		if err != nil {
 			return err
 		}
@@ -72,10 +72,12 @@ func (w *Workload) playSteeredHLS(ctx context.Context, viewer Viewer, addEvent f
 }
 
 // fetchFirstPlaylist returns the multivariant playlist of a steering node or, after a placement by the backend, of the first edge that answers.
-func (w *Workload) fetchFirstPlaylist(ctx context.Context, joinClient *http.Client, viewer Viewer, attempt int) (playlist []byte, joinURL string, err error) {
+func (w *Workload) fetchFirstPlaylist(
+	ctx context.Context, joinClient *http.Client, viewer Viewer, attempt int, addEvent func(record.Event),
+) (playlist []byte, joinURL string, err error) {
 	joinURLs := []string{w.formatJoinURL(viewer.Channel, attempt)}
 	if viewer.IsPlacedByBackend {
-		if joinURLs, err = w.placeViewer(ctx, viewer.Channel, attempt); err != nil {
+		if joinURLs, attempt, err = w.placeViewer(ctx, viewer.Channel, attempt); err != nil {
 			return nil, "", err
 		}
 	}
@@ -84,6 +86,9 @@ func (w *Workload) fetchFirstPlaylist(ctx context.Context, joinClient *http.Clie
 		if _, isResponse := errors.AsType[*statusError](err); err == nil || isResponse {
 			break
 		}
+	}
+	if err == nil {
+		addEvent(record.Event{Type: record.EventJoin, Detail: w.regions[attempt%len(w.regions)].Name})
 	}
 	return playlist, joinURL, err
 }
