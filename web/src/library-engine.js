@@ -185,6 +185,7 @@ export class LibraryEngine {
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#expirePlaylists(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#discardStalePlaylists(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#recordOmittedTime(details));
+    hls.on(Events.LEVEL_LOADING, (_, { levelInfo, deliveryDirectives }) => deliveryDirectives?.msn === undefined && this.#resumeBlockingReloads(levelInfo.details));
     hls.on(Events.LEVEL_LOADED, () => this.handleTick());
     hls.once(Events.AUDIO_TRACK_LOADED, (_, { details }) => requestFirstKey(hls, details.fragments.find(({ end }) => start.time < end)));
     video.addEventListener("loadedmetadata", () => this.handleTick(), { signal });
@@ -260,6 +261,17 @@ export class LibraryEngine {
       if (level.details?.live && level.details !== current && level.details.endSN <= current.startSN) {
         level.details = undefined;
       }
+    }
+  }
+
+  /**
+   * Makes hls.js take the next playlist for an advance. After an unchanged one, as on a return to
+   * a rendition, it would poll every half target duration, and hear of a backlog that much later.
+   * @param {LevelDetails | undefined} previous The playlist that a request without blocking is about to replace.
+   */
+  #resumeBlockingReloads(previous) {
+    if (previous?.canBlockReload && this.#context.isLive && this.transport === "hls") {
+      Object.defineProperty(previous, "lastPartSn", { value: previous.endSN - 1 });
     }
   }
 
