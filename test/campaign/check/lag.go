@@ -42,7 +42,10 @@ func (p *playhead) applyEvent(event record.Event) {
 		return
 	}
 	if event.Type == record.EventSkip {
-		p.bufferEnd = max(p.bufferEnd, p.positions.getStart(event.LastSequence+1))
+		// A page's samples do not show where its buffer ends, so only other viewers' gaps must adjoin it.
+		if p.hasRelativeJumps || start <= max(p.bufferEnd, p.position) {
+			p.bufferEnd = max(p.bufferEnd, p.positions.getStart(event.LastSequence+1))
+		}
 		return
 	}
 	// The client chooses when a segment plays, but cannot play it before it has arrived.
