@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -32,7 +33,9 @@ const (
 type peerNodes struct {
 	// formerIDs holds the edges that an earlier configuration of this process has listed.
 	formerIDs map[wire.EdgeID]bool
-	own       config.Node
+	// memberships maps the ID of an edge outside the configuration to its cachedMembership.
+	memberships sync.Map
+	own         config.Node
 	// edges has one random order, which keeps the number of edges that this one polls small.
 	edges, steering []config.Node
 	edgesByID       map[wire.EdgeID]config.Node

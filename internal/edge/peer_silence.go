@@ -103,11 +103,11 @@ func (p *statusPoller) listWitnesses(peer *config.Node, region string, count int
 	return addresses
 }
 
-// FetchStatus assumes that an edge works if this edge's configuration does not list it yet. One that a reload has removed is leaving.
+// FetchStatus assumes that an edge works if this edge's configuration does not list it yet. One that has been removed is leaving.
 func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Status, error) {
 	poller := statusPoller{nodes: s.peers.Load(), fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince}
 	peer, isListed := poller.nodes.edgesByID[id]
-	if !isListed && poller.nodes.formerIDs[id] {
+	if !isListed && poller.nodes.isEdgeRemoved(ctx, id, s.fetchMembership) {
 		return hls.Status{Reason: wire.ReasonLeave}, nil
 	}
 	if !isListed {

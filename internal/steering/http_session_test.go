@@ -173,3 +173,14 @@ func TestFirstManifestOfShakaPlayerNeedsOnlyItsPrimary(t *testing.T) {
 		t.Errorf("status %d without a primary and %d for another player, expected redirects", status, otherPlayerStatus)
 	}
 }
+
+func TestMembershipCoversOnlyKnownEdges(t *testing.T) {
+	f := startHLSFixture(t)
+	for name, expected := range map[string]string{"edge-1": "true", "removed-edge": "false"} {
+		target := "https://" + f.target.GetNode().Address + hlsformat.MembershipPath + hlsformat.FormatPathwayID(wire.ComputeEdgeID(name))
+		request := testutil.RequireValue(http.NewRequest(http.MethodGet, target, nil))
+		if status, body := testutil.SendRequest(f.deployment.NewClient(pki.RoleEdge), request); strings.TrimSpace(body) != expected {
+			t.Errorf("%s: got status %d and %q, expected %s", name, status, body, expected)
+		}
+	}
+}

@@ -110,6 +110,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	}
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
+	env.Handle("GET "+hlsformat.MembershipPath+"{edge}", http.HandlerFunc(s.serveMembership), pki.RoleEdge)
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
 	s.relay.ServeChannelEnds(env)
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)

@@ -250,3 +250,7 @@ type MoveRequest struct {
 	CurrentEdge    wire.EdgeID     `json:"current_edge"`
 	CurrentBitrate int64           `json:"current_bitrate,omitempty"`
 }
+
+// MembershipPath, followed by the pathway ID of an edge, is the versioned path at which a steering node
+// answers with a JSON boolean whether that edge is in its configuration, or reports to it as an added one.
+const MembershipPath = "/v1/edge-membership/"

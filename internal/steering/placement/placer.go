@@ -108,6 +108,12 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 	return reply, nil
 }
 
+// HasLocalEdge reports whether the edge with id is known in this region, and has not been removed.
+func (p *Placer) HasLocalEdge(id wire.EdgeID) bool {
+	e := p.local.edgesByID[id]
+	return e != nil && !p.isEdgeRemoved(e)
+}
+
 func (p *Placer) isEdgeRemoved(e *edge) bool {
 	return p.isRemoved[e.candidate.ID] || e.report.WasConfigured && !p.isConfigured[e.candidate.ID]
 }
