@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the edges of its earlier configurations, and counts a removed one as leaving.
 
-**Cost.** An edge that has started since the removal does not know of it.
+**Cost.** None. [An edge that has started since the removal](bug-restarted-edge-offers-removed-edge.md) needed a further fix.
 
 **Tests.** `TestRemovedEdgeIsLeavingAndAnUnknownOneWorks`.

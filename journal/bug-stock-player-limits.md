@@ -7,10 +7,9 @@
 | `chromium_fails_to_start_on_cdn_in_encoder_outage` | At its start the player needs a reload with a new entry. | A CDN shares its playlist, and cannot hold one viewer's reload. |
 | `video_js_selects_unsupported_codec_after_move` | At a change of pathway the player enables every variant there, also HEVC in MPEG-TS. | No request identifies video.js, and all pathways must have the same variants. |
 | `hls_js_stays_behind_after_publisher_pause` | By default it jumps only once its playhead has left the playlist. | A live playlist must last three target durations, so a lag of up to one more segment causes no jump. |
-| `video_js_changes_language_when_edge_dies` | After one failed reload of a track, `onError` selects the default audio or disables the subtitles. | That request goes to the dead edge. |
-| `hls_js_loses_subtitles_at_edge_move` | At a change of pathway it removes the cues, but counts them as buffered if the new track has the same attributes. | By its source, Shaka Player fails over only between tracks with the same attributes. |
+| `video_js_changes_language_when_edge_dies` | After one failed reload of a track, `onError` selects the default audio or disables the subtitles. | That request goes to the dead edge, so no server sees it. `onError` has no retry, and the selection is the player's own state. |
+| `hls_js_loses_subtitles_at_edge_move` | At a change of pathway it removes the cues, but counts them as buffered if the new track has the same attributes. | Its `subtitleOptionsIdentical` ignores `URI`, `GROUP-ID` and `PATHWAY-ID`, and Shaka Player's `getTagKey` takes a track that differs in another attribute for another track, without failover. Not tried: to repeat the buffered cues in the first subtitle file after a move, which would give a URL different bytes. |
 | `video_js_replay_freezes_at_gap` | It does not know `EXT-X-GAP`. We infer that it recovers only when the gap leaves the playlist. | A replay keeps its gaps, which must be marked. No fix was tried. |
-| `chromium_fails_at_short_last_segment` | It loads a last segment of 0.8 s twice, but not without `EXT-X-PROGRAM-DATE-TIME`. | With the dates omitted on an edge, it played on in 1 of 1 runs. That was not kept, because it is unknown whether the player needs them to align short audio files. |
 | `built-in-player-waits-for-silent-edge` | The model of Media3 aborts no download at a change of pathway. | Only the silent edge could end that response. |
 
 The last one explains the violations of `broadcast.yaml` with `--scale viewers=0.12`: in a run that logged every request, the two viewers with violations

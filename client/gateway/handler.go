@@ -182,6 +182,9 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if playlist == nil {
 		return nil, errNotFound
 	}
+	if hlsformat.ClassifyPlayer(request.Header).RepeatsDatedSegment {
+		return hlsformat.RemoveDates(playlist), nil
+	}
 	if name == localhls.MediaPlaylistName {
 		playlist = p.insertDateRanges(playlist)
 	}

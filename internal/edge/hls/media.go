@@ -73,7 +73,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	playlist := hlsformat.MediaPlaylist{
 		Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist,
-		DefersGaps: player.EndsAtLastGap, DefersFirstGap: r.defersGaps, RepeatsInit: player.LosesInit,
+		DefersGaps: player.EndsAtLastGap, DefersFirstGap: r.defersGaps, RepeatsInit: player.LosesInit, OmitsDates: player.RepeatsDatedSegment,
 	}
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)

@@ -95,6 +95,7 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
 	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersFirstGap: r.defersGaps, RepeatsInit: r.file.RepeatsInit}
+	playlist.OmitsDates = r.file.OmitsDates
 	if r.file.IsForScript && r.file.TrackID == "" {
 		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
 	}

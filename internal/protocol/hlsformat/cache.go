@@ -20,6 +20,7 @@ type PlaylistVersion struct {
 	defersFirstGap bool
 	repeatsInit    bool
 	omitsEnds      bool
+	omitsDates     bool
 	hasEnded       bool
 	sequenceOffset uint64
 	// An entry's revision only increases, so these identify the listed entries.
@@ -30,7 +31,7 @@ type PlaylistVersion struct {
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 	version := PlaylistVersion{
 		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, defersFirstGap: p.DefersFirstGap, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
-		repeatsInit: p.RepeatsInit, sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
+		repeatsInit: p.RepeatsInit, omitsDates: p.OmitsDates, sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
 	for _, entry := range p.Entries {
 		version.revisionSum += uint64(entry.Revision)

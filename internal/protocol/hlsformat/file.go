@@ -68,6 +68,8 @@ type File struct {
 	IsInit   bool
 	// IsForScript is set for scriptPlaylistName.
 	IsForScript bool
+	// OmitsDates is set for a playlist with undatedPrefix.
+	OmitsDates bool
 	// RepeatsInit is set for a segment that begins with its initialization section, and for vlcPlaylistName, which lists such segments.
 	RepeatsInit bool
 	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
@@ -90,6 +92,9 @@ func ParseFile(directory, name string) (file File, ok bool) {
 		file.RenditionIndex = index
 	} else if file.TrackID, file.Language, _ = strings.Cut(directory, "."); !trackDirectoryPattern.MatchString(directory) {
 		return File{}, false
+	}
+	if strings.HasSuffix(name, ".m3u8") {
+		name, file.OmitsDates = strings.CutPrefix(name, undatedPrefix)
 	}
 	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {
 		file.Playlist = kind

@@ -66,6 +66,8 @@ type MediaPlaylist struct {
 	Previous    *media.Entry
 	// OmitsEnds leaves out the ends of earlier streams, at which stock players stall. Otherwise each is a gap, and every entry has its own number.
 	OmitsEnds bool
+	// OmitsDates applies RemoveDates, unless a change of the audio track needs the dates.
+	OmitsDates bool
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry
 
@@ -116,7 +118,10 @@ func (p *MediaPlaylist) Render() []byte {
 			followsMedia = !isGap
 		}
 	}
-	return p.finishText(text, listedLength)
+	if text = p.finishText(text, listedLength); p.OmitsDates && !p.needsDates() {
+		return RemoveDates(text)
+	}
+	return text
 }
 
 // finishText removes the deferred gaps, which follow listedLength, and appends the end of the stream.

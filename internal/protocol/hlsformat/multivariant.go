@@ -115,6 +115,9 @@ func (m *Multivariant) Render() []byte {
 	}
 	if m.OverflowURL != "" {
 		target := m.formatOverflowTarget()
+		if m.player.RepeatsDatedSegment {
+			target = undatedPrefix + target
+		}
 		text = m.appendPathway(text, overflow.PathwayID, func(directory string) string { return m.OverflowURL + directory + "/" + target })
 	}
 	return text

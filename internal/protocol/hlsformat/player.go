@@ -24,6 +24,9 @@ type Player struct {
 	// NeedsNewEntry is set for Chromium's own player. If a pause, or the time before playback starts, has outlasted
 	// its unrequested segments, it reloads the playlist once, and ends with an error unless that has a new entry.
 	NeedsNewEntry bool
+	// RepeatsDatedSegment is set for Chromium's own player. After a reload it continues at the date that is nearest to the end
+	// of its last segment, within 1 s. That is the same segment if it lasts under 1 s and no adjacent one is listed.
+	RepeatsDatedSegment bool
 	// IgnoresStart is set for a player that does not obey EXT-X-START.
 	IgnoresStart bool
 	// EndsAtLastGap is set for VLC, which takes a gap with no listed media after it for the end of the stream.
@@ -60,6 +63,7 @@ func ClassifyPlayer(header http.Header) Player {
 		IsApple:             isApple,
 		FailsAtGap:          isBrowser && !isPinned && !isApple,
 		NeedsNewEntry:       isChromiumElement,
+		RepeatsDatedSegment: isChromiumElement,
 		IgnoresStart:        isPinned,
 		EndsAtLastGap:       isVLC,
 		LosesInit:           isVLC,
