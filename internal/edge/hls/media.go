@@ -242,6 +242,10 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
 	}
+	if location.IsGap() && hlsformat.ClassifyPlayer(r.Header).FailsAtGap && r.file.NeedsGapPadding(entry) {
+		hlsformat.WriteGapPadding(r.writer)
+		return nil
+	}
 	if location.IsGap() {
 		hlsformat.WriteGap(r.writer, location)
 		return nil

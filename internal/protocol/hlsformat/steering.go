@@ -251,6 +251,6 @@ type MoveRequest struct {
 	CurrentBitrate int64           `json:"current_bitrate,omitempty"`
 }
 
-// MembershipPath, followed by the pathway ID of an edge, is the versioned path at which a steering node
+// MembershipPath and the pathway ID of an edge form the versioned path at which a steering node
 // answers with a JSON boolean whether that edge is in its configuration, or reports to it as an added one.
 const MembershipPath = "/v1/edge-membership/"

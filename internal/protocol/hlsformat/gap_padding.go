@@ -1,0 +1,24 @@
+package hlsformat
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// gapPadding is two MPEG-TS null packets of 188 bytes, by whose sync bytes video.js detects the container.
+var gapPadding = bytes.Repeat(append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...), 2)
+
+// NeedsGapPadding reports whether a player cannot avoid the gap of s in entry by a change of rendition.
+func (s Stream) NeedsGapPadding(entry *media.Entry) bool {
+	return s.IsAudio() || s.TrackID == "" && !slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return !rendition.IsGap() })
+}
+
+// WriteGapPadding answers a script player that ignores EXT-X-GAP. video.js requests a
+// segment with an empty body again and again, but continues after one without frames.
+func WriteGapPadding(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "video/mp2t")
+	_, _ = writer.Write(gapPadding) // an error means that the viewer has disconnected
+}
