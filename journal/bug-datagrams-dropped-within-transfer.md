@@ -6,3 +6,5 @@
 - **Fix:** Each status during an unfinished transfer sets the timeout, unless the edge is overloaded. It starts anew after a silence, in which small datagrams were lost too.
 - **Cost:** None.
 - **Test:** `TestDroppedSymbolsAreReportedWithinATransfer`.
+- **Still open:** On a busy machine, 7 of 10 runs had a wait of 7 to 10 s, always early in a segment of 2 MB. One viewer of another run got nothing for 45 s after its move to HTTPS.
+  A throttled status cancels the timeout, which may explain the former. The script is `replay_hangs_when_large_datagrams_drop_mid_transfer`.

@@ -54,3 +54,18 @@ func TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment(t *testing.T) {
 		})
 	}
 }
+
+func TestOlderCopyOfTheSpoolLosesNoSegmentWithTheSourceTimeOfASavedOne(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		directory := origin.TempDir()
+		testutil.RequireSuccess(origin, os.CopyFS(directory, os.DirFS(a.options.SpoolDirectory)))
+		a.submitLabels("a1", "a2")
+		a.stop()
+		restarted, waiting := origin.startPublisher(directory, 0), newLiveSubmission("a1")
+		waiting.HoldDuration, waiting.ResumesSource = 2*segmentDuration, true
+		testutil.RequireValue(restarted.Submit(origin.Context(), waiting))
+		restarted.submitLabels("a3")
+		testutil.ExpectFailure(origin, "older-spool-discards-new-segment", func() error { return origin.checkSegmentCounts(4) })
+	})
+}
