@@ -11,9 +11,10 @@ import (
 type backlog struct {
 	startTime, lastUploadTime time.Time
 	// clocks holds each track's playlistClock from before the pause.
-	clocks    map[string]playlistClock
-	segments  []upload
-	playlists []deferredPlaylist
+	clocks   map[string]playlistClock
+	segments []upload
+	// playlists is from the second process. overtakers holds the versions of the first that have skipped a segment.
+	playlists, overtakers []deferredPlaylist
 }
 
 type deferredPlaylist struct {
@@ -27,6 +28,7 @@ func (c *channel) beginBacklog(now time.Time) {
 		return
 	}
 	c.backlog = &backlog{startTime: now, lastUploadTime: now, clocks: make(map[string]playlistClock)}
+	c.catalog.backlogDeadline = now.Add(maxLateness)
 	for track, clock := range c.catalog.clocks {
 		c.backlog.clocks[track] = *clock
 	}
@@ -53,6 +55,10 @@ func (c *channel) deferPlaylist(file upload, segments []listedSegment) bool {
 		b.playlists = append(b.playlists, deferredPlaylist{file, last.sequence})
 		return true
 	}
+	if current := c.catalog.clocks[file.path]; isKnown && current != nil && segments[0].sequence > current.nextSequence {
+		b.overtakers = append(b.overtakers, deferredPlaylist{file, last.sequence})
+		return true
+	}
 	// One process can also use a path again.
 	path := localizePath(c.name, file.path, last.path)
 	if index := slices.IndexFunc(b.segments, func(segment upload) bool { return segment.path == path }); index >= 0 && c.catalog.listings[path].sequence < last.sequence {
@@ -73,6 +79,9 @@ func (b *backlog) listUploads() (files []*upload) {
 	for index := range b.playlists {
 		files = append(files, &b.playlists[index].upload)
 	}
+	for index := range b.overtakers {
+		files = append(files, &b.overtakers[index].upload)
+	}
 	return files
 }
 
@@ -88,7 +97,7 @@ func (b *backlog) measureLength() (length int) {
 func (c *channel) getReleaseTime() time.Time {
 	b := c.backlog
 	switch {
-	case len(b.segments)+len(b.playlists) > maxPendingCount || b.measureLength() > c.heldMemory.getLimit()/2:
+	case max(len(b.listUploads()), len(c.catalog.pending)) > maxPendingCount || b.measureLength()+c.catalog.measurePending() > c.heldMemory.getLimit()/2:
 		return b.startTime
 	case c.blockedUploadCount.Load() > 0:
 		return b.startTime.Add(maxLateness)
@@ -103,12 +112,19 @@ func (c *channel) releaseBacklog(now time.Time) {
 	if c.backlog = nil; b == nil {
 		return
 	}
+	c.addDeferredPlaylists(now, b.overtakers)
+	c.catalog.backlogDeadline = time.Time{}
+	c.passSegments(now)
 	for _, file := range b.segments {
 		file.arrivalTime = now
 		c.catalog.addSegment(file)
 	}
-	slices.SortStableFunc(b.playlists, func(x, y deferredPlaylist) int { return cmp.Compare(x.lastSequence, y.lastSequence) })
-	for _, playlist := range b.playlists {
+	c.addDeferredPlaylists(now, b.playlists)
+}
+
+func (c *channel) addDeferredPlaylists(now time.Time, playlists []deferredPlaylist) {
+	slices.SortStableFunc(playlists, func(x, y deferredPlaylist) int { return cmp.Compare(x.lastSequence, y.lastSequence) })
+	for _, playlist := range playlists {
 		playlist.arrivalTime = now
 		if err := c.acceptUpload(playlist.upload); err != nil {
 			c.reporter.reportError(c.name, err)

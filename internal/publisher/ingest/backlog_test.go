@@ -126,3 +126,39 @@ func TestBacklogOfALongPauseKeepsOvertakenFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfALongPauseIsReadInAnyOrder(t *testing.T) {
+	const pauseOffset, resumeOffset = 56 * tick, 56*tick + 100*time.Second
+	for seed := range *broadcastCount / 50 {
+		runScheduled(t, seed, func(t *testing.T, source *encoder) {
+			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 896)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"})
+			for index, next := range uploads {
+				if next.offset > pauseOffset && next.offset < resumeOffset {
+					uploads[index].offset = resumeOffset + time.Duration(random.Int64N(int64(time.Second)))
+				}
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.checkLabels(joinNames(segments), "low", "high")
+		})
+	}
+}
+
+func TestEncoderThatRestartsDuringAPauseIsDatedFromItsStart(t *testing.T) {
+	const pauseOffset, restartOffset, resumeOffset = 56 * tick, 100 * tick, 181 * tick
+	runScheduled(t, "16 s", func(t *testing.T, source *encoder) {
+		startTime, uploads := time.Now(), scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v", firstSequence: 100})
+		uploads = append(uploads, scheduleBroadcast(t, cutPeriod("q", 0, 160), testTrack{name: "v", delay: restartOffset})...)
+		for index, next := range uploads {
+			if next.offset > pauseOffset {
+				uploads[index].offset = max(next.offset, resumeOffset)
+			}
+		}
+		source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 |q0 q1 q2 q3 q4 q5 q6 q7 q8 q9", "v")
+		entries := source.sink.listSubmissions()
+		if offset, expected := entries[len(entries)-1].ProgramTime.Sub(startTime), restartOffset+144*tick; (offset - expected).Abs() > roundDuration {
+			t.Errorf("the last entry is dated %v after the start, expected %v", offset, expected)
+		}
+	})
+}

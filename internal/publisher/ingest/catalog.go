@@ -84,6 +84,8 @@ type catalog struct {
 	pending        []upload
 	// pauses holds the last intervals in which the publisher has read no upload, in order.
 	pauses []pauseInterval
+	// backlogDeadline is the latest end of the backlog that is being read, or zero.
+	backlogDeadline time.Time
 	// isNearlyFull means that pending has reached half of one of its limits.
 	isNearlyFull bool
 	// restoredTimes holds the first arrival of those pending files that the previous process has left.
@@ -242,6 +244,8 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 	case c.isRetryAfterEnd(file):
 		// The playlist of a restarted encoder can still list it.
 		return file.arrivalTime.Add(reorderWindow)
+	case !c.backlogDeadline.IsZero() && clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence:
+		return c.backlogDeadline
 	case c.needsPredecessor(listed) && c.getLadderTime(listed).Before(cmp.Or(clock.useTime, clock.beginTime).Add(predecessorTimeout)):
 		return cmp.Or(clock.useTime, clock.beginTime).Add(predecessorTimeout)
 	case clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence:

@@ -124,6 +124,7 @@ func (a *assembler) computeProgramTime(source *slot, variants []variant) time.Ti
 }
 
 // estimateProgramTime returns the start of source by the publisher's clock. The parts of a split upload arrive at the end of the last one.
+// So do the segments of a backlog, unless they would then begin before the previous entry's end.
 func (a *assembler) estimateProgramTime(source *slot) time.Time {
 	last := source
 	for track, part := range source.parts {
@@ -133,7 +134,14 @@ func (a *assembler) estimateProgramTime(source *slot) time.Time {
 			}
 		}
 	}
-	return source.creationTime.Add(source.start - last.getEnd() - source.restoredAge).UTC()
+	estimate := source.creationTime.Add(source.start - last.getEnd() - source.restoredAge)
+	for _, other := range a.aligner.slots {
+		earlier := source.creationTime.Add(source.start - other.getEnd())
+		if other.epoch == source.epoch && other.creationTime.Equal(source.creationTime) && earlier.Before(estimate) && !earlier.Before(a.nextProgramTime) {
+			estimate = earlier
+		}
+	}
+	return estimate.UTC()
 }
 
 // resumeProgramTime returns the time of first, this process's first slot, if the previous process's last entry implies it, and else zero.
