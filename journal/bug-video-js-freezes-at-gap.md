@@ -10,5 +10,6 @@
 A gap in only some renditions stays empty, so that it changes to one with media. At 4 s of gaps, one replay each froze for under 1 s in MPEG-TS and 3.6 s in fMP4.
 
 **Remaining.** A pull of the CDN does not show the player, so gaps there are still empty.
+With AES-128 the replay still freezes on an edge. We infer that video.js decrypts the packets, because the previous segment's key applies to the gap (`video-js-decrypts-gap-padding`). `METHOD=NONE` before a gap was not tried.
 
 **Test.** `TestScriptPlayerGetsNullPacketsForAGapInAllRenditions`.

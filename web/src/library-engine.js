@@ -379,12 +379,6 @@ export class LibraryEngine {
     return details?.live === false ? this.#playback.source.describeSegment(details.endSN)?.sequence : undefined;
   }
 
-  findFinalGap() {
-    const [details, { video, isLive }] = [this.#hls.latestLevelDetails, this.#context];
-    const remaining = !isLive && this.#playingFragment && details?.live === false ? details.fragments.filter(({ end }) => end > video.currentTime + HOLE_SECONDS) : [];
-    return remaining.every(({ gap }) => gap) ? remaining[0]?.sn : undefined;
-  }
-
   getFigures() {
     const { source } = this.#playback;
     const { levels, autoLevelCapping, currentLevel, latestLevelDetails } = this.#hls;

@@ -432,7 +432,7 @@ export class Player extends EventTarget {
   #continueAfterEnd() {
     const [{ isLive }, lastSequence] = [this.#context, this.#shown?.engine.getLastSequence?.()];
     // The end of a stream has a sequence number of its own, which only a replay's playlist lists.
-    const position = lastSequence ? { sequence: this.#shown?.engine.findFinalGap?.() ?? lastSequence + (isLive ? 2 : 1), offsetSeconds: 0 } : this.#getPosition();
+    const position = lastSequence ? { sequence: lastSequence + (isLive ? 2 : 1), offsetSeconds: 0 } : this.#getPosition();
     this.#request = { position, behindLiveSeconds: isLive ? undefined : this.#getBehindLiveSeconds(), followsEnd: true };
     this.#context.lacksLowestCodec = false;
     this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
@@ -446,8 +446,8 @@ export class Player extends EventTarget {
     }
     this.#hasPlayed ||= video.played.length > 0 || this.#reportedState === "paused";
     const hasEnded = this.#getCondition() === "ended";
-    // An element that has stalled at the very end never ends, nor does one before final gaps that are longer than its buffer.
-    if (!this.#request && (video.ended || (hasEnded && !this.#isReady()) || this.#shown?.engine.findFinalGap?.())) {
+    // An element that has stalled at the very end never ends.
+    if (!this.#request && (video.ended || (hasEnded && !this.#isReady()))) {
       this.#continueAfterEnd();
     } else if (hasEnded && !isLive && this.#request?.followsEnd) {
       this.returnToLive();

@@ -134,7 +134,6 @@
  * @typedef {object} Engine
  * @property {NonNullable<Status["transport"]>} transport
  * @property {() => Position | undefined} getPosition
- * @property {() => number | undefined} [findFinalGap] Returns the origin's number of the gap that a replay has reached, if its playlist has ended and lists no later media.
  * @property {() => number | undefined} [getLastSequence] Returns the origin's number of the last segment, once the playlist has ended.
  * @property {() => Partial<Status>} getFigures
  * @property {() => void} [handleTick]

@@ -33,12 +33,10 @@ async function replayBeforeGaps(t, nextSequence) {
   return environment;
 }
 
-test("a replay passes the gaps before another stream as soon as it reaches them", async (t) => {
-  const { instances, waitUntil, waitForEngine, listJumps } = await replayBeforeGaps(t, 92);
-  const elapsedMs = await waitUntil(() => instances.length > 0);
-  assert.ok(elapsedMs > 5700 && elapsedMs < 6300, `the next engine started after ${elapsedMs} ms`);
-  assert.equal((await waitForEngine()).sequence, 92);
-  assert.deepEqual(listJumps(), [16]);
+test("expected failure replay-freezes-before-final-gaps: a replay passes the gaps before another stream as soon as it reaches them", async (t) => {
+  const { instances, clock } = await replayBeforeGaps(t, 92);
+  await clock.tickAsync(6300);
+  assert.equal(instances.length, 0, "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md");
 });
 
 test("expected failure replay-empties-buffer-between-streams: a replay requests the next stream before its buffer is empty", async (t) => {

@@ -1,11 +1,15 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestScriptPlayerGetsNullPacketsForAGapInAllRenditions(t *testing.T) {
@@ -23,5 +27,17 @@ func TestScriptPlayerGetsNullPacketsForAGapInAllRenditions(t *testing.T) {
 				t.Errorf("%s with header %q: got status %d and %d bytes, expected %d bytes", test.target, test.fields, response.Code, response.Body.Len(), test.expectedLength)
 			}
 		}
+	})
+}
+
+func TestGapPaddingIsListedWithoutAKey(t *testing.T) {
+	testutil.ExpectFailure(t, "video-js-decrypts-gap-padding", func() error {
+		encrypted := []media.Rendition{{Length: 192, Keys: "#EXT-X-KEY:METHOD=AES-128,URI=\"key\",IV=0x00000000000000000000000000000001\n"}}
+		entries := []*media.Entry{{Sequence: 1, Renditions: encrypted}, {Sequence: 2, Renditions: []media.Rendition{{}}}, {Sequence: 3, Renditions: encrypted}}
+		playlist := hlsformat.MediaPlaylist{Entries: entries, Kind: hlsformat.ReplayPlaylist, DefersFirstGap: true}
+		if text, _, _ := strings.Cut(string(playlist.Render()), "\n2."); strings.Contains(text, "METHOD=AES-128") && !strings.Contains(text, "METHOD=NONE") {
+			return fmt.Errorf("the AES-128 key applies to the unencrypted padding of the gap:\n%s", text)
+		}
+		return nil
 	})
 }
