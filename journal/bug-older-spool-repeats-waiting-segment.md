@@ -6,5 +6,3 @@
 - **Fix.** If the origin has a later entry of this publisher than the spool knows of, a restored segment from before that entry is discarded too.
 - **Cost.** None known.
 - **Test.** `TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment`.
-- **Still open.** In simulation, a new segment that directly follows the restored one, without the gap that ingest submits, is discarded. Its source time probably equals the newest saved entry's.
-  It has not been seen on real processes. `TestOlderCopyOfTheSpoolLosesNoSegmentWithTheSourceTimeOfASavedOne` is expected to fail.

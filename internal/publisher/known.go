@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // The spool remembers where each channel ended, and every upload repeats that. An origin that has lost entries
 // then skips their sequence numbers. See journal/origin-loss.md.
+
+// maxCadenceOffset bounds the random offset of a process's source times from those of its predecessor.
+const maxCadenceOffset = time.Millisecond
 
 // knownState is the file knownName/CHANNEL.
 type knownState struct {
@@ -45,8 +49,12 @@ func (q *channelQueue) timeRecord(stored *record) {
 	case stored.resumesSource && !q.known.SourceTime.IsZero():
 		previous = &record{SubmitTime: q.known.SubmitTime, SourceTime: q.known.SourceTime, Lag: discardJitter(q.known.Lag, stored)}
 	}
-	q.hasTimedRecord = true
 	assignSourceTime(previous, stored)
+	// Source times identify records, and another process may have continued the same cadence from a newer copy of the spool.
+	if !q.hasTimedRecord && previous != nil {
+		stored.SourceTime = stored.SourceTime.Add(1 + rand.N(maxCadenceOffset))
+	}
+	q.hasTimedRecord = true
 	if q.known.Lag, q.known.SubmitTime, q.known.SourceTime = stored.Lag, stored.SubmitTime, stored.SourceTime; stored.Entry.IsEnd {
 		q.known.Lag, q.known.SourceTime = 0, time.Time{}
 	}

@@ -66,6 +66,23 @@ func TestOlderCopyOfTheSpoolLosesNoSegmentWithTheSourceTimeOfASavedOne(t *testin
 		waiting.HoldDuration, waiting.ResumesSource = 2*segmentDuration, true
 		testutil.RequireValue(restarted.Submit(origin.Context(), waiting))
 		restarted.submitLabels("a3")
-		testutil.ExpectFailure(origin, "older-spool-discards-new-segment", func() error { return origin.checkSegmentCounts(4) })
+		origin.requireLabels("a0 a1 a2 a3")
+	})
+}
+
+func TestOlderCopyOfTheSpoolLosesNoSegmentOfABurst(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		directory := a.copySpool()
+		a.submitLabels("a1", "a2", "a3")
+		a.stop()
+		time.Sleep(2 * segmentDuration)
+		restarted, first := origin.startPublisher(directory, 0), newLiveSubmission("a4")
+		restarted.setLinkCut(true)
+		first.ResumesSource = true
+		testutil.RequireValue(restarted.Submit(origin.Context(), first))
+		restarted.submitBurst("a5", "a6")
+		restarted.restartAfter(0)
+		origin.requireLabels("a0 a1 a2 a3 a4 a5 a6")
 	})
 }
