@@ -15,6 +15,7 @@ type controlMessage struct {
 	challenge    *wire.Challenge
 	refusal      *wire.Refusal
 	ticketUpdate *wire.TicketUpdate
+	tagPage      *wire.TagPage
 }
 
 func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []byte, memory *scratch) (message controlMessage, err error) {
@@ -33,6 +34,9 @@ func openControlMessage(sealer *wire.Sealer, messageType wire.Type, datagram []b
 	case wire.TypeTicketUpdate:
 		message.ticketUpdate = new(wire.TicketUpdate)
 		body = message.ticketUpdate
+	case wire.TypeTagPage:
+		message.tagPage = new(wire.TagPage)
+		body = message.tagPage
 	default:
 		return message, wire.ErrMalformed
 	}
@@ -49,7 +53,7 @@ func (v *Viewer) handleAttachAnswer(now time.Duration, from PeerID, messageType 
 	defer memory.release()
 	switch message, err := openControlMessage(&v.attempt.sealer, messageType, datagram, memory); {
 	case err != nil || candidate < 0 || message.announcement != nil && message.nonce.Prefix == v.attempt.steeringNoncePrefix:
-	case message.ticketUpdate != nil: // The edge repeats it.
+	case message.ticketUpdate != nil, message.tagPage != nil: // The edge repeats it.
 	case v.attempt.closed != nil && message.nonce.Prefix == v.attempt.closed.edgeNoncePrefix:
 	case message.challenge != nil:
 		v.handleAttachChallenge(now, candidate, message.challenge.Cookie)
@@ -77,6 +81,8 @@ func (v *Viewer) handleSessionMessage(now time.Duration, from PeerID, messageTyp
 		v.sendFeedback(now, feedbackOptions{cookie: message.challenge.Cookie})
 	case message.refusal != nil:
 		v.handleEviction(now, message.refusal)
+	case message.tagPage != nil:
+		v.handleTagPage(now, message.tagPage)
 	case message.ticketUpdate != nil:
 		if message.nonce.Counter > s.statusCounter { // An older one may be a replay from an earlier rotation.
 			s.ticket.sealed = bytes.Clone(message.ticketUpdate.Ticket)

@@ -20,7 +20,7 @@ func (v *Viewer) getFeedbackTime() time.Duration {
 	}
 	// An overloaded edge gets one report for each of its messages. Its repeated announcements postpone every probe,
 	// so without that report it would never learn of a lost symbol.
-	if s.unansweredProbeTime == NoDeadline && (!s.isOverloaded || s.lastReceiveTime > s.lastFeedbackTime) && v.hasUnfinishedTransfer() {
+	if s.unansweredProbeTime == NoDeadline && (!s.isOverloaded || s.lastReceiveTime > s.lastFeedbackTime) && (v.hasUnfinishedTransfer() || v.getTagRequest().Sequence != 0) {
 		return max(s.lastFeedbackTime, s.lastReceiveTime) + linkmeter.ReportInterval
 	}
 	return NoDeadline
@@ -34,6 +34,9 @@ func (v *Viewer) sendFeedback(now time.Duration, options feedbackOptions) {
 		EdgeNoncePrefix: s.edgeNoncePrefix, Cookie: options.cookie, Probe: options.isProbe, Close: options.isClose, Renewal: options.renewal,
 		HasCorruptPart: s.hasCorruptPart, NeedsTags: len(v.playhead.tags.missing) > 0, Position: v.getPosition(now), Arrivals: s.log.TakeArrivals(now),
 		Playback: v.recorder.takeReport(min(now, v.playhead.pauseTime), v.playhead.getBufferedDuration(now), v.playhead.getLag(now), options.isClose),
+	}
+	if options.cookie == nil && options.renewal == nil { // A datagram may not hold both.
+		feedback.TagRequest = v.getTagRequest()
 	}
 	feedback.Arrivals.ReadsMarks = v.config.ReadsMarks
 	for slot := range s.transfers {

@@ -53,6 +53,8 @@ type session struct {
 	hasCorruptPart bool
 	// getsAddressedSymbols says that the edge puts the session ID before each symbol, as it does after two corrupt parts.
 	getsAddressedSymbols bool
+	// hasTagPages says that the edge is known to understand a wire.TagRequest.
+	hasTagPages bool
 	// isOverloaded repeats the newest status.
 	isOverloaded bool
 }

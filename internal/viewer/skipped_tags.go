@@ -17,6 +17,7 @@ type skippedTags struct {
 	waiting, current []string
 	// partSequence is the last segment of which a part was delivered.
 	partSequence uint64
+	download     tagDownload
 }
 
 type sequenceRange struct{ first, last uint64 }
@@ -27,7 +28,7 @@ func (t *skippedTags) addTags(list wire.TagList, skipped sequenceRange) {
 }
 
 func (t *skippedTags) handleAnnouncement(announcement *wire.Announcement) {
-	for announcement.HasTags && len(t.missing) > 0 && t.missing[0].last < announcement.Sequence {
+	for announcement.HasTags && !announcement.HasTagPages && len(t.missing) > 0 && t.missing[0].last < announcement.Sequence {
 		t.addTags(announcement.Tags, t.missing[0])
 		t.missing = t.missing[1:]
 	}
@@ -37,6 +38,7 @@ func (t *skippedTags) handleAnnouncement(announcement *wire.Announcement) {
 func (t *skippedTags) handleEvent(event *Event) {
 	switch {
 	case event.Kind == EventSkip && (event.SkipReason == SkipLate || event.SkipReason == SkipSuspended):
+		t.abortDownload()
 		skipped := sequenceRange{max(event.Sequence, t.partSequence+1), event.LastSequence}
 		if count := len(t.missing); count > 0 && t.missing[count-1].last+1 == skipped.first {
 			t.missing[count-1].last = skipped.last

@@ -67,7 +67,29 @@ func TestLongTagOfAGapIsDelivered(t *testing.T) {
 	s.isGap = func(sequence uint64) bool { return sequence == 53 }
 	s.start()
 	s.runFor(20 * second)
-	testutil.ExpectFailure(t, "long-tags-of-skipped-segments", s.checkSkippedTags)
+	testutil.RequireSuccess(t, s.checkSkippedTags())
+}
+
+func TestLongTagsOfSkippedSegmentsArriveWholeOnLossyLinks(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(12) {
+			s := create(seed)
+			s.setLink(createLinkClass(2e6, []time.Duration{40 * millisecond, 200 * millisecond, 600 * millisecond}[seed%3], 0.08))
+			s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%d\n#DATA:%01200d\n", sequence, sequence) }
+			s.isGap = func(sequence uint64) bool { return sequence%10 == 3 }
+			s.start()
+			s.runFor(12*second + s.drawDuration(segmentDuration))
+			s.suspendFor(time.Minute)
+			s.runFor(s.drawDuration(3 * second))
+			s.edges[s.getLastEvent(EventAttached).Edge-1].isDead = seed%2 == 0
+			s.isGap = func(uint64) bool { return false }
+			s.runFor(30 * second)
+			if err := s.checkSkippedTags(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	})
 }
 
 func TestTagsOfSkippedSegmentsPrecedeThoseOfLaterOnes(t *testing.T) {

@@ -133,6 +133,7 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	if p.nextSequence == 0 {
 		p.nextSequence = announcement.Sequence
 	}
+	v.updateHeldTags(announcement)
 	p.tags.handleAnnouncement(announcement)
 	if isNew {
 		p.passStaleStart(now, announcement)
@@ -180,7 +181,7 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 // getDeliveryTime returns from when the playhead takes the verified bytes of segment, which is the next one or nil.
 func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 	switch {
-	case segment == nil, v.playhead.isPaused():
+	case segment == nil, v.playhead.isPaused(), v.playhead.tags.getRequest(&segment.Announcement).Sequence != 0:
 		return NoDeadline
 	case segment.IsComplete():
 		return immediately

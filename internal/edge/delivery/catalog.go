@@ -54,7 +54,7 @@ type Segment struct {
 func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *Segment) *Segment {
 	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime}
 	if previous != nil {
-		segment.earlierTags = previous.earlierTags.AddTags(previous.Sequence, previous.Tags)
+		segment.earlierTags = previous.earlierTags.AddTags(previous.Sequence, previous.Tags).TrimToLength(wire.MaxTagHistoryLength)
 	}
 	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.
 	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration

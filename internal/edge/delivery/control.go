@@ -119,12 +119,11 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	}
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
+		announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder()
 		// A viewer that skips earlier segments can play this one before it has asked for their tags.
-		announcement.Tags = t.segment.earlierTags.TrimBefore(s.tagSequence)
-		if announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder(); t.encoding == nil || announcement.IsRemainder {
-			announcement.Tags = announcement.Tags.AddTags(t.sequence, t.segment.Tags)
-		}
-		announcement.HasTags = s.needsTags || announcement.Tags != ""
+		tags := t.segment.listTags(s.tagSequence, t.encoding == nil || announcement.IsRemainder)
+		announcement.Tags, announcement.HasTagPages = tags.TrimToLength(wire.MaxTagListLength), len(tags) > wire.MaxTagListLength
+		announcement.HasTags = s.needsTags || tags != ""
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))

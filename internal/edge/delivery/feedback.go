@@ -63,6 +63,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		s.controller.RecordLateTransfer()
 	}
 	e.applyTagRequest(now, s, feedback.NeedsTags, newest)
+	e.sendTagPages(now, s, feedback.TagRequest)
 	for slot := range s.transfers {
 		if t := &s.transfers[slot]; t.isOpen {
 			e.restorePlayingRendition(now, s, t)

@@ -21,6 +21,8 @@ type Feedback struct {
 	Playback PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
+	// TagRequest may be present only after the edge has set Announcement.HasTagPages.
+	TagRequest TagRequest
 	// Renewal is as in Attach.
 	Renewal []byte
 }
@@ -51,11 +53,14 @@ func (*Feedback) getType() Type { return TypeFeedback }
 
 func (f *Feedback) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, f.EdgeNoncePrefix)
-	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart, f.NeedsTags))
+	buffer = append(AppendPrefixed(buffer, f.Cookie), packFlags(f.Probe, f.Close, f.HasCorruptPart, f.NeedsTags, f.TagRequest.Sequence != 0))
 	buffer = f.Position.appendFields(buffer)
 	buffer = f.Playback.Append(f.Arrivals.appendFields(buffer))
 	for _, report := range f.Transfers {
 		buffer = AppendPrefixed(append(buffer, byte(report.Transfer), byte(report.State)), report.Missing)
+	}
+	if f.TagRequest.Sequence != 0 {
+		buffer = f.TagRequest.appendFields(buffer)
 	}
 	return append(buffer, f.Renewal...)
 }
@@ -63,7 +68,8 @@ func (f *Feedback) appendFields(buffer []byte) []byte {
 func (f *Feedback) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	f.EdgeNoncePrefix, f.Cookie = reader.ReadUint64(), reader.ReadPrefixed()
-	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart, &f.NeedsTags)
+	var hasTagRequest bool
+	reader.readFlags(&f.Probe, &f.Close, &f.HasCorruptPart, &f.NeedsTags, &hasTagRequest)
 	f.readFields(&reader)
 	f.Arrivals.readFields(&reader)
 	f.Playback.Read(&reader)
@@ -71,6 +77,9 @@ func (f *Feedback) parseFields(plaintext []byte) error {
 		report := &f.Transfers[slot]
 		report.Transfer, report.State = TransferID(reader.ReadUint8()), TransferState(reader.ReadUint8())
 		report.Missing = reader.ReadPrefixed()
+	}
+	if f.TagRequest = (TagRequest{}); hasTagRequest {
+		f.TagRequest.readFields(&reader)
 	}
 	f.Renewal = reader.ReadRemaining()
 	return reader.Err()

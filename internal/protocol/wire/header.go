@@ -44,6 +44,7 @@ const (
 	// it, and so does an edge to a viewer that shares its address and port with others.
 	TypeAddressedSymbol
 	TypeTicketUpdate // edge to viewer
+	TypeTagPage      // edge to viewer
 )
 
 const typeMask = 0x0f

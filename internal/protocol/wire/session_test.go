@@ -29,6 +29,7 @@ func listSessionMessages() []Message {
 			Missing: []uint8{0, 9}, HeldTag: 5, MaxBitrate: 8e6, Bitrate: 1e6, Link: Link{RoundTrip: time.Second}, Tracks: "en",
 		},
 		&Challenge{Cookie: []byte("cookie")},
+		&TagPage{TagRequest: TagRequest{First: 3, Sequence: 7, Offset: 880}, Length: 883, Data: "UE\n"},
 		&TicketUpdate{Ticket: []byte("ticket")},
 		&Refusal{Reason: RefusalFull, RetryAfter: time.Second},
 		&status,

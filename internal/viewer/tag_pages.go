@@ -1,0 +1,86 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// tagDownload is the received beginning of a list that did not fit an Announcement.
+type tagDownload struct {
+	// request is for the next page of the list, which has length bytes.
+	request wire.TagRequest
+	length  int
+	tags    wire.TagList
+}
+
+// getRequest returns the request for the tags for which the delivery of segment waits, or the zero value.
+func (t *skippedTags) getRequest(segment *wire.Announcement) wire.TagRequest {
+	if !segment.HasTagPages || len(t.missing) == 0 && !segment.IsGap() {
+		return wire.TagRequest{}
+	}
+	request := wire.TagRequest{First: segment.Sequence, Sequence: segment.Sequence, Offset: t.download.request.Offset}
+	if len(t.missing) > 0 {
+		request.First = t.missing[0].first
+	}
+	if request != t.download.request {
+		request.Offset = 0
+	}
+	return request
+}
+
+// abortDownload keeps the tags of the entries that have wholly arrived, so that repeated skips cannot prevent progress.
+func (t *skippedTags) abortDownload() {
+	for end := t.download.tags.GetLastSequence(); len(t.missing) > 0 && t.missing[0].first < end; {
+		skipped := &t.missing[0]
+		t.addTags(t.download.tags, sequenceRange{skipped.first, min(skipped.last, end-1)})
+		if skipped.first = end; end > skipped.last {
+			t.missing = t.missing[1:]
+		}
+	}
+	t.download = tagDownload{}
+}
+
+func (v *Viewer) getTagRequest() wire.TagRequest {
+	if segment := v.receiver.Find(v.playhead.nextSequence); segment != nil && v.session.hasTagPages {
+		return v.playhead.tags.getRequest(&segment.Announcement)
+	}
+	return wire.TagRequest{}
+}
+
+// updateHeldTags ends the wait for pages that the edge does not offer, as after a move.
+func (v *Viewer) updateHeldTags(announcement *wire.Announcement) {
+	if announcement.HasTagPages {
+		v.session.hasTagPages = true
+	} else if held := v.receiver.Find(announcement.Sequence); held != nil && held.HasTagPages {
+		if held.HasTagPages = false; len(announcement.Tags) > len(held.Tags) {
+			held.Tags = announcement.Tags
+		}
+	}
+}
+
+// handleTagPage takes pages only in order. The next Feedback asks again from the first missing one.
+func (v *Viewer) handleTagPage(now time.Duration, page *wire.TagPage) {
+	download := &v.playhead.tags.download
+	if page.Sequence == 0 || page.TagRequest != v.getTagRequest() {
+		return
+	}
+	if page.Offset == 0 {
+		*download = tagDownload{request: page.TagRequest, length: page.Length}
+	} else if page.Length != download.length { // Another edge can have a shorter history.
+		*download = tagDownload{}
+		return
+	}
+	download.tags += wire.TagList(page.Data)
+	if download.request.Offset = len(download.tags); len(download.tags) < download.length {
+		return
+	}
+	segment := v.receiver.Find(page.Sequence)
+	segment.Tags, segment.HasTagPages, *download = download.tags, false, tagDownload{}
+	v.playhead.tags.handleAnnouncement(&segment.Announcement)
+	if v.handleVerification(now) && v.session != nil {
+		v.enforceLagLimit(now)
+		v.sendFeedback(now, feedbackOptions{})
+		v.checkMove(now)
+	}
+}
