@@ -90,3 +90,20 @@ func TestReplacementOfADeadPublisherLeavesNoGaps(t *testing.T) {
 		})
 	})
 }
+
+func TestBacklogWithAShortSegmentFillsReservedGaps(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0", "a1")
+		a.setLinkCut(true)
+		short := newLiveSubmission("a2")
+		short.Duration = 1400 * time.Millisecond
+		testutil.RequireValue(a.Submit(origin.Context(), short))
+		time.Sleep(segmentDuration)
+		a.submitLabels("a3", "a4")
+		b.submitLabels("b5", "b6")
+		a.setLinkCut(false)
+		time.Sleep(20 * time.Second)
+		err := checkReplay(origin.listReplay(), [2]publisherSchedule{{pattern: "ooooooo"}})
+		testutil.ExpectFailure(origin, "disconnected-publisher-cannot-fill-gaps", func() error { return err })
+	})
+}
