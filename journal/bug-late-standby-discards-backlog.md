@@ -11,3 +11,6 @@
 - **Cost.** The log has version 5. If the primary never returns, the time before a late standby's first segment is gaps instead of only a discontinuity. A skip takes one more request, and up to 5 s after an outage. A filled gap keeps its duration and has one audio file.
 - **Still open** (`disconnected-publisher-cannot-fill-gaps`). If the publisher on air skips time while the other stays disconnected, the other's segments are lost. They need a discontinuity on both sides, and the discontinuity counts of saved entries cannot change. For the same reason a backlog fills a reservation only up to its next splice. Nothing is reserved beyond 10 minutes, or at a replica that has not heard from both peers since its start.
 - **Test.** `TestSkipLeavesRoomForAnotherPublisher`, `TestReservedGapTakesOnlyAFittingSegment` and `TestRandomTakeovers` (`-seeds 800` for a long run).
+
+A prototype for `disconnected-publisher-cannot-fill-gaps` let a disconnected standby and short segments fill gaps, and passed two MPEG-TS runs on real processes.
+It is not included: it needs another log version, and was not tried with stock players.

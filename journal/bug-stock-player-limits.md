@@ -20,3 +20,6 @@ segment from an edge. That did not recur, and its cause is unknown.
 
 **Failed attempt for that bug:** `EXT-X-CONTENT-STEERING` without its optional `PATHWAY-ID`. video.js then checks the codecs before it excludes the other pathways, and it played on after the move.
 But Shaka Player ignores such a tag, and stayed on a draining edge in 2 of 2 playbacks.
+
+Null packets in every gap that the CDN pulls let video.js pass (`video_js_replay_freezes_at_gap`), but stopped GStreamer in both containers, so that attempt failed.
+`METHOD=NONE` before an AES-128 gap let video.js pass in one run. It is not included, because no other player was tried.
