@@ -102,9 +102,12 @@ func (c *testCDN) countRequests(pattern string) int {
 // expectNoCacheBypass requests a cached segment with other queries, headers and spellings.
 func (d *deployment) expectNoCacheBypass(cdn *testCDN) {
 	base := cdn.SignBaseURL(video.Channel, time.Now().Add(time.Hour))
-	name := slices.Max(listURIs(d.fetchWithCacheControl(base+"0/live.m3u8", "max-age=1")))
-	d.fetchWithCacheControl(base+"0/"+name, "max-age=7200, immutable")
-	paths := []string{"0/" + name + "?replay=1s", "0/" + name + "?max_bitrate=1", "00/" + name, "0/0" + name, "0/" + name + "x", "0/" + strings.Replace(name, ".", "-0.", 1)}
+	uri := slices.Max(listURIs(d.fetchWithCacheControl(base+"0/live.m3u8", "max-age=1")))
+	d.fetchWithCacheControl(base+"0/"+uri, "max-age=7200, immutable")
+	paths := []string{
+		"0/" + uri + "&replay=1s", "0/" + uri + "&max_bitrate=1", "00/" + uri, "0/0" + uri, "0/" + strings.Replace(uri, "?", "x?", 1), "0/" + strings.Replace(uri, ".", "-0.", 1),
+		"0/" + uri + "0", // This version is that of another segment with the same sequence number.
+	}
 	for _, path := range paths {
 		request := testutil.RequireValue(http.NewRequest(http.MethodGet, base+path, nil))
 		request.Header = http.Header{"Origin": {"https://bypass.test"}, "Accept-Encoding": {rand.Text()}, "Cache-Control": {"no-cache"}}

@@ -43,14 +43,14 @@ function startViewer(code, url) {
     viewer.decodeErrorCount += video.error?.code === MediaError.MEDIA_ERR_DECODE;
   });
   const addSegment = (url) => viewer.segments.push({host: new URL(url).host, time: performance.now()});
-  const holdRequest = (url) => viewer.holdsRequest && /\.(ts|m4s)$/.test(url) ? new Promise((resolve) => viewer.sendRequest = resolve) : undefined;
+  const holdRequest = (url) => viewer.holdsRequest && /\.(ts|m4s)(\?|$)/.test(url) ? new Promise((resolve) => viewer.sendRequest = resolve) : undefined;
   if (player instanceof Hls) {
     player.config.xhrSetup = (_, url) => holdRequest(url);
     player.on(Hls.Events.FRAG_LOADED, (_, {frag}) => addSegment(frag.url));
     player.on(Hls.Events.ERROR, (_, error) => error.fatal && viewer.errors.push(error.details));
   } else if (player instanceof shaka.Player) {
     player.getNetworkingEngine().registerRequestFilter((_, {uris}) => holdRequest(uris[0]));
-    player.getNetworkingEngine().registerResponseFilter((_, {uri}) => { if (/\.(ts|m4s)$/.test(uri)) addSegment(uri); });
+    player.getNetworkingEngine().registerResponseFilter((_, {uri}) => { if (/\.(ts|m4s)(\?|$)/.test(uri)) addSegment(uri); });
     player.addEventListener("error", ({detail}) => detail.severity === 2 && viewer.errors.push(detail.message));
   }
   let position, progressTime, frameCount = 0;

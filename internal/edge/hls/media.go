@@ -251,11 +251,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		return nil
 	}
 	if r.session == nil {
-		if r.file.RepeatsInit && !r.file.MayFollowDiscontinuity(h.store.findPreviousEntry(ctx, entry), entry) {
-			return errNotFound
-		}
-		// A playlist lists a stand-in under the stand-in's own name.
-		if err := h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Stream); err != nil {
+		if err := h.checkPulledFile(ctx, r, entry); err != nil {
 			return err
 		}
 	}
@@ -274,6 +270,10 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		return err
 	}
 	location.SetHeaders(r.writer.Header())
+	if r.session == nil && r.file.IsInit {
+		// A restored origin can reuse the discontinuity number, and no version is common to all entries that have it.
+		r.writer.Header().Set("Cache-Control", "max-age=1")
+	}
 	h.sendBody(writer, segment[location.Start:location.End])
 	if r.needsGrant() {
 		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)

@@ -22,7 +22,7 @@ const expiredTrackPullRate = media.MaxTrackCount
 const substituteLookbackCount = feed.WindowLength - 6
 
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
-// Each segment has one path and no query, so that no viewer can make the CDN pull it again.
+// Each segment has one path, with its own version or none, so that no viewer can make the CDN pull it more than twice.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
 	if !h.options.Edge.GetCDN().IsPull(request.Header) {
 		return errPullKey
@@ -43,6 +43,9 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		return feed.ErrUnavailable
 	}
 	if !isValid || !isCurrent || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
+		return errNotFound
+	}
+	if (file.Playlist != "" || file.IsInit) && request.URL.Query().Get(hlsformat.SegmentVersionParameter) != "" {
 		return errNotFound
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file, defersGaps: file.IsForScript}
@@ -74,6 +77,19 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	return nil
 }
 
+// checkPulledFile returns errNotFound unless a playlist lists r's file of entry, which is no gap, as r names it.
+// A URL of 0.5.0, or from a CDN that removes the query, has no version.
+func (h *Handler) checkPulledFile(ctx context.Context, r *mediaRequest, entry *media.Entry) error {
+	if version := r.URL.Query().Get(hlsformat.SegmentVersionParameter); version != "" && version != hlsformat.FormatSegmentVersion(entry) {
+		return errNotFound
+	}
+	if r.file.RepeatsInit && !r.file.MayFollowDiscontinuity(h.store.findPreviousEntry(ctx, entry), entry) {
+		return errNotFound
+	}
+	// A playlist lists a stand-in under the stand-in's own name.
+	return h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Stream)
+}
+
 // listGapSubstitutes returns the Substitutes of a shared live playlist. Each depends only on the entries before
 // its own, and not on the start of window, so that a listed URI is the same on all edges and at all times.
 func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry, renditionIndex int) (substitutes []uint8) {
@@ -95,7 +111,7 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
 	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersFirstGap: r.defersGaps, RepeatsInit: r.file.RepeatsInit}
-	playlist.OmitsDates = r.file.OmitsDates
+	playlist.OmitsDates, playlist.HasSegmentVersions = r.file.OmitsDates, true
 	if r.file.IsForScript && r.file.TrackID == "" {
 		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
 	}

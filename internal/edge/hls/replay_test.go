@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -75,7 +76,14 @@ func findPullPath(multivariant string) string {
 	return regexp.MustCompile(`\nhttps://cdn.test/hls/\d+\.[^.]+\.([^?\n]+)`).FindStringSubmatch(multivariant)[1]
 }
 
+// sendPull is sendVersionedPull without the versions in a playlist's URIs.
 func (e *testEdge) sendPull(path string) *httptest.ResponseRecorder {
+	recorder := e.sendVersionedPull(path)
+	recorder.Body = bytes.NewBuffer(segmentVersionPattern.ReplaceAll(recorder.Body.Bytes(), nil))
+	return recorder
+}
+
+func (e *testEdge) sendVersionedPull(path string) *httptest.ResponseRecorder {
 	recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, overflow.PullPrefix+path, nil)
 	request.Header.Set("Spillway-Pull-Key", e.cdn.PullKey)
 	e.ServeHTTP(recorder, request)

@@ -22,6 +22,7 @@ type PlaylistVersion struct {
 	omitsEnds      bool
 	omitsDates     bool
 	hasEnded       bool
+	hasVersions    bool
 	sequenceOffset uint64
 	// An entry's revision only increases, so these identify the listed entries.
 	firstSequence, lastSequence, revisionSum uint64
@@ -33,6 +34,7 @@ func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
 		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, defersFirstGap: p.DefersFirstGap, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
 		repeatsInit: p.RepeatsInit, omitsDates: p.OmitsDates, sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
 	}
+	version.hasVersions = p.HasSegmentVersions
 	for _, entry := range p.Entries {
 		version.revisionSum += uint64(entry.Revision)
 	}

@@ -68,6 +68,8 @@ type MediaPlaylist struct {
 	OmitsEnds bool
 	// OmitsDates applies RemoveDates, unless a change of the audio track needs the dates.
 	OmitsDates bool
+	// HasSegmentVersions adds SegmentVersionParameter to the URI of each segment.
+	HasSegmentVersions bool
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry
 
@@ -109,7 +111,7 @@ func (p *MediaPlaylist) Render() []byte {
 			if p.RepeatsInit && !isGap && canPrependInit(&track, offset, &file) && source.MayFollowDiscontinuity(p.getPreviousEntry(entryIndex), entry) {
 				name = withInitPrefix + name
 			}
-			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+name)
+			uri := p.Inline.formatURI(File{Stream: source, Number: entry.Sequence, Index: uint64(fileIndex)}, directory+name+p.formatSegmentQuery(entry))
 			text = appendSegment(text, entry.GetProgramTime().Add(file.StartOffset), tags, file.Duration, uri)
 			fileIndex++
 			if tags = ""; !isGap || !p.defersGap(followsMedia) && entryIndex < finalGapIndex {
