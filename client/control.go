@@ -23,7 +23,7 @@ func (s *Stream) Resume() {
 // SwitchChannel plays another channel live, and discards unread events. It is quicker than a new
 // Stream, because it reuses the region, the connections, the address proof and the link estimate.
 func (s *Stream) SwitchChannel(channel string) error {
-	return s.changeSelection(func(selection *viewer.Selection) {
+	return s.changeSelection(s.viewer.Select, func(selection *viewer.Selection) {
 		selection.ClearPosition()
 		selection.Channel = channel
 	})
@@ -46,7 +46,7 @@ func (s *Stream) SeekToSegment(sequence uint64) error {
 }
 
 func (s *Stream) seekPosition(position viewer.Selection) error {
-	return s.changeSelection(func(selection *viewer.Selection) {
+	return s.changeSelection(s.viewer.Select, func(selection *viewer.Selection) {
 		position.Channel, position.Tracks = selection.Channel, selection.Tracks
 		*selection = position
 	})
@@ -55,13 +55,13 @@ func (s *Stream) seekPosition(position viewer.Selection) error {
 // SelectTracks changes Options.Audio and Options.Subtitles. It is like a Seek to the present position:
 // a replay continues at the first segment that was not read, and a live stream starts anew.
 func (s *Stream) SelectTracks(audio, subtitles string) error {
-	return s.changeSelection(func(selection *viewer.Selection) {
+	return s.changeSelection(s.viewer.ChangeTracks, func(selection *viewer.Selection) {
 		selection.Tracks = formatSelection(audio, subtitles, s.unpacker.bundles.KeepsAudioSeparate)
 	})
 }
 
-// changeSelection applies change to the selection at the application's position.
-func (s *Stream) changeSelection(change func(*viewer.Selection)) error {
+// changeSelection applies change to the selection at the application's position, and passes the result to applySelection.
+func (s *Stream) changeSelection(applySelection func(time.Duration, viewer.Selection) error, change func(*viewer.Selection)) error {
 	err := ErrClosed
 	s.updateViewer(time.Now(), func(now time.Duration) {
 		selection, unread := s.viewer.GetSelection(), s.queue
@@ -70,7 +70,7 @@ func (s *Stream) changeSelection(change func(*viewer.Selection)) error {
 		}
 		change(&selection)
 		s.queue = eventQueue{}
-		if err = s.viewer.Select(now, selection); err != nil {
+		if err = applySelection(now, selection); err != nil {
 			s.queue = unread
 		}
 	})

@@ -106,3 +106,12 @@ func TestChangeOfTracksKeepsThePosition(t *testing.T) {
 		t.Errorf("a seek backwards from segment %d and a change of tracks went to %d", first.Sequence, sought.Sequence)
 	}
 }
+
+func TestReturnToLiveAfterChangeOfTracksReportsItsSkip(t *testing.T) {
+	v := startCluster(t).openViewer(passAll)
+	testutil.RequireSuccess(t, v.Seek(90*time.Second))
+	v.readSegments(2)
+	testutil.RequireSuccess(t, v.SelectTracks("es", ""))
+	v.ReturnToLive()
+	readUntil[Jump](v) // It checks that the sequence numbers continue.
+}

@@ -1,7 +1,8 @@
-# The Go client repeats an `End` after a track change
+# The Go client repeated an `End` after a track change
 
-- **Found by** a model that tested the clients independently. Another reproduced it with real processes. **It is open.**
-- **Symptom.** A replay has delivered its `End`. After `SelectTracks` and `ReturnToLive`, it delivers the same `End` again.
-- **Cause.** `Viewer.Select` resets the playhead, as for a seek. `ReturnToLive` then finds that nothing has been delivered, and joins anew.
-- **Fix.** None was attempted. A track change would have to keep the playhead's record of delivered entries.
-- **Test.** `TestReturnToLiveAfterTrackChangeRepeatsNoEnd`, an expected failure.
+- **Found by** a model that tested the clients independently. Another reproduced it with real processes.
+- **Symptom.** A replay has delivered its `End`. After `SelectTracks` and `ReturnToLive`, it delivered the same `End` again. In the middle of a replay, the same two calls gave no `Skip` and no `Jump`.
+- **Cause.** `Viewer.Select` resets the playhead, as for a seek. `ReturnToLive` then found that nothing had been delivered, and joined anew.
+- **Fix.** `Viewer.ChangeTracks` keeps the replay's live point, and the timeline position of the first unread entry.
+- **Failed attempt.** A first version inferred a change of tracks in `Select` from an unchanged position. That missed every application with unread segments.
+- **Test.** `TestReturnToLiveAfterTrackChangeRepeatsNoEnd`, `TestReturnToLiveAfterTrackChangeContinuesAtFirstUnreadSegment`, `TestReturnToLiveAfterChangeOfTracksReportsItsSkip`.

@@ -68,6 +68,8 @@ type playhead struct {
 	skipReason SkipReason
 
 	isStarted bool
+	// wasStarted says that the replay had started before a change of tracks.
+	wasStarted bool
 	// hasEnded says that no media has followed the last EventEnd.
 	hasEnded bool
 }

@@ -36,6 +36,30 @@ func (v *Viewer) Select(now time.Duration, selection Selection) error {
 	return nil
 }
 
+// ChangeTracks is like Select, for a result of GetSelection with other Tracks. Its StartSequence can be that of an entry
+// that the application has not read. A replay keeps its position on the timeline, from which ReturnToLive continues.
+func (v *Viewer) ChangeTracks(now time.Duration, selection Selection) error {
+	previous := v.playhead
+	if err := v.Select(now, selection); err != nil {
+		return err
+	}
+	if selection.IsReplay() && previous.hasDelivered() {
+		v.playhead.continueReplay(&previous)
+	}
+	return nil
+}
+
+// continueReplay copies the live point from previous, and the position at which nextSequence begins. The next segment corrects that position.
+func (p *playhead) continueReplay(previous *playhead) {
+	start, unreadCount := previous.bufferEnd, previous.nextSequence-p.nextSequence
+	for age := range min(unreadCount+1, historyLength) {
+		start -= previous.getMedia(previous.nextSequence - age).duration
+	}
+	p.bufferEnd = max(start, time.Nanosecond) // See hasDelivered.
+	p.live, p.bufferStart = previous.live, p.bufferEnd
+	p.wasStarted, p.hasEnded = previous.isStarted || previous.wasStarted, previous.hasEnded && unreadCount == 0
+}
+
 // GetSelection returns what the viewer plays. Once an edge has resolved the start of a replay, its position is the next sequence number.
 func (v *Viewer) GetSelection() Selection {
 	selection := v.config.Selection
@@ -123,6 +147,9 @@ func (v *Viewer) ReturnToLive(now time.Duration) {
 	}
 	v.SetPaused(now, false)
 	v.config.ClearPosition()
+	if p := &v.playhead; p.wasStarted && !p.isStarted { // Only a started playhead jumps.
+		p.isStarted, p.bufferEndTime = true, now
+	}
 	switch v.playhead.skipReason = SkipRequested; {
 	case v.phase == phaseStopped, v.isPreparing():
 	case !v.playhead.hasDelivered():
