@@ -45,6 +45,7 @@ func (s *server) hasSlowFetches(now time.Time) bool {
 func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.Reply) {
 	now := time.Now()
 	s.https.handler.SetCDNFailure(reply.HasCDNFailed)
+	s.https.handler.RecordSteeringVersion(reply)
 	s.departure.mutex.Lock()
 	s.departure.policy.HandleReply(now, report, reply)
 	s.departure.policy.RequestMoves(now, &reply.Moves, s.shared.Ledger)

@@ -36,7 +36,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	}
 	s.counters.reports.Add(1)
 	s.yields.recordReport(time.Now(), &report)
-	reply.HasCDNFailed = s.hasCDNFailed.Load()
+	reply.HasCDNFailed, reply.HasCurrentCDNNames = s.hasCDNFailed.Load(), true
 	httpcall.WriteJSON(writer, reply)
 }
 

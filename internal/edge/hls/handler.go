@@ -117,6 +117,9 @@ type Handler struct {
 	// SetCDNFailure sets these two.
 	cdnSuccessTime atomic.Pointer[time.Time]
 	hasCDNFailed   atomic.Bool
+	// RecordSteeringVersion sets these two.
+	hasLegacySteering atomic.Bool
+	legacyReplyTime   atomic.Pointer[time.Time]
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }

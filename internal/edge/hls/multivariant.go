@@ -67,7 +67,11 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 		playlist.SetReplayStream(history, newest)
 	}
 	if cdn != nil {
-		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID), ticket.GetSessionEndTime())
+		directory := overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID)
+		if playlist.UsesLegacyOverflowNames = h.hasLegacySteering.Load(); playlist.UsesLegacyOverflowNames {
+			directory = ticket.Channel
+		}
+		playlist.OverflowURL = cdn.SignBaseURL(directory, ticket.GetSessionEndTime())
 	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
 	playlist.OfferFirstManifest(request.Host, h.options.Edge.GetViewerAddress)

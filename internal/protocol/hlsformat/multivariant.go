@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -59,6 +60,8 @@ type Multivariant struct {
 	IsBlocking bool
 	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
 	OverflowURL string
+	// UsesLegacyOverflowNames limits that pathway to the playlists and track directories that an edge of 0.5.0 serves.
+	UsesLegacyOverflowNames bool
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
@@ -114,13 +117,23 @@ func (m *Multivariant) Render() []byte {
 		text = m.appendEdgePathways(text)
 	}
 	if m.OverflowURL != "" {
-		target := m.formatOverflowTarget()
-		if m.player.RepeatsDatedSegment {
-			target = undatedPrefix + target
-		}
-		text = m.appendPathway(text, overflow.PathwayID, func(directory string) string { return m.OverflowURL + directory + "/" + target })
+		text = m.appendPathway(text, overflow.PathwayID, m.formatOverflowURL)
 	}
 	return text
+}
+
+// formatOverflowURL returns the URL of the CDN's media playlist in directory.
+func (m *Multivariant) formatOverflowURL(directory string) string {
+	target := m.formatOverflowTarget()
+	if m.UsesLegacyOverflowNames {
+		directory, _, _ = strings.Cut(directory, ".")
+		if target = string(LivePlaylist); m.ReplayOffset > 0 {
+			target = string(ReplayPlaylist)
+		}
+	} else if m.player.RepeatsDatedSegment {
+		target = undatedPrefix + target
+	}
+	return m.OverflowURL + directory + "/" + target
 }
 
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.

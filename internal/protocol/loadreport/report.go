@@ -143,6 +143,8 @@ type Reply struct {
 	Moves      MoveOffer `json:"moves,omitzero"`
 	// HasCDNFailed is set while the overflow CDN fails the steering node's probes.
 	HasCDNFailed bool `json:"cdn_failed,omitempty"`
+	// HasCurrentCDNNames is set by every steering node after version 0.5.0. It lists CDN paths that an edge of 0.5.0 does not serve.
+	HasCurrentCDNNames bool `json:"current_cdn_names,omitempty"`
 }
 
 // MoveOffer bounds the viewers that an edge may ask to rebalance before its next report.
