@@ -9,7 +9,7 @@
 | `hls_js_stays_behind_after_publisher_pause` | By default it jumps only once its playhead has left the playlist. | A live playlist must last three target durations, so a lag of up to one more segment causes no jump. |
 | `video_js_changes_language_when_edge_dies` | After one failed reload of a track, `onError` selects the default audio or disables the subtitles. | That request goes to the dead edge, so no server sees it. `onError` has no retry, and the selection is the player's own state. |
 | `hls_js_loses_subtitles_at_edge_move` | At a change of pathway it removes the cues, but counts them as buffered if the new track has the same attributes. | Its `subtitleOptionsIdentical` ignores `URI`, `GROUP-ID` and `PATHWAY-ID`, and Shaka Player's `getTagKey` takes a track that differs in another attribute for another track, without failover. Not tried: to repeat the buffered cues in the first subtitle file after a move, which would give a URL different bytes. |
-| `video_js_replay_freezes_at_gap` | It takes the empty body of a gap for an error. [On an edge that is fixed](bug-video-js-freezes-at-gap.md). | All players share the CDN's answer, and null packets were not tried with VLC, ffmpeg and GStreamer. |
+| `video_js_replay_freezes_at_gap` | It takes the empty body of a gap for an error. [On an edge that is fixed](bug-video-js-freezes-at-gap.md). | All players share the CDN's answer, and null packets stop GStreamer. |
 | `built-in-player-waits-for-silent-edge` | The model of Media3 aborts no download at a change of pathway. | Only the silent edge could end that response. |
 
 The last one explains the violations of `broadcast.yaml` with `--scale viewers=0.12`: in a run that logged every request, the two viewers with violations
@@ -22,4 +22,3 @@ segment from an edge. That did not recur, and its cause is unknown.
 But Shaka Player ignores such a tag, and stayed on a draining edge in 2 of 2 playbacks.
 
 Null packets in every gap that the CDN pulls let video.js pass (`video_js_replay_freezes_at_gap`), but stopped GStreamer in both containers, so that attempt failed.
-`METHOD=NONE` before an AES-128 gap let video.js pass in one run. It is not included, because no other player was tried.

@@ -9,7 +9,9 @@
 **Fix.** An edge answers a script player with two MPEG-TS null packets, for a gap in all renditions or in an audio track. video.js treats them as a segment without frames, also in fMP4, and seeks over the hole.
 A gap in only some renditions stays empty, so that it changes to one with media. At 4 s of gaps, one replay each froze for under 1 s in MPEG-TS and 3.6 s in fMP4.
 
-**Remaining.** A pull of the CDN does not show the player, so gaps there are still empty.
-With AES-128 the replay still freezes on an edge. We infer that video.js decrypts the packets, because the previous segment's key applies to the gap (`video-js-decrypts-gap-padding`). `METHOD=NONE` before a gap was not tried.
+With AES-128 video.js still froze, because the previous segment's key applied to the packets. `METHOD=NONE` now precedes a gap, and the next segment repeats its key and IV.
+In one replay per container, with rotating keys and an IV per segment, video.js then passed gaps of 2 and 4 s. hls.js, Shaka Player, ffmpeg, GStreamer and Chromium's own player behaved as before.
 
-**Test.** `TestScriptPlayerGetsNullPacketsForAGapInAllRenditions`.
+**Remaining.** A pull of the CDN does not show the player, so gaps there are still empty.
+
+**Tests.** `TestScriptPlayerGetsNullPacketsForAGapInAllRenditions`, `TestGapPaddingIsListedWithoutAKey`.

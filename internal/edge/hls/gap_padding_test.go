@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestScriptPlayerGetsNullPacketsForAGapInAllRenditions(t *testing.T) {
@@ -31,13 +29,15 @@ func TestScriptPlayerGetsNullPacketsForAGapInAllRenditions(t *testing.T) {
 }
 
 func TestGapPaddingIsListedWithoutAKey(t *testing.T) {
-	testutil.ExpectFailure(t, "video-js-decrypts-gap-padding", func() error {
-		encrypted := []media.Rendition{{Length: 192, Keys: "#EXT-X-KEY:METHOD=AES-128,URI=\"key\",IV=0x00000000000000000000000000000001\n"}}
-		entries := []*media.Entry{{Sequence: 1, Renditions: encrypted}, {Sequence: 2, Renditions: []media.Rendition{{}}}, {Sequence: 3, Renditions: encrypted}}
-		playlist := hlsformat.MediaPlaylist{Entries: entries, Kind: hlsformat.ReplayPlaylist, DefersFirstGap: true}
-		if text, _, _ := strings.Cut(string(playlist.Render()), "\n2."); strings.Contains(text, "METHOD=AES-128") && !strings.Contains(text, "METHOD=NONE") {
-			return fmt.Errorf("the AES-128 key applies to the unencrypted padding of the gap:\n%s", text)
-		}
-		return nil
-	})
+	const key = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\",IV=0x00000000000000000000000000000001\n"
+	encrypted := []media.Rendition{{Length: 192, Keys: key}}
+	entries := []*media.Entry{{Sequence: 1, Renditions: encrypted}, {Sequence: 2, Renditions: []media.Rendition{{}}}, {Sequence: 3, Renditions: encrypted}}
+	playlist := hlsformat.MediaPlaylist{Entries: entries, Kind: hlsformat.ReplayPlaylist, DefersFirstGap: true}
+	beforeGap, afterGap, _ := strings.Cut(string(playlist.Render()), "\n2.")
+	if strings.LastIndex(beforeGap, "METHOD=AES-128") > strings.LastIndex(beforeGap, "METHOD=NONE") {
+		t.Errorf("the AES-128 key applies to the unencrypted padding of the gap:\n%s", beforeGap)
+	}
+	if !strings.Contains(afterGap, key) {
+		t.Errorf("the segment after the gap lacks its key and IV:\n%s", afterGap)
+	}
 }

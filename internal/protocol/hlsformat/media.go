@@ -100,7 +100,7 @@ func (p *MediaPlaylist) Render() []byte {
 		for offset, file := range track.ListFiles(entry.Duration) {
 			isGap := file.Length == 0 || p.omitsTrack(&track)
 			if isGap {
-				text = append(text, "#EXT-X-GAP\n"...)
+				text = append(keys.AppendUnencryptedFile(text), "#EXT-X-GAP\n"...)
 			} else {
 				if initURI := directory + FormatInitName(discontinuity); track.InitLength > 0 && initURI != mappedURI {
 					text, mappedURI = keys.AppendMap(text, p.Inline.formatURI(File{Stream: source, IsInit: true, Number: uint64(discontinuity)}, initURI), track.InitKeys, file.Keys), initURI

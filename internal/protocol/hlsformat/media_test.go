@@ -28,7 +28,7 @@ func TestKeyTagsPrecedeTheirSegments(t *testing.T) {
 	first, second := formatKeys(`AES-128,URI="a"`), formatKeys(`AES-128,URI="b"`)
 	oneFormat, twoFormats := formatKeys(`SAMPLE-AES,KEYFORMAT="x"`), formatKeys(`SAMPLE-AES,KEYFORMAT="x"`, `SAMPLE-AES,KEYFORMAT="y"`)
 	for expected, renditions := range map[string][]media.Rendition{
-		"1.bin KEY:AES-128,a 2.bin GAP 3.bin 4.bin KEY:AES-128,b 5.bin KEY:NONE 6.bin": {
+		"1.bin KEY:AES-128,a 2.bin KEY:NONE GAP 3.bin KEY:AES-128,a 4.bin KEY:AES-128,b 5.bin KEY:NONE 6.bin": {
 			{Length: 9}, {Length: 9, Keys: first}, {}, {Length: 9, Keys: first}, {Length: 9, Keys: second}, {Length: 9},
 		},
 		"MAP:init-0.mp4 KEY:AES-128,a 1.bin":               {{Length: 9, InitLength: 1, Keys: first}},

@@ -31,6 +31,14 @@ func (s *KeyState) AppendMap(text []byte, uri, initKeys, keys string) []byte {
 	return append(s.AppendKeys(text, keys), `#EXT-X-MAP:URI="`+uri+"\"\n"...)
 }
 
+// AppendUnencryptedFile ends the scope of an AES-128 key, with which a player would decrypt the next file. Other keys apply only to samples.
+func (s *KeyState) AppendUnencryptedFile(text []byte) []byte {
+	if EncryptsWholeFile(s.lines) {
+		return s.AppendKeys(text, "")
+	}
+	return text
+}
+
 // EncryptsWholeFile reports whether keys encrypt the container as well as the samples.
 func EncryptsWholeFile(keys string) bool { return strings.Contains(keys, "METHOD=AES-128") }
 
