@@ -19,3 +19,15 @@ func TestTargetDurationNeverChanges(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAudioPlaylistOfAScriptPlayerDoesNotEndWithAGap(t *testing.T) {
+	testutil.ExpectFailure(t, "shaka-fails-at-audio-gap", func() error {
+		entries := listEntriesWithAudio()
+		playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}, Kind: LivePlaylist, DefersFirstGap: true}
+		entries[1].Tracks, entries[2].Tracks = nil, nil
+		if text := playlist.Render(); strings.Contains(string(text), "#EXT-X-GAP") {
+			return errors.New("the audio playlist ends with a gap, at which Shaka Player reports error 1011")
+		}
+		return nil
+	})
+}
