@@ -167,19 +167,45 @@ func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index
 	return event, err
 }
 
+// fetchFileNames returns the name of each file of a start pathway's playlist by its media sequence number, or nil for another playlist.
+// Without its position the playlist has no data: URI, whose entry cannot be derived from its neighbors, because an entry can have no file or several.
+func fetchFileNames(ctx context.Context, httpClient *http.Client, playlistURL *url.URL) (map[uint64]string, error) {
+	namedURL, query := *playlistURL, playlistURL.Query()
+	if !query.Has("position") {
+		return nil, nil
+	}
+	query.Del("position")
+	namedURL.RawQuery = query.Encode()
+	entries, err := fetchEntries(ctx, httpClient, &namedURL)
+	names := map[uint64]string{}
+	for _, entry := range entries {
+		names[entry.sequence] = entry.fileName
+	}
+	return names, err
+}
+
 // fetchAudioDigest returns that of all audio files whose names begin with prefix and sequence, or "" if they are gaps.
 func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *url.URL, prefix string, sequence uint64) (string, error) {
+	names, err := fetchFileNames(ctx, httpClient, audioURL)
+	if err != nil {
+		return "", err
+	}
 	entries, err := fetchEntries(ctx, httpClient, audioURL)
 	if err != nil {
 		return "", err
 	}
-	numbers, namedNumber := map[uint64]uint64{}, entries[0].sequence-1
+	numbers := map[uint64]uint64{}
 	for _, entry := range entries {
-		// The data: URIs of a start pathway are the files of the entry after the last named one.
-		if _, err := fmt.Sscanf(entry.fileName, prefix+"%d", &namedNumber); err != nil {
-			numbers[entry.sequence] = 1
+		name, number := entry.fileName, uint64(0)
+		if strings.HasPrefix(name, "data:") {
+			if name = names[entry.sequence]; name == "" {
+				return "", errAudioNotListed
+			}
 		}
-		numbers[entry.sequence] += namedNumber
+		if _, err := fmt.Sscanf(path.Base(name), prefix+"%d", &number); err != nil {
+			return "", fmt.Errorf("%w: the audio file with media sequence number %d has the name %q", errProtocol, entry.sequence, name)
+		}
+		numbers[entry.sequence] = number
 	}
 	getNumber := func(entry playlistEntry) uint64 { return numbers[entry.sequence] }
 	if getNumber(entries[0]) > sequence || getNumber(entries[len(entries)-1]) < sequence {

@@ -1,0 +1,74 @@
+package workload
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func formatAudio(sequence uint64) []byte { return fmt.Appendf(nil, "audio %02d", sequence) }
+
+// listAudioEntries returns entries 10 to 13. The audio of deferredSequence has no file, and that of entry 10 has sequenceOffset.
+func listAudioEntries(sequenceOffset int64, deferredSequence uint64) (entries []*media.Entry) {
+	for sequence := uint64(10); sequence <= 13; sequence++ {
+		track := media.Track{Name: "en", Container: media.ContainerMPEGTS, SequenceOffset: sequenceOffset, IsDeferred: sequence == deferredSequence}
+		if track.IsDeferred {
+			sequenceOffset--
+		} else {
+			track.Length = len(formatAudio(sequence))
+		}
+		entries = append(entries, &media.Entry{
+			Sequence: sequence, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Program: media.Program{Tracks: []media.Track{track}},
+		})
+	}
+	return entries
+}
+
+func TestInlineAudioIsAttributedToItsOwnEntry(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequenceOffset                   int64
+		deferredSequence, inlineSequence uint64
+	}{
+		"one file per entry":            {inlineSequence: 12},
+		"after an entry without a file": {deferredSequence: 11, inlineSequence: 12},
+		"first, with a negative offset": {sequenceOffset: -1, inlineSequence: 10},
+		"first, with a positive offset": {sequenceOffset: 1, inlineSequence: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			entries := listAudioEntries(test.sequenceOffset, test.deferredSequence)
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				playlist := hlsformat.MediaPlaylist{Entries: entries, Stream: hlsformat.Stream{TrackID: hlsformat.FormatTrackID(&entries[0].Tracks[0])}}
+				if request.URL.Query().Has(hlsformat.PositionParameter) {
+					playlist.Inline = hlsformat.InlineSegment{Entry: entries[test.inlineSequence-10], Data: formatAudio(test.inlineSequence)}
+				}
+				body := playlist.Render()
+				if file, _ := hlsformat.ParseFile("0", path.Base(request.URL.Path)); file.Playlist == "" {
+					if body = formatAudio(file.Number); file.Number == test.inlineSequence {
+						t.Errorf("the player has requested the inline file %s", request.URL.Path)
+					}
+				}
+				_, _ = writer.Write(body)
+			}))
+			defer server.Close()
+			audioURL := testutil.RequireValue(url.Parse(server.URL + "/audio/live.m3u8?position=1s"))
+			for sequence := uint64(9); sequence <= 13; sequence++ {
+				expected := computeDigest(formatAudio(sequence))
+				if sequence == 9 || sequence == test.deferredSequence {
+					expected = ""
+				}
+				digest, err := fetchAudioDigest(t.Context(), server.Client(), audioURL, "", sequence)
+				if digest != expected || (err != nil) != (sequence == 9) {
+					t.Errorf("segment %d: got digest %.8q and error %v, expected %.8q; the next segment has %.8q", sequence, digest, err, expected, computeDigest(formatAudio(sequence+1)))
+				}
+			}
+		})
+	}
+}
