@@ -156,6 +156,16 @@ func (c *Controller) StartBurst(now time.Duration, count, packetSize int) Packet
 	return first
 }
 
+// DiscardFlight settles every packet sent so far without counting it as lost, because the viewer has left its path. It returns the number of the last one.
+func (c *Controller) DiscardFlight() (lastPacket uint16) {
+	flight := &c.flight
+	flight.settledPacket, flight.previous.HighestPacket, flight.suspectCount = flight.last.Number, flight.last.Number, 0
+	if c.ecn.state == ecnUnconfirmed { // A discarded packet confirms nothing.
+		c.ecn.state = ecnRequested
+	}
+	return flight.last.Number
+}
+
 // IsSettled reports whether packet had arrived or was lost when the viewer
 // made its latest report, which reached the edge at now.
 func (c *Controller) IsSettled(now time.Duration, packet PacketRecord) bool {

@@ -12,6 +12,8 @@ const (
 	initialWindow ByteCount = 256 << 10
 	// reorderDecay is the part of the reorder distance that remains after each report.
 	reorderDecay = 0.95
+	// maxFlightTime settles a packet before its age, which is a difference of wire.Timestamp values, wraps.
+	maxFlightTime = 3 * time.Second
 )
 
 // PacketRecord identifies a sent packet.
@@ -106,5 +108,5 @@ func (t *flightTracker) isSettled(now time.Duration, packet PacketRecord, linkRa
 	}
 	// The age is unsigned because the packet is never from the future.
 	age := time.Duration(wire.NewTimestamp(now)+1-packet.SendTime) * wire.TimestampUnit
-	return age >= t.rtt+ahead+margin
+	return age >= min(t.rtt+ahead+margin, maxFlightTime)
 }

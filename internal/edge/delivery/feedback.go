@@ -48,12 +48,16 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if e.endIfEvicted(now, s) {
 		return nil
 	}
+	hasNewPath := from != s.address
 	if !e.followAddress(now, s, from, feedback.Cookie) {
 		return nil
 	}
 
 	measurement := s.meter.Measure(&feedback.Arrivals)
 	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
+	if hasNewPath {
+		s.meter.DiscardRuns(s.controller.DiscardFlight())
+	}
 	if e.shared.Ledger.IsOvercommitted() {
 		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
 		s.controller.ForgetHeavyLoss()

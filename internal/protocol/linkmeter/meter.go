@@ -91,6 +91,13 @@ type Meter struct {
 // AddRun records symbols that the edge has sent.
 func (m *Meter) AddRun(run Run) { m.history.addRun(run) }
 
+// DiscardRuns stops awaiting the packets up to lastPacket, which is the latest one sent, because the viewer has left their path.
+// A symbol that is sent again would otherwise count for its lost copy, whose age would pass for the round-trip time.
+func (m *Meter) DiscardRuns(lastPacket uint16) {
+	m.history.removeOldest(len(m.history.runs))
+	m.history.settledPacket, m.measurement.HighestPacket = lastPacket, lastPacket
+}
+
 // PrefetchHistory loads the runs in flight into the CPU's cache.
 func (m *Meter) PrefetchHistory() { prefetch.LoadSlice(m.history.runs) }
 
