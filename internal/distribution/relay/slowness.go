@@ -22,6 +22,8 @@ const (
 	minSlowUpstreamCount = 2
 	// upstreamChangeMemory outlasts the slow transfers that a change causes, and their slowTransferMemory.
 	upstreamChangeMemory = slowTransferMemory + 5*time.Second
+	// unavailabilityMemory covers an outage's end after its last health check, a transfer that spans it, and the shields' unequal recovery.
+	unavailabilityMemory = maxOutageSearchInterval + slowTransferTime + time.Second
 )
 
 // HasSlowFetches reports whether live transfers from several upstreams have recently been slow.
@@ -74,7 +76,7 @@ func (r *Relay) HasUpstreamChange(now time.Time) bool {
 }
 
 // recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer
-// while the timeline is stale, because an upstream that has lost the origin waits without saying so.
+// during an outage of the origin or across its end, because an upstream that has lost the origin waits without saying so.
 func (r *Relay) recordSlowTransfer(upstream *upstream, request feed.SegmentRequest) {
 	now := time.Now()
 	if request.Priority != Live || r.GetStatus().IsStale(now) {
@@ -82,7 +84,9 @@ func (r *Relay) recordSlowTransfer(upstream *upstream, request feed.SegmentReque
 	}
 	upstream.mutex.Lock()
 	defer upstream.mutex.Unlock()
-	upstream.slowTime, upstream.slowRequest = now, &request
+	if now.Sub(upstream.unavailableTime) >= unavailabilityMemory {
+		upstream.slowTime, upstream.slowRequest = now, &request
+	}
 }
 
 // probeSlowUpstreams repeats each slow transfer before it is forgotten. An edge whose viewers have left fetches only small segments, which pass a slow link.

@@ -127,3 +127,27 @@ func TestPauseOfAllNearShieldsIsNotDetectedAsStalledFetches(t *testing.T) {
 		})
 	}
 }
+
+// A shield that has lost the origin sends no progress response, and the edge can get a confirmation before the next one.
+func TestReturnOfOriginDuringFetchesIsNotDetectedAsSlowFetches(t *testing.T) {
+	for _, nearDelay := range []time.Duration{500 * time.Millisecond, time.Second} {
+		for fetchAge := 600 * time.Millisecond; fetchAge <= 850*time.Millisecond; fetchAge += 5 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				f, edge := startRegion(t)
+				entry := f.appendEntries(1)[0]
+				f.setLinks(allShields, replicaNames, blocked)
+				time.Sleep(3*time.Second - fetchAge)
+				for index := range bitrates {
+					edge.PrefetchSegment(entry, index)
+				}
+				time.Sleep(fetchAge)
+				f.setLinks(allShields[len(nearShields):], replicaNames, feedtest.Link{})
+				time.Sleep(nearDelay)
+				f.setLinks(nearShields, replicaNames, feedtest.Link{})
+				if time.Sleep(2 * time.Second); edge.HasSlowFetches(time.Now()) {
+					t.Errorf("HasSlowFetches is true with fetchAge %v and nearDelay %v, expected false", fetchAge, nearDelay)
+				}
+			})
+		}
+	}
+}

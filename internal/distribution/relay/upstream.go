@@ -85,6 +85,8 @@ type upstream struct {
 	slowTime time.Time
 	// slowRequest is that transfer's request until probeSlowUpstreams repeats it.
 	slowRequest *feed.SegmentRequest
+	// unavailableTime is when the upstream last answered a health check with feed.ErrUnavailable, because it had lost the origin.
+	unavailableTime time.Time
 	// expectedDuration is that of a live fetch that finished before its hedge, at lostHedgeTime.
 	expectedDuration time.Duration
 	lostHedgeTime    time.Time
@@ -241,6 +243,9 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.lastCheckTime = startTime
+		if errors.Is(err, feed.ErrUnavailable) {
+			u.unavailableTime = time.Now()
+		}
 		if err == nil {
 			if u.suspect && !startTime.Before(u.minRecoveryTime) {
 				u.suspect, u.changeTime = false, time.Now()
