@@ -119,8 +119,8 @@ type Ledger struct {
 
 	observationMutex sync.Mutex
 	observation      Observation
-	// lostBytes holds the loss of each session that has reported some in observation.
-	lostBytes        map[*Session]float64
+	// losses holds the loss of each session that has reported some in observation.
+	losses           map[*Session]sessionLoss
 	prefixes         prefixTable
 	controlByteCount atomic.Int64
 	// deliveredTime is a time.Duration.

@@ -2,6 +2,15 @@ package admission
 
 import "time"
 
+// maxOutlierFraction of the observed viewers can have heavy loss, an overflow or a queue without that loss counting for the uplink.
+const maxOutlierFraction = 0.25
+
+// sessionLoss is one session's part of an Observation. isHeavy says that a sample has lost over maxUnexplainedLoss.
+type sessionLoss struct {
+	lostBytes float64
+	isHeavy   bool
+}
+
 // PathSample is what a transport has learned of one session's path since its previous sample.
 type PathSample struct {
 	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed the edge's uplink.
@@ -23,22 +32,32 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	l.observation.addSample(sample)
 	s.prefixState.observation.addSample(sample)
 	if lostBytes := sample.SentBytes - sample.DeliveredBytes; lostBytes > 0 {
-		if l.lostBytes == nil {
-			l.lostBytes = map[*Session]float64{}
+		if l.losses == nil {
+			l.losses = map[*Session]sessionLoss{}
 		}
-		l.lostBytes[s] += lostBytes
+		loss := l.losses[s]
+		l.losses[s] = sessionLoss{loss.lostBytes + lostBytes, loss.isHeavy || lostBytes > maxUnexplainedLoss*sample.SentBytes}
 	}
 }
 
-// takeUnsharedLoss returns the bytes by which one session's loss exceeds that of all others together, and starts a new count.
-// A full uplink drops every viewer's packets, so that excess comes from the session's own link, or from reports that it has withheld.
-func (l *Ledger) takeUnsharedLoss() float64 {
-	var total, largest float64
-	for _, lostBytes := range l.lostBytes {
-		total, largest = total+lostBytes, max(largest, lostBytes)
+// takeUnsharedLoss returns the lost bytes of observation that the other viewers contradict, and starts a new count.
+// A full uplink drops every viewer's packets, so those bytes were lost on a session's own link, or are from reports that it has withheld.
+func (l *Ledger) takeUnsharedLoss(observation *Observation) float64 {
+	var total, largest, heavyTotal float64
+	heavyCount := 0
+	for _, loss := range l.losses {
+		total, largest = total+loss.lostBytes, max(largest, loss.lostBytes)
+		if loss.isHeavy {
+			heavyTotal, heavyCount = heavyTotal+loss.lostBytes, heavyCount+1
+		}
 	}
-	clear(l.lostBytes)
-	return max(0, largest-(total-largest))
+	clear(l.losses)
+	// One session's loss counts at most as much as that of all others together.
+	unsharedLoss := max(0, largest-(total-largest))
+	if float64(max(heavyCount, observation.CongestedCount, observation.QueuedCount)) <= maxOutlierFraction*float64(observation.ViewerCount) {
+		return max(unsharedLoss, heavyTotal)
+	}
+	return unsharedLoss
 }
 
 func (o *Observation) addSample(sample PathSample) {
@@ -65,7 +84,7 @@ func (l *Ledger) TakeObservation() Observation {
 	defer l.observationMutex.Unlock()
 	observation := l.observation
 	l.observation = Observation{}
-	if unsharedLoss := l.takeUnsharedLoss(); observation.ViewerCount >= minObservedViewers/2 {
+	if unsharedLoss := l.takeUnsharedLoss(&observation); observation.ViewerCount >= minObservedViewers/2 {
 		observation.SentBytes -= unsharedLoss
 	}
 	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
