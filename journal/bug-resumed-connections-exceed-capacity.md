@@ -9,3 +9,5 @@
 - **Cost.** A full edge with stalled connections gives up at most a tenth of its time, which no viewer is granted. The limit keeps viewers that stop reading from stalling the others,
   so a burst can still exceed the capacity if it is over 12% of the window while the remaining viewers have a backlog throughout. One more atomic addition per charge.
 - **Tests.** `TestFullPacerLeavesRoomForTheBytesOfStalledViewers` and `TestReserveCoversStalledBytesWithoutStallingOtherViewers`. They replace a test that limited the held bytes instead of the bytes in a window.
+- **Open.** With 20% of a window stalled on a full edge, the window reaches 1.08 times the capacity. A larger reserve would let viewers that stop reading stall the others, and only a reset takes bytes back from the kernel,
+  which would disconnect viewers in a short outage. Neither was built. `TestConnectionsThatResumeTogetherStayWithinTheCapacity` is expected to fail.

@@ -1,6 +1,7 @@
 package viewerhttp
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,18 @@ func TestReserveCoversStalledBytesWithoutStallingOtherViewers(t *testing.T) {
 			t.Errorf("%s: utilization is %.3f to %.3f, expected %.3f to %.3f", name, lowest, highest, test.minUtilization, test.maxUtilization)
 		}
 	}
+}
+
+// The kernel sends all stalled bytes at the end of the fullest window.
+func TestConnectionsThatResumeTogetherStayWithinTheCapacity(t *testing.T) {
+	const windowLength, stalledFraction = testCapacity / 8 * 2, 0.2
+	_, highest := measureWindowUtilizations(1, func(stallDuration time.Duration) int {
+		return int(stalledFraction * windowLength * min(2*stallDuration.Seconds(), 1))
+	})
+	testutil.ExpectFailure(t, "resumed-connections-exceed-capacity", func() error {
+		if utilization := highest + stalledFraction; utilization > 1 {
+			return fmt.Errorf("utilization is %.3f with the stalled bytes, expected at most 1", utilization)
+		}
+		return nil
+	})
 }
