@@ -53,15 +53,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		return nil
 	}
 
-	measurement := s.meter.Measure(&feedback.Arrivals)
-	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
-	if hasNewPath {
-		s.meter.DiscardRuns(s.controller.DiscardFlight())
-	}
-	if e.shared.Ledger.IsOvercommitted() {
-		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
-		s.controller.ForgetHeavyLoss()
-	}
+	e.applyArrivals(now, s, &feedback.Arrivals, hasNewPath)
 	e.applyPosition(now, s, feedback)
 	if s.getSlack(now, s.nextSequence) < s.segmentDuration {
 		s.controller.RecordLateTransfer()
@@ -87,6 +79,19 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.answerProbe(now, s)
 	}
 	return nil
+}
+
+// applyArrivals updates the estimates of the viewer's link. If hasNewPath, arrivals is the last report on the previous one.
+func (e *Engine) applyArrivals(now time.Duration, s *session, arrivals *wire.Arrivals, hasNewPath bool) {
+	measurement := s.meter.Measure(arrivals)
+	e.recordSample(now, s, s.controller.HandleReport(now, &measurement))
+	if hasNewPath {
+		s.meter.DiscardRuns(s.controller.DiscardFlight())
+	}
+	if e.shared.Ledger.IsOvercommitted() {
+		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
+		s.controller.ForgetHeavyLoss()
+	}
 }
 
 func (e *Engine) applyTagRequest(now time.Duration, s *session, needsTags bool, newest *Segment) {
