@@ -1,6 +1,6 @@
 # A healthy edge took itself for slow after an outage of the origin
 
-- **Found by** a model, once, with real processes. Its logs were not kept, so the cause below is the one that a simulated network reproduced.
+- **Found by** a model, once, with real processes. No log of that run was available, so the cause below is the one that a simulated network reproduced.
 - **Symptom.** The edge sent its viewers away with the cause `slow`.
 - **Cause.** A shield that has lost the origin holds a request without progress responses. The edge ignored such a transfer only if its own timeline was stale when the transfer's 900 ms ended.
   If one shield had confirmed the timeline by then, the transfers that still waited at two others counted as slow.

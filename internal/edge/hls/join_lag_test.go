@@ -19,7 +19,12 @@ import (
 func measurePeakJoinLag(t *testing.T, capacity float64) (peakLag time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(4, media.ContainerMPEGTS), capacity)
-		tickets := edge.admitAtTopRendition(8)
+		var tickets []string
+		for range 8 {
+			tickets = append(tickets, edge.issueTicket())
+			edge.getText(tickets[len(tickets)-1], "0/live.m3u8")
+			edge.options.Ledger.AdvanceTime(time.Minute)
+		}
 		var viewers sync.WaitGroup
 		defer viewers.Wait()
 		for _, ticket := range tickets {
