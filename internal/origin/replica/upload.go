@@ -78,12 +78,23 @@ func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
 			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.PreviousCommandVersion))
 		}
 	}
+	command.CommonVersion = min(command.Version, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion)
 	return command
 }
 
 // HasCurrentPeers reports whether both peers are known to apply the commands of this release.
+// The log has the version of a peer that has been absent since this replica's start.
 func (r *Replica) HasCurrentPeers() bool {
-	return min(r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion) >= timeline.CommandVersion
+	for _, peer := range r.peers {
+		version := r.state.CommonVersion
+		if peer.hasAnswered() {
+			version = peer.report.CommandVersion
+		}
+		if version < timeline.CommandVersion {
+			return false
+		}
+	}
+	return true
 }
 
 // HandleFileStored reports that the host has synced one segment of an upload. The peers copy it while the next ones arrive.

@@ -41,6 +41,8 @@ type Command struct {
 	ID uint64 `json:"id"`
 	// Version is 0 in a clock step, and in the uploads of version 1.
 	Version int `json:"version,omitempty"`
+	// CommonVersion is the lowest CommandVersion of the three replicas, or 0 if the proposer has not heard from both peers.
+	CommonVersion int `json:"common_version,omitempty"`
 
 	Entries []upload.Entry `json:"entries,omitempty"`
 	// SavedAt is the proposer's wall clock. It decides no outcome and no expiry.
@@ -89,6 +91,8 @@ type State struct {
 	// LostCount sums Change.LostCount until LossClock, the Clock of the latest loss, is older than the retention.
 	LostCount uint64
 	LossClock time.Duration
+	// CommonVersion is the highest of any Command. It stays valid, because an older program refuses a converted data directory.
+	CommonVersion int
 }
 
 // GetPosition returns the feed's position of the State at logIndex. An index alone would repeat after the log has lost entries.
@@ -171,6 +175,7 @@ func (s *State) Apply(command *Command) Change {
 		s.ID = command.ID
 	}
 	s.PositionOffset = max(s.PositionOffset, command.SavedAt.UnixMicro(), int64(command.ShieldPosition))
+	s.CommonVersion = max(s.CommonVersion, command.CommonVersion)
 	change := Change{Result: upload.Result{Outcome: upload.Saved}}
 	if command.Elapsed > 0 {
 		s.Clock += command.Elapsed
