@@ -9,8 +9,7 @@
   3. A takeover that skips time reserves it as gaps, shaped like the previous entry. The old publisher still has those sequence numbers for its backlog, so its ordinary uploads fill them as late segments. Live viewers get no stale media. A publisher whose probes say that its spool is empty gets no reservation.
 - **Failed attempts.** With rule 1, the random test lost segments in 6 of 400 seeds: the origin acknowledges a gap under any saved number, so a batch of gaps with an outdated numbering ran through the other's entries and took over. The poll before a skip now detects the takeover. A timer alone was rejected on paper, because the primary can stay disconnected for any time.
 - **Cost.** The log has version 5. If the primary never returns, the time before a late standby's first segment is gaps instead of only a discontinuity. A skip takes one more request, and up to 5 s after an outage. A filled gap keeps its duration and has one audio file.
-- **Still open** (`disconnected-publisher-cannot-fill-gaps`). If the publisher on air skips time while the other stays disconnected, the other's segments are lost. They need a discontinuity on both sides, and the discontinuity counts of saved entries cannot change. For the same reason a backlog fills a reservation only up to its next splice. Nothing is reserved beyond 10 minutes, or at a replica that has not heard from both peers since its start.
+- **Still open** (`disconnected-publisher-cannot-fill-gaps`). If the publisher on air skips time while the other stays disconnected, the other's segments are lost. They need a discontinuity on both sides, and the discontinuity counts of saved entries cannot change. For the same reason a backlog fills a reservation only up to its next splice. Nothing is reserved beyond 10 minutes.
 - **Test.** `TestSkipLeavesRoomForAnotherPublisher`, `TestReservedGapTakesOnlyAFittingSegment` and `TestRandomTakeovers` (`-seeds 800` for a long run).
 
-A prototype for `disconnected-publisher-cannot-fill-gaps` let a disconnected standby and short segments fill gaps, and passed two MPEG-TS runs on real processes.
-It is not included: it needs another log version, and was not tried with stock players.
+[A later attempt](bug-disconnected-publisher-cannot-fill-gaps.md) fixed a part of `disconnected-publisher-cannot-fill-gaps`.

@@ -91,19 +91,21 @@ func TestReplacementOfADeadPublisherLeavesNoGaps(t *testing.T) {
 	})
 }
 
-func TestBacklogWithAShortSegmentFillsReservedGaps(t *testing.T) {
+func TestBacklogWithMoreSegmentsThanReservedGaps(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0", "a1")
 		a.setLinkCut(true)
-		short := newLiveSubmission("a2")
-		short.Duration = 1400 * time.Millisecond
-		testutil.RequireValue(a.Submit(origin.Context(), short))
-		time.Sleep(segmentDuration)
-		a.submitLabels("a3", "a4")
-		b.submitLabels("b5", "b6")
+		for _, label := range []string{"a2", "a3"} {
+			short := newLiveSubmission(label)
+			short.Duration /= 2
+			testutil.RequireValue(a.Submit(origin.Context(), short))
+			time.Sleep(short.Duration)
+		}
+		a.submitLabels("a4", "a5")
+		b.submitLabels("b6", "b7")
 		a.setLinkCut(false)
 		time.Sleep(20 * time.Second)
-		err := checkReplay(origin.listReplay(), [2]publisherSchedule{{pattern: "ooooooo"}})
+		err := checkReplay(origin.listReplay(), [2]publisherSchedule{{pattern: "oooooooo"}})
 		testutil.ExpectFailure(origin, "disconnected-publisher-cannot-fill-gaps", func() error { return err })
 	})
 }

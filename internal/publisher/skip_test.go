@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
@@ -47,5 +49,21 @@ func TestGapWithoutAStandbyIsSavedAtOnce(t *testing.T) {
 		a.submitLabels("a0")
 		time.AfterFunc(time.Millisecond, func() { a.submitBurst("", "a2") })
 		origin.requireSavesWithin(100*time.Millisecond, 2, 2)
+	})
+}
+
+func TestBacklogWithAShortSegmentFillsReservedGaps(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitLabels("a0", "a1")
+		a.setLinkCut(true)
+		short := newLiveSubmission("a2")
+		short.Duration = 1400 * time.Millisecond
+		testutil.RequireValue(a.Submit(origin.Context(), short))
+		time.Sleep(segmentDuration)
+		a.submitLabels("a3", "a4")
+		b.submitLabels("b5", "b6")
+		a.setLinkCut(false)
+		time.Sleep(20 * time.Second)
+		testutil.RequireSuccess(origin, checkReplay(origin.listReplay(), [2]publisherSchedule{{pattern: "ooooooo"}}))
 	})
 }

@@ -40,12 +40,13 @@ func (c *Channel) endPublisherRange(request *upload.Entry, command *Command, sav
 
 // fitReservedGap returns request in the form in which it fills saved, or nil if saved is not reserved for it.
 // Later entries depend on the gap's duration, discontinuity count and file numbers, so those cannot change.
+// A segment of another duration still fits, because its timestamps continue and a discontinuity follows the last gap.
 func (c *Channel) fitReservedGap(saved *media.Entry, request *upload.Entry) *upload.Entry {
 	isReserved := slices.ContainsFunc(c.EarlierPublishers, func(earlier PublisherRange) bool {
 		return request.PublisherID == earlier.PublisherID && request.Sequence < earlier.NextSequence && request.Sequence >= earlier.NextSequence-earlier.ReservedCount &&
 			request.Source.UnixNanos+int64(request.Source.Uncertainty) <= earlier.MaxSourceUnixNanos
 	})
-	if !isReserved || request.IsLate || request.Discontinuity || request.Container != saved.Container || (request.Duration-saved.Duration).Abs() > saved.Duration/4 {
+	if !isReserved || request.IsLate || request.Discontinuity || request.Container != saved.Container {
 		return nil
 	}
 	fitted := new(*request)

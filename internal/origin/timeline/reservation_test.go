@@ -43,7 +43,8 @@ func TestReservedGapTakesOnlyAFittingSegment(t *testing.T) {
 		"encrypted files": {func(e *upload.Entry) { e.Tracks[0].Files = []media.File{files[0], {Length: 3, Keys: "#EXT-X-KEY\n"}} }, 0},
 		"third publisher": {func(e *upload.Entry) { e.PublisherID = 3 }, 0},
 		"discontinuity":   {func(e *upload.Entry) { e.Discontinuity = true }, 0},
-		"short segment":   {func(e *upload.Entry) { e.Duration /= 2 }, 0},
+		"short segment":   {func(e *upload.Entry) { e.Duration /= 2 }, 2},
+		"long segment":    {func(e *upload.Entry) { e.Duration += e.Duration / 2 }, 2},
 		"later time":      {func(e *upload.Entry) { e.Source.Uncertainty = 5 * time.Second }, 0},
 	} {
 		state, _ := newReservedState(t, CommandVersion)
