@@ -161,7 +161,7 @@ func (c *catalog) addSegment(file upload) {
 }
 
 // takeSegments returns the pending segments that can now be parsed,
-// and an error for each one that it dropped. Those that remain have at most maxLength bytes.
+// and an error for each one that it dropped or whose initialization section is lost. Those that remain have at most maxLength bytes.
 func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegment, dropped []error) {
 	var waiting []upload
 	c.addPredictedListings(now, func(file upload, _ listing) bool { return !now.Before(c.getReadyTime(file)) })
@@ -182,6 +182,7 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 		}
 	}
 	c.pending = waiting
+	dropped = c.reportMissedInits(now)
 	for len(c.pending) > maxPendingCount || c.measurePending() > maxLength || len(c.pending) > 0 && now.After(c.getPendingExpiry(c.pending[0].arrivalTime)) {
 		dropped = append(dropped, c.explainDrop(c.pending[0]))
 		c.pending = slices.Delete(c.pending, 0, 1)
@@ -211,8 +212,7 @@ func (c *catalog) measurePending() (length int) {
 }
 
 func (c *catalog) explainDrop(file upload) error {
-	isFromEarlierEncoder := func(version *initVersion) bool { return version.isRestored && !version.successorTime.IsZero() }
-	if classifyFile(file) == kindFMP4 && len(c.initSections) == 0 || slices.ContainsFunc(c.initSections[c.listings[file.path].initPath], isFromEarlierEncoder) {
+	if classifyFile(file) == kindFMP4 && len(c.initSections) == 0 || c.findRefusedInit(file) != nil {
 		return fmt.Errorf("%s: the initialization section is missing; restart the encoder, or give ffmpeg -hls_fmp4_init_resend 1", file.path)
 	}
 	return fmt.Errorf("%s: no media playlist lists the segment, or its initialization section is missing", file.path)
@@ -299,6 +299,9 @@ func (c *catalog) getDeadline(now time.Time) (time.Time, bool) {
 	for _, file := range c.pending {
 		if readyTime := c.getReadyTime(file); readyTime.After(now) && readyTime.Before(deadline) {
 			deadline = readyTime
+		}
+		if reportTime := file.arrivalTime.Add(reorderWindow); reportTime.After(now) && reportTime.Before(deadline) && c.findRefusedInit(file) != nil {
+			deadline = reportTime
 		}
 	}
 	return deadline, true

@@ -30,6 +30,8 @@ type initVersion struct {
 	// that has started after UseTime has begun its playlist, or zero.
 	isRestored    bool
 	successorTime time.Time
+	// isReported means that the missing section of that encoder has caused an error.
+	isReported bool
 }
 
 // initTable holds the versions of each path, in order of their last upload.
@@ -107,6 +109,27 @@ func (c *catalog) hasMissedInit(file upload, listed listing) bool {
 	}
 	newest.successorTime = startTime
 	return true
+}
+
+// findRefusedInit returns the stored section that hasMissedInit has refused for the path that file needs, or nil.
+func (c *catalog) findRefusedInit(file upload) *initVersion {
+	if versions := c.initSections[c.listings[file.path].initPath]; len(versions) > 0 {
+		if newest := versions[len(versions)-1]; newest.isRestored && !newest.successorTime.IsZero() {
+			return newest
+		}
+	}
+	return nil
+}
+
+// reportMissedInits returns one error for each refused section, long before its files expire. ffmpeg resends
+// a section after the segment and the playlists, so a file first waits for reorderWindow.
+func (c *catalog) reportMissedInits(now time.Time) (errs []error) {
+	for _, file := range c.pending {
+		if refused := c.findRefusedInit(file); refused != nil && !refused.isReported && now.Sub(file.arrivalTime) >= reorderWindow {
+			refused.isReported, errs = true, append(errs, c.explainDrop(file))
+		}
+	}
+	return errs
 }
 
 // chooseVersion returns segment, which was parsed with the newest version, with the section of its own encoder. source can be nil.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -49,4 +50,25 @@ func TestInitSectionOutlastsThoseOfAdvertisements(t *testing.T) {
 		source.pushUploads(uploads)
 		source.checkLabels(joinNames(segments), "v")
 	})
+}
+
+func TestCrashDuringAFirstSegmentReportsTheMissedInitSection(t *testing.T) {
+	for name, c := range map[string]struct {
+		resendsInit        bool
+		expectedLabels     string
+		expectedErrorCount int
+	}{"single upload": {false, "|p0 p1 p2 p3", 1}, "resent section": {true, "|p0 p1 p2 p3 |q0", 0}} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			source.pushUploads(testTrack{name: "v", width: 160}.scheduleUploads(t, cutPeriod("p", 0, 64)))
+			uploads := testTrack{name: "v", width: 320}.scheduleUploads(t, cutPeriod("q", 0, 16))
+			if uploads[0].offset += tick; !c.resendsInit {
+				uploads = uploads[1:]
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: 10 * tick, path: "crash"}})
+			source.checkLabels(c.expectedLabels, "v")
+			if status := source.getStatus(); int(status.ErrorCount) != c.expectedErrorCount || !c.resendsInit && !strings.Contains(status.LastError, "restart the encoder") {
+				t.Errorf("ErrorCount is %d and LastError %q, expected %d errors about the initialization section", status.ErrorCount, status.LastError, c.expectedErrorCount)
+			}
+		})
+	}
 }
