@@ -127,6 +127,8 @@ type slot struct {
 	isLast bool
 	// isRemainder marks a result of newRemainder, which is not among the aligner's slots.
 	isRemainder bool
+	// finalSlot is set in a remainder that no slot follows, and is the slot before it.
+	finalSlot *slot
 	// isMarked means that a marked discontinuity precedes it.
 	isMarked   bool
 	lastSplice splice

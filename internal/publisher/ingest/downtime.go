@@ -70,7 +70,7 @@ func (s *switcher) discardRestoredTracks(now time.Time, segment *parsedSegment) 
 		return
 	}
 	s.assembler.aligner.discardAudio(func(queuedAudio) bool { return true })
-	s.assembler.discardCues(now)
+	s.assembler.discardCues(now, nil)
 	clear(s.assembler.textQueues)
 	clear(s.runs)
 	clear(s.passed)

@@ -233,7 +233,7 @@ func (a *assembler) submitEnd(now time.Time) {
 	}
 	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	a.beginEncoder()
-	a.discardCues(now)
+	a.discardCues(now, nil)
 	clear(a.textQueues)
 }
 

@@ -20,6 +20,9 @@ func (a *assembler) submitRemainders(now time.Time, next *slot) {
 	// A late file can only fill a track without other files, so each hole needs an entry of its own.
 	for range maxListedSegments {
 		remainder := last.newRemainder(now)
+		if next == nil {
+			remainder.finalSlot = last
+		}
 		hasFile := slices.ContainsFunc(a.aligner.audioQueue, func(queued queuedAudio) bool {
 			// A crashed encoder's audio can outlast its video.
 			return a.isLeftover(remainder, next, queued.trackPart) && (next != nil || last.isLast || queued.getEnd() < remainder.start+minAudioSpan)
@@ -65,9 +68,14 @@ func (a *assembler) awaitsAudio(remainder, next *slot, track string) bool {
 	}
 }
 
-// hasLeftoverCue reports whether next would discard or hold back a cue for the video before remainder.
+// hasLeftoverCue reports whether next would discard or hold back a cue for the video before remainder. If next is nil, that is any unsent one.
 func (a *assembler) hasLeftoverCue(remainder, next *slot) bool {
 	for track, queue := range a.textQueues {
+		if next == nil && a.activeLadder.hasTrack(track) && slices.ContainsFunc(queue.cues, func(cue queuedCue) bool {
+			return !cue.isSent && cue.getSpan(remainder.isOpaque).start < queue.getCutTime(remainder) && queue.isFromEncoderOf(cue, remainder.finalSlot)
+		}) {
+			return true
+		}
 		if next != nil && !next.isOpaque && a.activeLadder.hasTrack(track) && slices.ContainsFunc(queue.cues, func(cue queuedCue) bool {
 			// A track that has not reached the splice may have no mark for it.
 			isTooEarly := next.isMarked && cue.End > next.start && next.creationTime.Sub(cue.arrivalTime) > next.duration/2

@@ -514,7 +514,12 @@ func (s *switcher) discardQueuedMedia(now time.Time, isBackup bool) {
 	omissions := s.assembler.omissions
 	if s.assembler.aligner.findPendingSlot() == nil {
 		s.assembler.submitRemainders(now, nil)
-		s.assembler.discardCues(s.leadTime.Add(maxUploadSkew))
+		last := s.assembler.lastSlot
+		if isBackup {
+			// Its cues can have the same playlist and timestamps.
+			last = nil
+		}
+		s.assembler.discardCues(s.leadTime.Add(maxUploadSkew), last)
 	}
 	if isBackup {
 		s.assembler.omissions = omissions

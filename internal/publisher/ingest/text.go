@@ -25,6 +25,8 @@ type textQueue struct {
 	// source is the newest upload, and listedSpan its time by its playlistClock.
 	source     *upload
 	listedSpan span
+	// beginTime is that of that playlistClock.
+	beginTime time.Time
 	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
 	uploadCredit int
 	// slotTime is the creation of the last slot that has taken a segment.
@@ -47,6 +49,8 @@ type queuedCue struct {
 	source      *upload
 	header      []byte
 	arrivalTime time.Time
+	// beginTime is that of the playlistClock of source.
+	beginTime   time.Time
 	spliceCount int
 	isSent      bool
 }
@@ -115,7 +119,7 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 		if length += len(cue.Payload); length > maxTextLength {
 			return false
 		}
-		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, spliceCount: q.spliceCount})
+		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, beginTime: q.beginTime, spliceCount: q.spliceCount})
 	}
 	return true
 }
@@ -130,7 +134,7 @@ func (q *textQueue) isUploadImminent(target *slot) bool {
 
 // recordUpload takes what the playlist says about the next argument of addText.
 func (q *textQueue) recordUpload(segment *parsedSegment) {
-	if q.source, q.listedSpan = &segment.upload, segment.getListedSpan(); len(segment.body) > maxTextLength {
+	if q.source, q.listedSpan, q.beginTime = &segment.upload, segment.getListedSpan(), segment.clock.beginTime; len(segment.body) > maxTextLength {
 		q.source = nil
 	}
 	for _, listed := range append(slices.Clip(segment.skipped), segment.listing) {
@@ -153,18 +157,34 @@ func (q *textQueue) recordSlot(target *slot) {
 	}
 }
 
+// getCutTime returns the time before which a cue must begin to belong to target.
+func (q *textQueue) getCutTime(target *slot) time.Duration {
+	if q.format.Container == media.ContainerFMP4 {
+		// A fragment belongs to the slot that it mostly overlaps.
+		return target.getEnd() - target.duration/2
+	}
+	return target.getEnd()
+}
+
+// isFromEncoderOf reports whether cue has the playlist and the timestamps of last, which is the newest slot.
+// The cues of a restarted encoder are queued before its video takes over.
+func (q *textQueue) isFromEncoderOf(cue queuedCue, last *slot) bool {
+	shown, maxDistance := cue.getSpan(last.isOpaque), max(maxLateness, 2*last.targetDuration)
+	return !cue.beginTime.After(last.creationTime) && cue.spliceCount <= q.videoSpliceCount && shown.end > last.start-maxDistance && shown.start < last.getEnd()+maxDistance
+}
+
 // takeCues returns the cues that begin before the end of target and have not been sent or last into it.
 func (q *textQueue) takeCues(target *slot) []queuedCue {
 	if !target.isRemainder {
 		q.recordSlot(target)
 	}
-	end := target.start + target.duration
-	if q.format.Container == media.ContainerFMP4 {
-		// A fragment belongs to the slot that it mostly overlaps.
-		end -= target.duration / 2
-	}
+	end := q.getCutTime(target)
 	var taken, remaining []queuedCue
 	for _, cue := range q.cues {
+		if target.finalSlot != nil && !cue.isSent && !q.isFromEncoderOf(cue, target.finalSlot) {
+			remaining = append(remaining, cue)
+			continue
+		}
 		// A cue that is too far ahead has another time base, so its arrival decides.
 		shown := cue.getSpan(target.isOpaque)
 		isAfterSplice := cue.spliceCount > q.videoSpliceCount && (shown.end < target.start || shown.start >= end)
@@ -216,11 +236,15 @@ func (q *textQueue) isFromEarlierPeriod(cue queuedCue, first *slot) bool {
 }
 
 // discardCues removes the cues of every track that have arrived until lastTime, because their encoder's video has ended.
-func (a *assembler) discardCues(lastTime time.Time) {
+// Unless last is nil, it also removes later ones from the encoder of last.
+func (a *assembler) discardCues(lastTime time.Time, last *slot) {
 	for track, queue := range a.textQueues {
 		queue.removeSentCues()
 		count := len(queue.cues)
-		if queue.cues = slices.DeleteFunc(queue.cues, func(cue queuedCue) bool { return !cue.arrivalTime.After(lastTime) }); len(queue.cues) < count {
+		isDiscarded := func(cue queuedCue) bool {
+			return !cue.arrivalTime.After(lastTime) || last != nil && queue.isFromEncoderOf(cue, last)
+		}
+		if queue.cues = slices.DeleteFunc(queue.cues, isDiscarded); len(queue.cues) < count {
 			a.recordOmission("cues of the track %s after the end of the video", track)
 		}
 	}
