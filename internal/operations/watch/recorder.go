@@ -34,6 +34,7 @@ type recorder struct {
 	// cueDelay continues the times of the cues across the discontinuities up to lastSegment, as those of the recorded picture continue.
 	cueDelay                  time.Duration
 	firstSegment, lastSegment *client.Segment
+	cueClock                  cueClock
 	// recordedDuration is the sum of the segments' durations.
 	recordedDuration time.Duration
 	// hasOwnTimestampMap is false if the cues keep the encoder's times, because those of the video are encrypted.
@@ -106,20 +107,26 @@ func (r *recorder) writeRemainder(remainder *client.Segment) error {
 	return r.writeMedia(remainder)
 }
 
-// updateCueDelay leaves the delay unchanged at a segment whose timestamps are encrypted.
+// updateCueDelay leaves the step to cueClock at a segment whose timestamps are encrypted.
 func (r *recorder) updateCueDelay(segment *client.Segment) {
 	previous := r.lastSegment
 	r.firstSegment, r.lastSegment = cmp.Or(r.firstSegment, segment), segment
-	if r.settings.Subtitles == nil || previous == nil || previous.Discontinuity == segment.Discontinuity {
+	if r.settings.Subtitles == nil || previous == nil {
+		r.cueClock.duration = segment.Duration
+		return
+	}
+	skippedDuration := time.Duration(max(segment.Sequence, previous.Sequence+1)-previous.Sequence-1) * previous.Duration
+	if r.cueClock.advanceSegment(segment.Duration, skippedDuration, previous.Discontinuity != segment.Discontinuity); previous.Discontinuity == segment.Discontinuity {
 		return
 	}
 	before, beforeErr := parseClip(previous)
 	after, afterErr := parseClip(segment)
 	if beforeErr != nil || afterErr != nil {
+		r.cueClock.hasUnknownStep = true
 		return
 	}
 	// MPEG-TS is recorded with the encoder's timestamps, so the time of skipped segments remains a hole in it.
-	step, skippedDuration := after.GetStart()-before.GetStart()-before.GetDuration(), time.Duration(segment.Sequence-previous.Sequence-1)*previous.Duration
+	step := after.GetStart() - before.GetStart() - before.GetDuration()
 	if r.writer.IsMP4() || step < 0 || step > skippedDuration+maxTimestampHole {
 		r.cueDelay -= step
 	}
@@ -154,13 +161,19 @@ func (r *recorder) writeSubtitles(tracks []client.Track) error {
 	}
 	text := &remux.Text{Header: track.Data[:track.InitLength]}
 	if track.Container == client.ContainerWebVTT {
-		text = remux.ParseWebVTT(track.Data, 0)
+		text = remux.ParseWebVTT(track.Data, r.cueClock.start-r.cueDelay)
+		r.cueDelay = r.cueClock.updateDelay(text.Cues, r.cueDelay)
 		header, expectedTime := r.chooseHeader(text), r.recordedDuration
-		if !r.hasOwnTimestampMap && len(text.Cues) > 0 {
-			expectedTime = max(expectedTime, text.Cues[0].Start-text.Cues[0].Offset)
+		if !r.hasOwnTimestampMap {
+			expectedTime = max(expectedTime, r.cueClock.start-r.cueClock.firstOffset)
 		}
 		text = text.WithHeader(header, r.cueDelay, expectedTime)
 	} else {
+		// A fragment begins with its segment, as if its own times counted from there.
+		if parsed, err := remux.ParseFMP4Text(text.Header, track.Data[track.InitLength:]); err == nil && parsed != nil {
+			parsed.Cues[0].Offset = parsed.Cues[0].Start
+			r.cueDelay = r.cueClock.updateDelay(parsed.Cues, r.cueDelay)
+		}
 		fragments, err := remux.DelayFMP4Cues(text.Header, track.Data[track.InitLength:], r.cueDelay)
 		if err != nil {
 			return err
