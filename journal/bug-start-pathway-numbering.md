@@ -12,4 +12,4 @@
 
 **Cost.** A slower start for channels with fMP4 chunks, and for synthetic ones. [Earlier measurements](hls-join.md) put it at 110 ms on mobile links, and at a kickoff p99 of 914 instead of 752 ms, with under half the stalls. It was not measured again.
 
-**Tests.** `TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge`.
+**Tests.** `TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge`. `TestStartPathwayOfChunkedEncryptedBroadcastIsDecoded` replaces `TestShortFirstEntryOfEncryptedBroadcastIsDecoded`, with the same broadcast and limits.
