@@ -125,6 +125,8 @@ type slot struct {
 	mayPrecedeSplice bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
+	// hasEndList means that isLast has been handled. isAbandoned means that the encoder has stopped after the slot without that.
+	hasEndList, isAbandoned bool
 	// isRemainder marks a result of newRemainder, which is not among the aligner's slots.
 	isRemainder bool
 	// finalSlot is set in a remainder that no slot follows, and is the slot before it.

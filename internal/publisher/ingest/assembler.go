@@ -297,7 +297,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		if a.attachCheckpoint(); pending.isLast && a.aligner.findNextSlot(pending) == nil {
 			a.submitRemainders(now, nil)
 			// A later call would take the playlists of a restarted encoder for this one's.
-			pending.isLast = false
+			pending.isLast, pending.hasEndList = false, true
 		}
 		a.aligner.distributeAudio(now, a.getPartDuration())
 	}

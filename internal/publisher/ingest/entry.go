@@ -226,7 +226,7 @@ func (a *assembler) submitLate(target *slot) {
 
 // submitEnd ends the stream after the last Submission.
 func (a *assembler) submitEnd(now time.Time) {
-	if a.submitRemainders(now, nil); a.lastHeader != nil {
+	if a.submitFinalRemainders(now); a.lastHeader != nil {
 		end := a.lastHeader
 		end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, a.nextProgramTime, "", true
 		a.outputs, a.lastHeader = append(a.outputs, output{end, &submittedSlot{}, false}), nil

@@ -66,7 +66,7 @@ func TestCrashDuringAFirstSegmentReportsTheMissedInitSection(t *testing.T) {
 			}
 			source.pushUploads(uploads, []timedUpload{{offset: 10 * tick, path: "crash"}})
 			source.checkLabels(c.expectedLabels, "v")
-			if status := source.getStatus(); int(status.ErrorCount) != c.expectedErrorCount || !c.resendsInit && !strings.Contains(status.LastError, "restart the encoder") {
+			if status := source.getStatus(); status.ErrorCount != c.expectedErrorCount || !c.resendsInit && !strings.Contains(status.LastError, "restart the encoder") {
 				t.Errorf("ErrorCount is %d and LastError %q, expected %d errors about the initialization section", status.ErrorCount, status.LastError, c.expectedErrorCount)
 			}
 		})

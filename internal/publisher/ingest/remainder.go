@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,14 @@ func (a *assembler) submitRemainders(now time.Time, next *slot) {
 	}
 }
 
+// submitFinalRemainders is for an encoder that has been replaced, or whose stream ends.
+func (a *assembler) submitFinalRemainders(now time.Time) {
+	if a.lastSlot != nil {
+		a.lastSlot.isAbandoned = !a.lastSlot.hasEndList
+	}
+	a.submitRemainders(now, nil)
+}
+
 func (s *slot) newRemainder(now time.Time) *slot {
 	return &slot{
 		start: s.getEnd(), duration: remainderDuration, targetDuration: s.targetDuration, epoch: s.epoch, period: s.period, creationTime: now, dueTime: now,
@@ -60,6 +69,10 @@ func (a *assembler) awaitsAudio(remainder, next *slot, track string) bool {
 		return next.isMarked && next.files[track][0].followsMissingFile() && remainder.start-cursor.end > audioEndTolerance
 	case remainder.start-cursor.end <= minAudioSpan:
 		return false
+	case next == nil && a.lastSlot.isAbandoned:
+		// Audio is cut at other times than video, so less than a whole file is no missing upload.
+		uploadDuration := cmp.Or(cursor.fileInterval, a.lastSlot.duration)
+		return remainder.start-cursor.end >= uploadDuration-uploadDuration/audioToleranceDivisor
 	case next == nil:
 		_, isEnded := a.catalog.findNextListing(track)
 		return a.lastSlot.isLast && !isEnded

@@ -44,7 +44,8 @@ func (a *assembler) listSavedEntries(now time.Time) []savedEntry {
 		}
 	}
 	for _, audio := range a.fileGaps {
-		if audio.lateFiles != nil && audio.owner != nil {
+		// The final remainder of an encoder is created after the next one has begun its playlists.
+		if audio.lateFiles != nil && audio.owner != nil && !audio.owner.creationTime.Before(a.encoderStartTime) {
 			segmentIndex := len(audio.slot.submission.variants) + audio.trackIndex
 			gaps[audio.slot] = append(gaps[audio.slot], &savedGap{audio.path, segmentIndex, audio.firstSequence, audio.track.Files, nil})
 		}

@@ -513,7 +513,7 @@ func (s *switcher) markCommonOutage(now time.Time, first *parsedSegment) {
 func (s *switcher) discardQueuedMedia(now time.Time, isBackup bool) {
 	omissions := s.assembler.omissions
 	if s.assembler.aligner.findPendingSlot() == nil {
-		s.assembler.submitRemainders(now, nil)
+		s.assembler.submitFinalRemainders(now)
 		last := s.assembler.lastSlot
 		if isBackup {
 			// Its cues can have the same playlist and timestamps.
