@@ -145,6 +145,9 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	}
 	a.aligner.reserveSlots(now, &whole)
 	parts := a.splitToFit(whole)
+	if isDamaged {
+		moveCutsToMissingFrames(parts, whole, missingFrames)
+	}
 	if isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
 		parts, err = nil, fmt.Errorf("encrypted segment of %v cannot be split, so it is a gap; ffmpeg sends one without keyframes after an outage", whole.duration)
 		gap := whole.withClip(nil)

@@ -260,15 +260,15 @@ var timelineCases = map[string]struct {
 			e.putSegment("high", 2, encodeOutage(e.t))
 			e.putRounds(8)
 		},
-		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+		expected: "|2xx 2xx 2-- 2-- 2xx", expectedError: "segment of 6s lacks frames",
 	},
 	"first segment that lacks its keyframes does not raise the target duration": {
 		script:   func(e *encoder) { e.putDamagedSegments(20, 40); e.putRounds(8) },
-		expected: "|2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+		expected: "|2xx 2-- 2-- 2xx", expectedError: "segment of 6s lacks frames",
 	},
 	"first segment that lacks keyframes which are closer than segments": {
 		script:   func(e *encoder) { e.putDamagedSegments(20, 30, 40, 50); e.putRounds(8) },
-		expected: "|2.1xx 2-- 1.9-- 2xx", expectedError: "segment of 6s lacks frames",
+		expected: "|2xx 2-- 2-- 2xx", expectedError: "segment of 6s lacks frames",
 	},
 	"first segment that lacks other frames is carried, and does not keep the target duration raised": {
 		script:   func(e *encoder) { e.putDamagedSegments(20, 33); e.putRounds(8, 16) },
@@ -306,7 +306,7 @@ var timelineCases = map[string]struct {
 			e.putRounds(8)
 			e.putSegment("audio", 8, encodeAudio(e.t, 8000, 2000))
 		},
-		expected: "|2xx 2.1xx 2-- 1.9-- 2xx", expectedError: "no keyframe",
+		expected: "|2xx 2xx 2-- 2-- 2xx", expectedError: "no keyframe",
 	},
 	"truncated segment": {
 		script: func(e *encoder) {

@@ -109,3 +109,22 @@ func TestTextThatIsNotUTF8IsReplacedAndNamed(t *testing.T) {
 		}
 	})
 }
+
+func TestIntactRenditionDoesNotOverlapTheSegmentBeforeADiscardedKeyframe(t *testing.T) {
+	runScheduled(t, "one connection is refused and one upload is lost", func(t *testing.T, source *encoder) {
+		const frameDuration = 100 * time.Millisecond
+		source.putFile("master.m3u8", formatMultivariant(testTrack{name: "low"}, testTrack{name: "high"}))
+		putFrames := func(track string, firstFrame, frameCount int, missingFrames ...int) {
+			source.putSegment(track, firstFrame/10, encodeFrames(t, firstFrame, frameCount, frameDuration, 20, missingFrames...))
+		}
+		putFrames("low", 0, 20)
+		putFrames("high", 0, 20)
+		time.Sleep(4 * time.Second)
+		putFrames("low", 20, 40, 20)
+		putFrames("high", 40, 20)
+		time.Sleep(2 * time.Second)
+		if timeline, expected := source.sink.formatTimeline(), "|2xx 2x- 2-x"; timeline != expected {
+			t.Errorf("timeline is %q, expected %q", timeline, expected)
+		}
+	})
+}

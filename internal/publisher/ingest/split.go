@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -44,6 +45,21 @@ func (a *assembler) splitToFit(whole trackPart) []trackPart {
 	}
 	a.aligner.splitPendingSlots(a.getPartDuration())
 	return shorter
+}
+
+// moveCutsToMissingFrames gives each discarded keyframe's time to the part after it, because an intact rendition begins a segment there.
+// parts is the result of splitting whole, and missingFrames holds offsets from its start.
+func moveCutsToMissingFrames(parts []trackPart, whole trackPart, missingFrames []time.Duration) {
+	frameRate := whole.clip.GetFrameRate()
+	for index := 1; index < len(parts); index++ {
+		previous, next := &parts[index-1], &parts[index]
+		for _, offset := range missingFrames {
+			shift := next.start - whole.start - offset
+			if math.Round(shift.Seconds()*frameRate) == 1 && shift < previous.duration && !next.clip.BeginsWithSync() {
+				previous.duration, next.start, next.duration = previous.duration-shift, next.start-shift, next.duration+shift
+			}
+		}
+	}
 }
 
 // splitPendingSlots cuts the renditions that already wait in the same way. Their audio returns to the queue.
