@@ -45,3 +45,14 @@ func TestCuesWithoutVideoAreNotShownAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestCueThatBeginsAtTheEndOfTheVideoNeedsNoRemainder(t *testing.T) {
+	runScheduled(t, "end", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 32), testTrack{name: "v", isEnded: true}, testTrack{name: "s", isEnded: true})
+		last := &uploads[len(uploads)-2]
+		last.body = fmt.Appendf(last.body, "\n00:%06.3f --> 00:03.000\nafter the video\n", roundDuration.Seconds())
+		source.pushUploads(uploads)
+		time.Sleep(pendingTimeout)
+		source.checkLabels("|p0 p1", "v")
+	})
+}
