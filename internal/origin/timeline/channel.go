@@ -257,7 +257,7 @@ func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Ent
 	return merged, added, true
 }
 
-// mergeFiles gives the tracks that request has filled in revised the files of their segments.
+// mergeFiles gives the tracks that request has filled in revised the files of their segments, with the times of the gaps, which live playlists still list.
 // It reports false if that would change the file numbers of later entries.
 func mergeFiles(revised, saved *media.Entry, request *upload.Entry) bool {
 	for index := range revised.Tracks {
@@ -265,7 +265,13 @@ func mergeFiles(revised, saved *media.Entry, request *upload.Entry) bool {
 			if uploaded.CountFiles() != track.CountFiles() {
 				return false
 			}
-			track.Files = uploaded.Files
+			track.Files = slices.Clone(uploaded.Files)
+			files := track.Files
+			for _, gap := range saved.Tracks[index].ListFiles(saved.Duration) {
+				if len(files) > 0 {
+					files[0].StartOffset, files[0].Duration, files = gap.StartOffset, gap.Duration, files[1:]
+				}
+			}
 		}
 	}
 	return true
