@@ -6,5 +6,6 @@
 - **Fixed part.** A reserved gap takes a segment of any duration, and keeps its own in the playlist. With one segment of 1.2 s in a backlog of seven, real processes lost six before and none after.
   With one of 0.6 s they lose the last one, because the backlog has more segments than the time has gaps. hls.js, Shaka Player, video.js and Chromium's own player replayed that run without an error or a freeze after their start, in MPEG-TS and fMP4.
 - **Attempt.** Gaps that are saved while another publisher is disconnected got both discontinuities in advance, and that publisher filled them by source time. Two runs with MPEG-TS on real processes filled all five gaps.
-  It has not been run with stock players, so it is not part of the product.
+  It passed 300 seeds of `TestRandomTakeovers`, but is not part of the product, because those discontinuities also surround gaps that nobody fills.
+  With a dead standby and a dropout of 4 s in MPEG-TS, live VLC played 14 of 36 s instead of 26, in both of two runs. GStreamer and mpv were not affected. It also covered neither the first gap of that dropout nor a restart of the encoder.
 - **Test.** `TestBacklogWithAShortSegmentFillsReservedGaps`. `TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip` and `TestBacklogWithMoreSegmentsThanReservedGaps` are expected to fail.
