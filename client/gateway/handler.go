@@ -98,6 +98,7 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 		return nil, &httpError{status: http.StatusBadRequest, message: "overflow must be the channel's HLS URL, which begins with https://"}
 	}
 	selected.needsConversion, selected.isBrowser = needsConversion(request), isFromBrowser(request)
+	selected.isScriptPlayer, selected.isChromiumElement = hlsformat.ClassifyPlayer(request.Header).FailsAtGap, hlsformat.IsChromiumElement(request.Header)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
@@ -173,7 +174,10 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool {
 		nextIndex := p.window.GetNextIndex(name)
-		return nextIndex == 0 || nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
+		if nextIndex == 0 { // The playlist does not exist, or its first file is still to come.
+			return !p.isScriptPlayer || !strings.HasPrefix(name, string(client.TrackAudio)) || p.window.RenderPlaylist(name) == nil
+		}
+		return nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
 	})
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure

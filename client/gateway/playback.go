@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,8 @@ const lowestRenditionLimit = 1
 
 var errNeedsOneRendition = errors.New("the player cannot follow a change of rendition")
 
+var errNeedsSeparateAudio = errors.New("the player cannot follow multiplexed audio that trails its video")
+
 var errFormatChanged = errors.New("request the multivariant playlist again")
 
 // selection is what the URL of the multivariant playlist asks for.
@@ -40,8 +44,8 @@ type selection struct {
 	viewer.Selection
 	maxBitrate       int64
 	audio, subtitles string
-	// needsConversion and isBrowser depend on the player that asks.
-	needsConversion, isBrowser bool
+	// needsConversion, isBrowser, isScriptPlayer and isChromiumElement depend on the player that asks.
+	needsConversion, isBrowser, isScriptPlayer, isChromiumElement bool
 }
 
 // playback is one media playlist and its stream, which is suspended while no player asks.
@@ -56,8 +60,13 @@ type playback struct {
 	// fetchedCounts holds the media sequence number after the newest file that the player has requested, by playlist.
 	fetchedCounts map[string]uint64
 	converter     converter
+	cueRepeater   cueRepeater
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
+	// hasSeparateAudio repeats the stream's Options.SeparateAudio.
+	hasSeparateAudio bool
+	// videoFormat is the first of the newest segment's codecs, without its profile and level.
+	videoFormat string
 	// trackNames holds the name under which the selected track of each kind was first listed.
 	trackNames map[client.TrackKind]string
 	// dateRangeEntries holds the numbers and tags of the latest segments with an EXT-X-DATERANGE.
@@ -154,9 +163,15 @@ func isDenial(err error) bool {
 // playStream calls receiveEvents, and discards a token that steering denies. If that was a stored token, it repeats the join with a new one.
 func (p *playback) playStream(ctx context.Context, options client.Options) error {
 	err := p.receiveEvents(ctx, options)
-	if errors.Is(err, errNeedsOneRendition) {
-		options.MaxBitrate = lowestRenditionLimit
-		p.updateState(ctx, func() { options.Token, p.stream = p.gateway.options.Stream.Token, nil })
+	if errors.Is(err, errNeedsOneRendition) || errors.Is(err, errNeedsSeparateAudio) {
+		if errors.Is(err, errNeedsOneRendition) {
+			options.MaxBitrate = lowestRenditionLimit
+		} else {
+			options.SeparateAudio = true
+		}
+		p.updateState(ctx, func() {
+			options.Token, p.stream, p.hasSeparateAudio = p.gateway.options.Stream.Token, nil, options.SeparateAudio
+		})
 		err = p.receiveEvents(ctx, options)
 	}
 	canRetry := false
@@ -200,7 +215,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()); err != nil {
+		if err := cmp.Or(p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()), p.checkAudioLayout(event, listingTime.IsZero() && !options.SeparateAudio)); err != nil {
 			return err
 		}
 		p.gateway.options.HandleEvent(event)
@@ -235,6 +250,16 @@ func (p *playback) checkRenditionLimit(event client.Event, maxBitrate int64, isF
 	default:
 		return fmt.Errorf("the channel is now encrypted fMP4: %w", errFormatChanged)
 	}
+}
+
+// checkAudioLayout returns errNeedsSeparateAudio if canRestart is set, and event is fMP4 for a script player with audio that trails
+// the video. Multiplexed, such a segment has no time for which both are present, and Shaka Player skips segments.
+func (p *playback) checkAudioLayout(event client.Event, canRestart bool) error {
+	segment, _ := event.(client.Segment)
+	if canRestart && p.isScriptPlayer && segment.Container == client.ContainerFMP4 && !segment.NeedsSeparateAudio() && slices.ContainsFunc(segment.Tracks, isTrailingAudio) {
+		return errNeedsSeparateAudio
+	}
+	return nil
 }
 
 // chooseListingDelay returns how long to withhold a segment that plays after lead, and that has

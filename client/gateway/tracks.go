@@ -35,6 +35,9 @@ func (p *playback) addSegment(event *client.Segment) error {
 		return errors.New("the channel's container is no longer fMP4") // No tag ends an EXT-X-MAP.
 	}
 	p.extractEmbeddedAudio(event)
+	if p.isBrowser && !p.IsReplay() {
+		p.cueRepeater.repeatCues(event)
+	}
 	if err := p.chooseAudioLayout(event); err != nil {
 		return err
 	}
@@ -50,9 +53,17 @@ func (p *playback) addSegment(event *client.Segment) error {
 				p.trackNames[track.Kind] = track.Name
 			}
 			track.Name = p.trackNames[track.Kind]
+			// A script player aligns the beginnings of the playlists, so audio from before the first video would displace all later audio.
+			for p.isScriptPlayer && p.getEntryCount() == 0 && isTrailingAudio(track) {
+				track.Data, track.Files = slices.Concat(track.Data[:track.InitLength], track.Data[track.InitLength+track.Files[0].Length:]), track.Files[1:]
+			}
 			segment.Tracks = append(segment.Tracks, convertTrack(&track))
 		}
 	}
+	// A discontinuity would separate trailing audio from its video.
+	videoFormat, _, _ := strings.Cut(event.Codecs, ".")
+	segment.HidesRenditionChange = (p.isScriptPlayer || p.isChromiumElement) && videoFormat == p.videoFormat && slices.ContainsFunc(event.Tracks, isTrailingAudio)
+	p.videoFormat = videoFormat
 	p.continueSubtitles(&segment)
 	p.recordDateRanges(&segment)
 	p.window.AddSegment(segment)
@@ -95,6 +106,11 @@ func isSeparateAudio(track client.Track) bool {
 	return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
 }
 
+// isTrailingAudio reports whether track is the selected audio, and most of its first file precedes the segment.
+func isTrailingAudio(track client.Track) bool {
+	return isSeparateAudio(track) && len(track.Files) > 0 && track.Files[0].StartOffset+track.Files[0].Duration/2 < 0
+}
+
 // extractEmbeddedAudio adds a track to event if its rendition embeds the audio that an MPEG-TS playlist has listed so far.
 // If that is not possible, chooseAudioLayout returns the error.
 func (p *playback) extractEmbeddedAudio(event *client.Segment) {
@@ -121,7 +137,9 @@ func (p *playback) chooseAudioLayout(event *client.Segment) error {
 	index := slices.IndexFunc(event.Tracks, isSeparateAudio)
 	switch needsPlaylist := event.NeedsSeparateAudio() && event.Container != client.ContainerSynthetic; {
 	case p.getEntryCount() == 0:
-		p.listsAudio = needsPlaylist || index >= 0 && event.Container == client.ContainerMPEGTS && !p.needsConversion
+		// Chromium's own player fails at a splice if its audio playlist trails that of the video.
+		prefersPlaylist := event.Container == client.ContainerMPEGTS && !p.needsConversion && (!p.isChromiumElement || !slices.ContainsFunc(event.Tracks, isTrailingAudio))
+		p.listsAudio = needsPlaylist || index >= 0 && (prefersPlaylist || p.hasSeparateAudio)
 	case needsPlaylist && !p.listsAudio:
 		return errors.New("the channel's audio now needs a playlist of its own")
 	case p.listsAudio && (index < 0 || event.Container == client.ContainerFMP4 && event.Tracks[index].IsMultiplexed):

@@ -41,6 +41,8 @@ type Segment struct {
 	VariantAttributes string
 	// IsForBrowser lists a cue that spans a change of rendition only before it. hls.js would show it twice.
 	IsForBrowser bool
+	// HidesRenditionChange omits the EXT-X-DISCONTINUITY that a change of Bitrate or of the initialization section would cause.
+	HidesRenditionChange bool
 	// Each selected track of Header that is not embedded gets a playlist.
 	bundle.Header
 }
@@ -89,8 +91,8 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	previous := w.GetNewestEntry()
 	if previous != nil {
 		entry.Index, entry.discontinuitySequence = previous.Index+1, previous.discontinuitySequence
-		hasSameInit := bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
-		if !hasSameInit || len(entry.skips) > 0 || previous.Bitrate != segment.Bitrate || previous.Discontinuity != segment.Discontinuity {
+		isSameRendition := previous.Bitrate == segment.Bitrate && bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
+		if !isSameRendition && !segment.HidesRenditionChange || len(entry.skips) > 0 || previous.Discontinuity != segment.Discontinuity {
 			entry.discontinuitySequence++
 		}
 	}
