@@ -48,6 +48,9 @@ export class HLSSource {
   #targetSeconds;
   /** @type {number | undefined} The media time of the live point. */
   #endSeconds;
+  /** @type {{url: string, endSeconds: number} | undefined} The latest playlist of a rendition if it has ended, and the live point at that time. */
+  #endedPlaylist;
+  #isPollingLivePoint = false;
   #multivariant = "";
   /** @type {string | undefined} The IDs of the newest segment's separate tracks. */
   #newestTrackIDs;
@@ -249,6 +252,13 @@ export class HLSSource {
       return reply;
     }
     const [text, isRendition] = [decodeText(reply.body), /\/\d+\/\w+\.m3u8/.test(url)];
+    if (isRendition) {
+      const endSeconds = Number(reply.headers?.get("Spillway-End")) / 1000 || this.#endSeconds;
+      this.#endedPlaylist = endSeconds && text.includes("#EXT-X-ENDLIST") ? { url: url.replace(/_HLS_msn=\d+/, ""), endSeconds } : undefined;
+      if (this.#endedPlaylist && !this.#isPollingLivePoint) {
+        this.#pollLivePoint().catch(() => {}); // It rejects when the source is aborted.
+      }
+    }
     if (this.#boundary) {
       if (isRendition) {
         this.#boundary.addPlaylist(text, this.#hasTrackChange());
@@ -278,6 +288,17 @@ export class HLSSource {
     }
     const { status, body } = await this.#fetchFile(video.url, new Transfer(), signal);
     return status === 200 && isInterrupted(audioTimeline, parseMediaPlaylist(decodeText(body), video.url));
+  }
+
+  /** The engine does not reload a playlist that has ended, but the channel can start again. */
+  async #pollLivePoint() {
+    for (this.#isPollingLivePoint = true; ; ) {
+      await waitForRetry(this.#route.targetSeconds * 1000, this.#signal);
+      if (this.#endedPlaylist && !this.#context.video.ended) {
+        const headers = await this.#route.fetchHeaders(this.#endedPlaylist.url, this.#signal).catch(() => undefined);
+        this.#endSeconds = Number(headers?.get("Spillway-End")) / 1000 || this.#endSeconds;
+      }
+    }
   }
 
   async #pollInterruptedAudio() {
@@ -366,7 +387,8 @@ export class HLSSource {
     if (!timeline) {
       return { edge };
     }
-    const [{ fragments, targetduration, live }, remainingSeconds = 0] = [timeline, timeline === this.#timeline ? 0 : this.#boundary?.getRemainingSeconds()];
+    const [{ fragments, targetduration, live }, clippedSeconds = 0] = [timeline, timeline === this.#timeline ? 0 : this.#boundary?.getRemainingSeconds()];
+    const remainingSeconds = clippedSeconds + Math.max(0, (this.#endSeconds ?? 0) - (this.#endedPlaylist?.endSeconds ?? Infinity));
     return {
       edge,
       overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : remainingSeconds,

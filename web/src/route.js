@@ -207,6 +207,16 @@ export class EdgeRoute {
   }
 
   /**
+   * Resolves with the headers of a file, or with undefined. It neither waits for an edge nor changes it.
+   * @param {string} url The file's URL on any edge.
+   * @param {AbortSignal} signal
+   */
+  async fetchHeaders(url, signal) {
+    const [edge, request] = [this.#edge, deriveController(signal, MAX_PROBE_TIMEOUT_MS)];
+    return edge && (await fetch(url.replace(BASE_URL_PATTERN, edge.baseURL), { method: "HEAD", cache: "no-store", signal: request.signal }).finally(() => request.abort())).headers;
+  }
+
+  /**
    * Resolves with a file, or with an error status that another edge would repeat.
    * @param {string} url The file's URL on any edge.
    * @param {Transfer} transfer

@@ -35,6 +35,8 @@ export class ViewerSource extends EventTarget {
   #transportWorker;
   /** It is aborted when the workers stop, or pass to the source of the next stream. */
   #ownership = new AbortController();
+  /** @type {ViewerSource | undefined} The source of the next stream. */
+  #successor;
   /** @type {EdgeRoute | undefined} */
   #historyRoute;
   /** @type {SegmentEvent[]} The newest first. */
@@ -69,6 +71,7 @@ export class ViewerSource extends EventTarget {
     this.continuesSession = Boolean(previous);
     if (previous) {
       previous.#ownership.abort();
+      previous.#successor = this;
       this.#viewerWorker = previous.#viewerWorker;
       this.#transportWorker = previous.#transportWorker;
       [this.#tracks, this.#edge] = [previous.#tracks, previous.#edge];
@@ -196,8 +199,10 @@ export class ViewerSource extends EventTarget {
     if (!timeline || !newest) {
       return {};
     }
-    const overdueSeconds = Math.max(0, (getSharedTime() - newest.playTime) / 1000 + newest.startSeconds);
-    return { edge: this.#edge, overdueSeconds, replayWindowSeconds: estimateReplayWindow(newest.sequence, timeline.targetduration) };
+    // After the end, the live point moves only with the segments of the next stream.
+    const { sequence } = (this.#successor && this.#successor.#segments[0]) ?? newest;
+    const overdueSeconds = this.#condition === "ended" ? (sequence - newest.sequence) * timeline.targetduration : Math.max(0, (getSharedTime() - newest.playTime) / 1000 + newest.startSeconds);
+    return { edge: this.#edge, overdueSeconds, replayWindowSeconds: estimateReplayWindow(sequence, timeline.targetduration) };
   }
 
   /** @type {Source["describeSegment"]} */

@@ -45,3 +45,16 @@ test("expected failure replay-empties-buffer-between-streams: a replay requests 
   const isRequested = deployment.requests.some(({ pathname }) => pathname.endsWith("/85.ts"));
   assert.ok(!isRequested, "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md");
 });
+
+test("a replay of an ended stream counts from the live point of the next one", async (t) => {
+  const { deployment, startPlayer, waitForEngine, clock } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100, playlistHeaders: { "Spillway-End": 200_000 } });
+  const player = startPlayer({ replaySeconds: 100 });
+  await waitForEngine();
+  await clock.tickAsync(10_000);
+  const before = player.getStatus();
+  Object.assign(deployment, { hasEnded: false, lastSequence: 115, playlistHeaders: { "Spillway-End": 230_000 } });
+  await clock.tickAsync(3000);
+  const after = player.getStatus();
+  assert.deepEqual([Math.round(after.behindLiveSeconds - before.behindLiveSeconds), after.replayWindowSeconds - before.replayWindowSeconds], [30 - 3, 30]);
+});

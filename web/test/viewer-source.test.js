@@ -1,15 +1,18 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ViewerSource } from "../src/viewer-source.js";
+import { getSharedTime } from "../src/workers/messages.js";
 import { createEnvironment } from "./environment.js";
 
 function createSource(t, video) {
-  const { options, signal } = createEnvironment(t);
+  const { options, signal, clock } = createEnvironment(t);
   const worker = Object.assign(new EventTarget(), { postMessage() {} });
   globalThis.Worker = function (url) {
     return url.pathname.endsWith("viewer-worker.js") ? worker : { postMessage() {}, addEventListener() {} };
   };
-  return { source: new ViewerSource({ options, video, tokens: new EventTarget() }, assert.fail, signal), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
+  const context = { options, video, tokens: new EventTarget() };
+  const source = new ViewerSource(context, assert.fail, signal);
+  return { source, clock, createSuccessor: () => new ViewerSource(context, assert.fail, signal, source), postEvent: (data) => worker.dispatchEvent(new MessageEvent("message", { data })) };
 }
 
 test("a stream is late until the playhead moves again, and then ends", (t) => {
@@ -43,4 +46,15 @@ test("a paused picture keeps its sequence number after its segment has left the 
     postEvent({ kind: "segment", sequence: 50 + index, index });
   }
   assert.equal(source.describeSegment(1)?.sequence, 51);
+});
+
+test("after the end, the live point moves only with the next stream", async (t) => {
+  const { source, postEvent, clock, createSuccessor } = createSource(t);
+  postEvent({ kind: "segment", sequence: 50, index: 0, playTime: getSharedTime(), startSeconds: 0 });
+  postEvent({ kind: "ended" });
+  createSuccessor();
+  await clock.tickAsync(25_000);
+  assert.equal(source.getFigures({ targetduration: 2 }).overdueSeconds, 0);
+  postEvent({ kind: "segment", sequence: 55, index: 0 });
+  assert.equal(source.getFigures({ targetduration: 2 }).overdueSeconds, 10);
 });
