@@ -116,3 +116,15 @@ func TestTagsOfSkippedSegmentsPrecedeThoseOfLaterOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestAllTagsOfALongSkipAreDelivered(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%d\n", sequence) }
+	s.start()
+	s.runFor(12 * second)
+	s.suspendFor((MaxSkippedTagCount + 10) * segmentDuration)
+	s.runFor(12 * second)
+	s.expectCounts(map[EventKind]int{EventSkip: 1})
+	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", s.checkSkippedTags)
+}

@@ -158,7 +158,10 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 	v.runPhaseTimer(now)
 	if now >= v.search.unreachableTime {
 		v.search.unreachableTime = now + noticeInterval
-		if !v.isEdgeAnswering() {
+		switch {
+		case v.phase == phaseHolding && v.search.failureCount == 0: // Steering has answered, and no other edge has been asked yet. handleEdgeLoss restarts the timer.
+			v.search.unreachableTime = NoDeadline
+		case !v.isEdgeAnswering():
 			v.emitEvent(now, Event{Kind: EventUnreachable, Err: ErrNoAnswer})
 		}
 	}
