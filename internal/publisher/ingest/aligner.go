@@ -51,6 +51,8 @@ type trackPart struct {
 	isPostponed bool
 	// isSplit means that its upload has further parts.
 	isSplit bool
+	// isTruncated means that its last frame is shown beyond its duration.
+	isTruncated bool
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -123,6 +125,8 @@ type slot struct {
 	isOpaque, isShort bool
 	// mayPrecedeSplice is like isShort for any cut that is a few frames early.
 	mayPrecedeSplice bool
+	// isTruncated is that of the part which has set its times.
+	isTruncated bool
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
 	// hasEndList means that isLast has been handled. isAbandoned means that the encoder has stopped after the slot without that.
@@ -136,6 +140,8 @@ type slot struct {
 	lastSplice splice
 	// skipped holds what the playlists say about renditions that have not arrived.
 	skipped map[string]segmentTags
+	// declaredLadder is that of the slot's encoder, if another one has taken over before its submission.
+	declaredLadder ladder
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
@@ -190,6 +196,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	target.parts[next.track], target.isLast = next, target.isLast || next.isLast
 	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
+		target.isTruncated = next.isTruncated
 		usual := cmp.Or(next.usualDuration, a.targetDuration)
 		target.isShort = next.duration < usual-usual/audioToleranceDivisor
 		target.mayPrecedeSplice = next.duration < usual-audioEndTolerance
@@ -268,7 +275,11 @@ func (a *aligner) getEnd() time.Duration {
 // A jump that the playlist marks, or that no outage explains, is a change of timestamps instead.
 func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 	jump := next.start - a.getEnd()
-	if len(a.slots) == 0 || jump < a.targetDuration/2 {
+	if len(a.slots) == 0 {
+		return
+	}
+	isTruncatedRest := a.slots[len(a.slots)-1].isTruncated && !next.isSplice && jump > getMaxDuration(a.targetDuration)-a.targetDuration
+	if jump < a.targetDuration/2 && !isTruncatedRest {
 		return
 	}
 	if next.isSplice || jump > a.getMaxJump(now) {
@@ -278,7 +289,7 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 	a.appendGaps(now, jump)
 }
 
-// appendGaps appends empty slots for total, which is at least half the target duration.
+// appendGaps appends empty slots for total, which is as in splitIntoGaps.
 func (a *aligner) appendGaps(now time.Time, total time.Duration) {
 	for _, duration := range a.splitIntoGaps(total) {
 		a.appendSlot(now, a.getEnd(), duration)
@@ -291,7 +302,7 @@ func (a *aligner) getMaxJump(now time.Time) time.Duration {
 	return min(now.Sub(last.creationTime)+last.restoredAge+outageToleranceSegments*a.targetDuration, maxOutage)
 }
 
-// splitIntoGaps returns equal durations that add up to total, which is at least half the target duration.
+// splitIntoGaps returns equal durations that add up to total, which is more than an entry may exceed the target duration by.
 func (a *aligner) splitIntoGaps(total time.Duration) []time.Duration {
 	// The tolerance keeps 4.02 s at two gaps of 2.01 s.
 	tolerance := min(a.targetDuration/10, getMaxDuration(a.targetDuration)-a.targetDuration)

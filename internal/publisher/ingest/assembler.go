@@ -74,6 +74,11 @@ func newAssembler(channel string, catalog *catalog, minTargetDuration, rendition
 func (a *assembler) beginEncoder() {
 	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount, a.lastSlot = nil, false, 0, nil
 	a.target.reset()
+	for _, pending := range a.aligner.slots {
+		if pending.submission == nil && pending.declaredLadder.isEmpty() {
+			pending.declaredLadder = a.declaredLadder
+		}
+	}
 	if count := len(a.aligner.slots); count > 0 {
 		a.savedEntries, a.encoderStartTime = nil, a.aligner.slots[count-1].creationTime.Add(time.Nanosecond)
 	}
@@ -158,7 +163,7 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	for index, next := range parts {
 		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
 		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() {
-			next.duration = a.aligner.targetDuration
+			next.duration, next.isTruncated = a.aligner.targetDuration, true
 		}
 		if isDamaged && index > 0 && next.clip != nil && !next.clip.BeginsWithSync() {
 			next.clip = nil
@@ -378,6 +383,8 @@ func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) 
 	switch {
 	case slices.ContainsFunc(slices.Collect(maps.Keys(pending.parts)), a.declaredLadder.hasTrack):
 		return a.declaredLadder, !a.declaredLadder.mayGrow || !a.activeLadder.isEmpty()
+	case slices.ContainsFunc(names, pending.declaredLadder.hasTrack):
+		return pending.declaredLadder, true
 	case len(usable) == 0:
 		return a.activeLadder, true
 	case !a.activeLadder.isEmpty() && pending.epoch == a.lastEpoch && (isFull || !hasNewVideo && (!hasNewTrack || lacksTrack)):

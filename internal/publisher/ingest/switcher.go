@@ -402,7 +402,7 @@ func (s *switcher) findOvertaker(now time.Time, source *run) int {
 // A segment whose run has gone on air without it is from no other encoder.
 func (s *switcher) findCandidate() (candidate heldSegment, ok bool) {
 	for _, held := range s.held {
-		if s.isSentAfterLead(held) && !held.run.wasOnAir && !held.run.isRetry && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
+		if s.isSentAfterLead(held) && !s.accompaniesStandbyVideo(held) && !held.run.wasOnAir && !held.run.isRetry && held.text == nil && (!ok || s.isLead(held.parsedSegment) || !s.isLead(candidate.parsedSegment)) {
 			candidate, ok = held, true
 		}
 	}
@@ -452,8 +452,11 @@ func (s *switcher) takeOver(now time.Time) {
 	}
 	s.held, s.leadTrack = nil, ""
 	clear(s.passed)
+	var replacedAudio []heldSegment
 	for _, audio := range s.earlyAudio {
-		if s.catalog.findMultivariant(audio.track) == playlist && audio.part.start < candidate.part.getEnd()+s.getTimeout() {
+		if s.catalog.findMultivariant(audio.track) != playlist {
+			replacedAudio = append(replacedAudio, audio)
+		} else if audio.part.start < candidate.part.getEnd()+s.getTimeout() {
 			held = append(held, audio)
 		}
 	}
@@ -465,6 +468,10 @@ func (s *switcher) takeOver(now time.Time) {
 		if segment.text != nil || segment.outlastsStartOf(first.parsedSegment) && !s.repeatsAudio(segment.part) {
 			s.passSegment(now, segment)
 		}
+	}
+	// The backup may have stalled too. If the replaced encoder then resumes first, its next video needs that audio.
+	if isBackup && s.leadTrack != "" {
+		s.earlyAudio = append(replacedAudio, s.earlyAudio...)
 	}
 }
 

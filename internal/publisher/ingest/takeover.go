@@ -99,3 +99,9 @@ func (s *switcher) resumesAudio(now time.Time, segment *parsedSegment, current *
 		return video.period == part.period && video.start < part.getEnd() && part.start < video.getEnd()
 	})
 }
+
+// accompaniesStandbyVideo reports whether held is separate audio of an encoder that was running beside the one on air.
+// Such an encoder takes over with its video: until that arrives, the video of any encoder would go on air.
+func (s *switcher) accompaniesStandbyVideo(held heldSegment) bool {
+	return held.run.creationTime.Before(s.leadTime) && !s.isLead(held.parsedSegment) && len(s.assembler.activeLadder.listAudioTracks()) > 0
+}

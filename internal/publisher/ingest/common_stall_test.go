@@ -1,0 +1,109 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+const stallSegmentCount = 12
+
+// stalledEncoder sends video and two languages. Uploads that are due from stallStart to stallEnd are sent at stallEnd, in order.
+type stalledEncoder struct {
+	directory                   string
+	id                          byte
+	delay, stallStart, stallEnd time.Duration
+}
+
+func formatAudioMarker(id byte, languageIndex, segmentIndex int) []byte {
+	return []byte{0xa5, 0x50 + 2*id + byte(languageIndex), byte(0x20 + segmentIndex)}
+}
+
+func (e stalledEncoder) pushSegments(target *encoder) {
+	startTime, counters := time.Now(), []remux.Counters{{}, {}, {}}
+	target.putFile(e.directory+"master.m3u8", []byte(`#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="es",LANGUAGE="es",DEFAULT=YES,URI="es/index.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",LANGUAGE="en",URI="en/index.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=300000,AUDIO="a"
+video/index.m3u8
+`))
+	for index := range stallSegmentCount {
+		for trackIndex, track := range []string{"es", "en", "video"} {
+			dueTime := e.delay + time.Duration(index+1)*2*time.Second + time.Duration(trackIndex)*50*time.Millisecond
+			if dueTime >= e.stallStart && dueTime < e.stallEnd {
+				dueTime = e.stallEnd
+			}
+			time.Sleep(max(10*time.Millisecond, time.Until(startTime.Add(dueTime))))
+			body := bytes.ReplaceAll(encodeAudio(target.t, 2000*index, 2000), []byte{1, 2, 3}, formatAudioMarker(e.id, trackIndex, index))
+			if track == "video" {
+				body = encodeFrames(target.t, 20*index, 20, time.Second/10, 100+int(e.id))
+			}
+			counters[trackIndex].Renumber(body)
+			target.putFile(fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body)
+			target.putFile(e.directory+track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%[1]d.ts\n", index))
+		}
+	}
+}
+
+// listStallLosses returns the segments that neither encoder has got on air, and the tracks that have lost their language.
+func listStallLosses(t *testing.T, encoders ...stalledEncoder) (losses []string) {
+	options, sink := newTestOptions(t)
+	source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+	for _, next := range encoders {
+		go next.pushSegments(source)
+	}
+	time.Sleep(45 * time.Second)
+	var videoIndices []int
+	var content []byte
+	for _, submission := range sink.listSubmissions() {
+		content = append(content, bytes.Join(submission.Segments, nil)...)
+		if video := submission.Segments[0]; video != nil {
+			videoIndices = append(videoIndices, int(testutil.RequireValue(remux.ParseMPEGTS(video, 0)).GetStart()/(2*time.Second)))
+		}
+		for _, track := range submission.Tracks {
+			if track.Language == "" {
+				losses = append(losses, "language of "+track.Name)
+			}
+		}
+	}
+	for index := range stallSegmentCount {
+		if !slices.Contains(videoIndices, index) {
+			losses = append(losses, fmt.Sprint("video ", index))
+		}
+		for languageIndex, language := range []string{"es", "en"} {
+			if !slices.ContainsFunc(encoders, func(e stalledEncoder) bool {
+				return bytes.Contains(content, formatAudioMarker(e.id, languageIndex, index))
+			}) {
+				losses = append(losses, fmt.Sprint(language, " ", index))
+			}
+		}
+	}
+	return losses
+}
+
+func TestStallOfBothEncodersLosesNothing(t *testing.T) {
+	const millisecond = time.Millisecond
+	for _, delay := range []time.Duration{300 * millisecond, 1300 * millisecond} {
+		for _, start := range []time.Duration{8025 * millisecond, 8075 * millisecond, 8200 * millisecond, 8325 * millisecond, 8375 * millisecond, 9500 * millisecond} {
+			for _, end := range []time.Duration{10500 * millisecond, 11300 * millisecond, 12300 * millisecond, 14500 * millisecond} {
+				for _, backupLag := range []time.Duration{-203 * millisecond, -3 * millisecond, 3 * millisecond, 203 * millisecond, 1503 * millisecond} {
+					t.Run(fmt.Sprint(delay, " ", start, " ", end, " ", backupLag), func(t *testing.T) {
+						synctest.Test(t, func(t *testing.T) {
+							if losses := listStallLosses(t, stalledEncoder{"", 0, 0, start, end}, stalledEncoder{"backup/", 1, delay, start, end + backupLag}); len(losses) > 0 {
+								t.Errorf("the timeline lacks %q", losses)
+							}
+						})
+					})
+				}
+			}
+		}
+	}
+}
