@@ -194,6 +194,9 @@ func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock
 		Program:        request.Program,
 	}
 	entry.Tracks = c.getTrackOffsets().NumberFiles(entry.Tracks)
+	if command.Version >= languageCommandVersion && c.LostTrackOffsets == nil && len(c.Entries) > 0 {
+		upload.ContinueLanguages(entry.Tracks, c.Entries[len(c.Entries)-1].Tracks)
+	}
 	c.storeEntry(entry, saveClock, change)
 	c.LeaseEnd = saveClock + getLeaseDuration(entry, command.Version)
 	c.LastUpload = newLastUpload(entry, request.Source)

@@ -24,9 +24,10 @@ const (
 	// CommandVersion selects the rules for a Command, so that a log's older commands keep their outcomes.
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
-	// Version 5 has the rules of reservation.go, and gives gaps to a lost channel.
+	// Version 5 has the rules of reservation.go, gives gaps to a lost channel, and numbers renamed tracks by language.
 	CommandVersion            = 5
 	reservationCommandVersion = 5
+	languageCommandVersion    = 5
 	outlineCommandVersion     = 4
 	lossCommandVersion        = 3
 	// PreviousCommandVersion is that of the previous release.

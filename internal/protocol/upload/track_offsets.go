@@ -60,6 +60,20 @@ func (o TrackOffsets) NumberFiles(tracks []media.Track) []media.Track {
 	return tracks
 }
 
+// ContinueLanguages gives each of tracks that has a new name for its language the offset that continues
+// that language in previous, since a player's playlist follows the language across such a change.
+func ContinueLanguages(tracks, previous []media.Track) {
+	for index := range tracks {
+		track := &tracks[index]
+		sameLanguage := slices.DeleteFunc(slices.Clone(previous), func(earlier media.Track) bool {
+			return earlier.Kind != track.Kind || earlier.Language != track.Language
+		})
+		if track.Language != "" && !track.IsEmbedded {
+			track.SequenceOffset = NewTrackOffsets(sameLanguage).GetOffset(track)
+		}
+	}
+}
+
 // MarshalJSON omits the zero values, which decoding restores.
 func (o TrackOffsets) MarshalJSON() ([]byte, error) {
 	return json.Marshal(slices.DeleteFunc(o[:], func(element TrackOffset) bool { return element == TrackOffset{} }))
