@@ -57,12 +57,17 @@ func (c *Channel) fitReservedGap(saved *media.Entry, request *upload.Entry) *upl
 	return fitted
 }
 
-// joinFiles gives track one file, unless its files are playable only apart. A deferred track has no media, and becomes a gap.
+// joinFiles gives an audio track one file. It becomes a gap if it is deferred, or if its files are
+// playable only apart: a refusal would lose the other tracks, and all later entries, as well.
 func joinFiles(track *media.Track) {
 	if track.IsDeferred {
 		track.Length = 0
 	}
-	if len(track.Files) < 2 || track.Kind != media.TrackAudio || slices.ContainsFunc(track.Files, func(file media.File) bool { return file.Keys != "" || file.Length == 0 }) {
+	if len(track.Files) < 2 || track.Kind != media.TrackAudio {
+		return
+	}
+	if slices.ContainsFunc(track.Files, func(file media.File) bool { return file.Keys != "" || file.Length == 0 }) {
+		track.Length, track.Files = 0, nil
 		return
 	}
 	joined := track.Files[0]

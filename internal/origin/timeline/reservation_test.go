@@ -40,7 +40,7 @@ func TestReservedGapTakesOnlyAFittingSegment(t *testing.T) {
 		"backlog":         {func(*upload.Entry) {}, 2},
 		"two audio files": {func(e *upload.Entry) { e.Tracks[0].Files = files }, 2},
 		"deferred audio":  {func(e *upload.Entry) { e.Tracks[0].IsDeferred = true }, 1},
-		"encrypted files": {func(e *upload.Entry) { e.Tracks[0].Files = []media.File{files[0], {Length: 3, Keys: "#EXT-X-KEY\n"}} }, 0},
+		"encrypted files": {func(e *upload.Entry) { e.Tracks[0].Files = []media.File{files[0], {Length: 3, Keys: "#EXT-X-KEY\n"}} }, 1},
 		"third publisher": {func(e *upload.Entry) { e.PublisherID = 3 }, 0},
 		"discontinuity":   {func(e *upload.Entry) { e.Discontinuity = true }, 0},
 		"short segment":   {func(e *upload.Entry) { e.Duration /= 2 }, 2},
