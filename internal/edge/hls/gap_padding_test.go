@@ -20,7 +20,7 @@ func TestScriptPlayerGetsNullPacketsForAGapInAllRenditions(t *testing.T) {
 			target         string
 			fields         []string
 			expectedLength int
-		}{{"1/3.ts", scriptFields, 2 * 188}, {"1/2.ts", scriptFields, 0}, {"1/3.ts", chromiumFields, 0}, {"1/3.ts", []string{"User-Agent", "Lavf/59", "Origin", ""}, 0}} {
+		}{{"1/3.ts", scriptFields, 2 * 188}, {"1/2.ts", scriptFields, 0}, {"1/3.ts", chromiumFields, 2 * 188}, {"1/3.ts", []string{"User-Agent", "Lavf/59", "Origin", ""}, 0}} {
 			if response := edge.sendRequest(edge.issueTicket(), test.target, test.fields...); response.Code != http.StatusOK || response.Body.Len() != test.expectedLength {
 				t.Errorf("%s with header %q: got status %d and %d bytes, expected %d bytes", test.target, test.fields, response.Code, response.Body.Len(), test.expectedLength)
 			}
@@ -39,5 +39,20 @@ func TestGapPaddingIsListedWithoutAKey(t *testing.T) {
 	}
 	if !strings.Contains(afterGap, key) {
 		t.Errorf("the segment after the gap lacks its key and IV:\n%s", afterGap)
+	}
+}
+
+func TestChromiumGetsNullPacketsForEveryGapInMPEGTS(t *testing.T) {
+	for container, expectedLength := range map[media.Container]int{media.ContainerMPEGTS: 2 * 188, media.ContainerFMP4: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(1, container)
+			gaps := []*media.Entry{appendEntry(source, container, 0, 1), appendEntry(source, container, 0, 0, 1, 2)}
+			edge := startTestEdge(t, source, ampleCapacity)
+			for _, entry := range gaps {
+				if body := edge.getText(edge.issueTicket(), "1/"+hlsformat.FormatSegmentName(entry), chromiumFields...); len(body) != expectedLength {
+					t.Errorf("%s: the body has %d bytes, expected %d", hlsformat.FormatSegmentName(entry), len(body), expectedLength)
+				}
+			}
+		})
 	}
 }

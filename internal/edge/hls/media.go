@@ -242,7 +242,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
 	}
-	if location.IsGap() && hlsformat.ClassifyPlayer(r.Header).FailsAtGap && r.file.NeedsGapPadding(entry) {
+	if location.IsGap() && r.needsGapPadding(entry, location) {
 		hlsformat.WriteGapPadding(r.writer)
 		return nil
 	}
@@ -279,6 +279,15 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)
 	}
 	return nil
+}
+
+// needsGapPadding reports whether the player fails on an empty body for the gap at location. Chromium's own player does
+// so in MPEG-TS if the gap is the first file of its first playlist, from which it detects the container.
+func (r *mediaRequest) needsGapPadding(entry *media.Entry, location hlsformat.Location) bool {
+	if r.session != nil && hlsformat.IsChromiumElement(r.Header) {
+		return location.ContentType == hlsformat.GapPaddingContentType
+	}
+	return hlsformat.ClassifyPlayer(r.Header).FailsAtGap && r.file.NeedsGapPadding(entry)
 }
 
 // chargeSegment checks a rendition's segment against the session's grant and download speed.

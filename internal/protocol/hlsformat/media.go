@@ -66,7 +66,7 @@ type MediaPlaylist struct {
 	Previous    *media.Entry
 	// OmitsEnds leaves out the ends of earlier streams, at which stock players stall. Otherwise each is a gap, and every entry has its own number.
 	OmitsEnds bool
-	// OmitsDates applies RemoveDates, unless a change of the audio track needs the dates.
+	// OmitsDates applies RemoveDates, unless a change of the audio track needs the dates. It identifies Chromium's own player for needsParserReset.
 	OmitsDates bool
 	// HasSegmentVersions adds SegmentVersionParameter to the URI of each segment.
 	HasSegmentVersions bool
@@ -90,7 +90,7 @@ func (p *MediaPlaylist) Render() []byte {
 		if !p.listsEntry(entryIndex) {
 			continue
 		}
-		tagCount := min(max(entry.Discontinuity, discontinuity)-discontinuity, maxDiscontinuityCount)
+		tagCount := p.countDiscontinuityTags(entryIndex, discontinuity)
 		text, discontinuity = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", int(tagCount))...), entry.Discontinuity
 		source, directory, entryTags := p.getSource(entryIndex)
 		// An entry can have no file of a track, or several.
@@ -124,6 +124,15 @@ func (p *MediaPlaylist) Render() []byte {
 		return RemoveDates(text)
 	}
 	return text
+}
+
+// countDiscontinuityTags returns the number of tags before the entry at index. discontinuity is the number of the entry listed before it.
+func (p *MediaPlaylist) countDiscontinuityTags(index int, discontinuity uint32) uint32 {
+	tagCount := min(max(p.Entries[index].Discontinuity, discontinuity)-discontinuity, maxDiscontinuityCount)
+	if tagCount == 0 && p.needsParserReset(index) {
+		return 1
+	}
+	return tagCount
 }
 
 // finishText removes the deferred gaps, which follow listedLength, and appends the end of the stream.

@@ -2,10 +2,12 @@ package hlsformat
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -27,6 +29,40 @@ func TestAudioPlaylistOfAScriptPlayerDoesNotEndWithAGap(t *testing.T) {
 		entries[1].Tracks, entries[2].Tracks = nil, nil
 		if text := playlist.Render(); strings.Contains(string(text), "#EXT-X-GAP") {
 			return errors.New("the audio playlist ends with a gap, at which Shaka Player reports error 1011")
+		}
+		return nil
+	})
+}
+
+// listEntriesWithGaps returns MPEG-TS entries from 0 to 9, of which those with gapSequences are gaps.
+func listEntriesWithGaps(gapSequences ...uint64) (entries []*media.Entry) {
+	for sequence := range uint64(10) {
+		entry := &media.Entry{Sequence: sequence, Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerMPEGTS, Renditions: []media.Rendition{{Length: 188}}}
+		if slices.Contains(gapSequences, sequence) {
+			entry.Renditions[0].Length = 0
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func TestChromiumSeesANewDiscontinuityNumberAfterEveryGap(t *testing.T) {
+	testutil.ExpectFailure(t, "chromium-fails-at-second-gap", func() error {
+		countDiscontinuities := func(recent []*media.Entry) int {
+			return strings.Count(string((&MediaPlaylist{Entries: ClipLiveWindow(recent), Kind: LivePlaylist, OmitsDates: true}).Render()), "#EXT-X-DISCONTINUITY\n")
+		}
+		if entries := listEntriesWithGaps(2, 8); countDiscontinuities(entries[:8]) == countDiscontinuities(entries) {
+			return errors.New("the segments before and after the second gap have one discontinuity number, because the first gap has left the playlist between them")
+		}
+		return nil
+	})
+}
+
+func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
+	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", func() error {
+		playlist := MediaPlaylist{Entries: ClipLiveWindow(listEntriesWithGaps(4)), Kind: LivePlaylist, OmitsDates: true}
+		if firstTags, _, _ := strings.Cut(string(playlist.Render()), "#EXTINF"); strings.Contains(firstTags, "#EXT-X-GAP") {
+			return errors.New("the first file is a gap, whose body is empty on the CDN and in fMP4")
 		}
 		return nil
 	})

@@ -1,0 +1,25 @@
+# Chromium's own player failed at a gap in MPEG-TS
+
+**Found by** a model that tested the CDN independently, at two consecutive gaps. Another, which checked a fix for video.js, found that one gap on an edge suffices.
+
+**Symptom.** With multiplexed audio, playback ended with `DEMUXER_ERROR_COULD_NOT_PARSE` when the playhead reached the gap, live and in a replay.
+With separate audio, the sound stayed ahead of the picture by the gap's length. A join failed at once if the playlist began with a gap.
+
+**Cause,** inferred from those playbacks and the player's source. It removes a gap from the audio's timeline, but from that of MPEG-TS video only when a new discontinuity number resets its parser.
+At a join it detects the container from the first listed file, whose body was empty.
+
+**Fix.** Its playlists, also those on the CDN, have an `EXT-X-DISCONTINUITY` after a gap in both video and audio. An edge answers its request for any MPEG-TS gap with null packets.
+Of 36 joins at all phases of a gap every 10 segments, 20 failed within 10 s before, and none after. With separate audio it was 8 and 2.
+
+**Failed attempts.** A tag after every gap put the picture ahead of the sound if only the video had a gap. Looking for the audio's gap only in the same entry missed single gaps, which ingest lists one entry later.
+
+**Cost.** The tag is not counted once it has left the playlist, which RFC 8216 forbids, so no other player gets it. A consistent number would need the count of all earlier gaps.
+The player skips the gap's time, so that its buffer shrinks. After 6 s of gaps at 10 frames per second, it then froze for up to 1 s at many segments.
+
+**Remaining.**
+
+- If one gap leaves the playlist as another arrives, the number does not change, and the player fails as before (`chromium-fails-at-second-gap`).
+- On the CDN and in fMP4, a first gap is still empty (`chromium-fails-to-start-at-gap`). With separate audio, a join just after a gap can fail too.
+- A gap in only the audio, or in fMP4 in only the video, shifts the sound (`chromium_shifts_sound_at_audio_gap`). No fix was tried. Listing the other track as a gap too would lose its media.
+
+**Tests.** `TestChromiumGetsADiscontinuityAfterAGapInMPEGTS`, `TestChromiumGetsNullPacketsForEveryGapInMPEGTS`.
