@@ -11,6 +11,6 @@ and rebuilds the playlist at each reload. Each rebuild subtracted the jump of th
 
 **Cost.** A duration can differ from the encoder's by 1 ms. By the player's source, an encoder whose own dates do not add up can still cause the shift.
 
-**Remaining.** Its subtitles can still vanish after a restart, above all in a replay.
+**Remaining.** Its subtitles can still vanish after a restart, above all in a replay (`shaka_loses_subtitles_after_encoder_outage`).
 
 **Tests.** `TestDateAndDurationOfASegmentAddUpToTheNextDate`.

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""mpv must play through a takeover whose fMP4 timestamps begin at 0, with separate audio. --control multiplexes the audio."""
+import time
+
+from hls_harness import IS_CONTROL, Deployment, Encoder, encode_media, fetch_url, report_result, wait_until
+
+
+def count_frames() -> int:
+    with open("mpv.log") as log_file:
+        return log_file.read().count("pts_time")
+
+
+deployment = Deployment(edge_counts=(1,))
+deployment.start_ingest()
+media_directory = encode_media("media", 100, "fmp4", videos=((160, 90, "60k"),), languages=() if IS_CONTROL else ("en",), frame_rate="10")
+encoder = Encoder(deployment, media_directory).start_push(history_count=10)
+deployment.wait_for_sequence(11)
+deployment.start_process("mpv", ["mpv", "--no-config", "--ytdl=no", "--quiet", "--vo=null", "--ao=null", "--vf=lavfi=[showinfo]", "--msg-level=ffmpeg=v",
+                                 deployment.get_join_url()])
+wait_until(lambda: count_frames() > 60, 40, "mpv has decoded 60 frames")
+encoder.stop_push()
+deployment.stop_process("publisher")
+deployment.start_publisher("--listen", "127.0.0.1:8081", "--spool", "standby-spool")
+wait_until(lambda: fetch_url("http://127.0.0.1:8081/status").status, 10, "the publisher listens")
+with open("standby-spool/ingest.token") as token_file:
+    deployment.ingest_url = f"http://127.0.0.1:8081/token/{token_file.read().strip()}/ingest/"
+Encoder(deployment, media_directory).start_push()
+frame_count, progress_time, longest_freeze, deadline = 0, time.time(), 0.0, time.time() + 32
+while time.time() < deadline:
+    time.sleep(0.2)
+    longest_freeze = max(longest_freeze, time.time() - progress_time)
+    if (current_count := count_frames()) > frame_count:
+        frame_count, progress_time = current_count, time.time()
+report_result(longest_freeze > 10, f"the longest freeze was {longest_freeze:.1f} s")
