@@ -102,6 +102,7 @@ func (o *Overview) Assess() Verdict {
 	stream, audience := o.assessChannels(&verdict), o.assessViewers(&verdict)
 	isComplete := o.assessCompleteness(&verdict)
 	o.assessNodes(&verdict)
+	o.assessLostSegments(&verdict)
 	o.assessTicketKeys(&verdict)
 	o.assessTokenKeys(&verdict)
 	hasFinding := audience != ""
@@ -271,6 +272,15 @@ func (o *Overview) assessNodes(verdict *Verdict) {
 	}
 	if len(descriptions) > 0 {
 		verdict.AddAlarm(alarm, "Not in service: %s.", FormatNames(descriptions))
+	}
+}
+
+// assessLostSegments only warns, because live viewers are not affected.
+func (o *Overview) assessLostSegments(verdict *Verdict) {
+	if slices.ContainsFunc(o.Nodes, func(node Node) bool {
+		return node.Origin != nil && (node.Origin.LostFileCount > 0 || node.Origin.LostEntryCount > 0)
+	}) {
+		verdict.AddAlarm(Alarm{Name: "lost segments", Severity: SeverityWarning}, "The origin has lost saved segments, which cannot be replayed.")
 	}
 }
 
