@@ -3,6 +3,7 @@
 **Found by** a model that tested the core independently, by stopping two ffmpeg processes of one publisher for 1.2 to 6 s.
 
 **Symptom.** The replay lacked up to 4 s of video without a gap, or an audio file. One entry could have tracks without languages, so English viewers heard Spanish.
+It was a regression: the script passes on 69f8337, and fails from 54ef0b0e, which gave each track its own period.
 
 **Cause.** The backup takes over during the stall with its last segment, and is then overdue itself. Three rules assumed that an encoder which takes over keeps sending:
 
