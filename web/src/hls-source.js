@@ -1,9 +1,9 @@
 import { TrackChangeError } from "./errors.js";
 import { decodeText, Transfer } from "./loader.js";
-import { checkTracks, findTrack, getFileName, hasTrackChange, listTracks, listVariants, parseMediaPlaylist, removeAudio } from "./playlist.js";
+import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, listTracks, listVariants, parseMediaPlaylist, removeAudio } from "./playlist.js";
 import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, locatePosition } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, locatePosition, locateReplayRequest } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -119,8 +119,7 @@ export class HLSSource {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
       } else if (!hasReloaded && replayStart?.programDateTime && replayStart.discontinuity < timeline.fragments.slice(-1)[0].discontinuity) {
         // An earlier stream may have other renditions and tracks than the newest.
-        const from = new Date(replayStart.programDateTime + replayStart.duration * 500).toISOString();
-        [replayPlaylist, hasReloaded] = [(await route.fetchPlacement({ from }))?.playlist ?? "", true];
+        [replayPlaylist, hasReloaded] = [(await route.fetchPlacement(buildReplayParameters(timeline, replayStart)))?.playlist ?? "", true];
       } else if (!hasReloaded && isOutdated) {
         await route.reloadPlacement(this.#hasTrackChange());
         hasReloaded = true;
@@ -128,7 +127,7 @@ export class HLSSource {
         const needsSubstitute = this.#isLive && selectedTimeline && isInterrupted(selectedTimeline, timeline);
         const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio() : { audioName: undefined, audioTimeline: selectedTimeline };
         const multivariant = needsSubstitute && !audioName ? removeAudio(this.#multivariant) : this.#multivariant;
-        const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry });
+        const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry, followsEnd });
         this.#context.hasAudioStopped = needsSubstitute;
         this.#interruptedAudio = needsSubstitute ? selectedAudio : undefined;
         this.#boundary = this.#isLive ? undefined : new ReplayBoundary(findPlayableStart(timeline, start.time).fragment.discontinuity, isRetry);
@@ -191,10 +190,10 @@ export class HLSSource {
    * Live playback starts no earlier than position, and so repeats nothing. Its retry also passes the
    * discontinuities that the failed engine may have buffered, because hls.js cannot play across a change of the tracks.
    * @param {MediaPlaylist} timeline
-   * @param {{audioTimeline?: MediaPlaylist, position?: Position, isRetry: boolean}} request
+   * @param {{audioTimeline?: MediaPlaylist, position?: Position, isRetry: boolean, followsEnd: boolean}} request
    */
-  async #chooseStart(timeline, { audioTimeline, position, isRetry }) {
-    const requestedTime = position && Math.max(locatePosition(timeline, position), this.#isLive ? -Infinity : 0);
+  async #chooseStart(timeline, { audioTimeline, position, isRetry, followsEnd }) {
+    const requestedTime = position && (this.#isLive ? locatePosition(timeline, position) : locateReplayRequest(timeline, position, followsEnd));
     const time = Math.max(this.#isLive ? chooseLiveStart(timeline, this.#getAge()) : 0, requestedTime ?? 0);
     const passed = timeline.fragments.filter(({ isDiscontinuous, start }) => this.#isLive && isRetry && isDiscontinuous && start <= time + FORWARD_BUFFER_SEGMENTS * timeline.targetduration);
     const start = await this.#findMedia(timeline, audioTimeline, Math.max(time, passed.pop()?.start ?? 0));

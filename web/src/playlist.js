@@ -126,6 +126,22 @@ export function removeAudio(multivariant) {
 }
 
 /**
+ * Returns the parameters of a join that gets the renditions and tracks of fragment's stream.
+ * @param {MediaPlaylist} timeline
+ * @param {MediaPlaylist["fragments"][number]} fragment
+ * @returns {Record<string, string>}
+ */
+export function buildReplayParameters({ fragments, edge }, { sn, programDateTime, duration, discontinuity }) {
+  const dateMs = Number(programDateTime) + duration * 500;
+  if (!fragments.some((other) => other.discontinuity > discontinuity && Number(other.programDateTime) <= dateMs)) {
+    return { from: new Date(dateMs).toISOString() };
+  }
+  // The encoder's clock has stepped back, so dateMs can select a later stream. An offset counts from steering's live point, which can be two segments newer.
+  const [earlier] = fragments.filter((other) => other.discontinuity === discontinuity && other.sn >= sn - 2);
+  return { replay: `${Math.round((edge - earlier.start - earlier.duration / 2) * 1000)}ms` };
+}
+
+/**
  * Ends a media playlist before its first segment with a discontinuity number of at least discontinuity, if it has one.
  * A gap just before that segment is omitted, because it stands for the end of a stream.
  * @param {string} text

@@ -35,6 +35,8 @@ export class ReplayBoundary {
       }
       this.#lastDiscontinuity = Math.max(this.#lastDiscontinuity, discontinuity);
     }
+    // hls.js never reloads an ended playlist, and does not play an audio track whose playlist has a later discontinuity.
+    this.#isFinal ||= text.includes("#EXT-X-ENDLIST");
   }
 
   /** @param {string} text The playlist of a rendition or track. */

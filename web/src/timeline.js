@@ -218,3 +218,17 @@ const DEFAULT_RETENTION_SECONDS = 7200;
 export function estimateReplayWindow(sequence, targetSeconds, endSeconds = sequence * targetSeconds) {
   return Math.min(endSeconds, DEFAULT_RETENTION_SECONDS);
 }
+
+/**
+ * Returns the time at which a replay was asked to start. It is negative if timeline omits media from position on,
+ * which has expired or precedes a change of the container. A seek counts only as far back as the estimated replay window.
+ * @param {Timeline} timeline
+ * @param {Position} position
+ * @param {boolean} followsEnd position can be the entry that ends a stream, which has no media.
+ */
+export function locateReplayRequest(timeline, position, followsEnd) {
+  const { fragments, edge, targetduration } = timeline;
+  const time = locatePosition(timeline, position);
+  const windowStart = Math.max((1 - fragments[0].sn) * targetduration, edge - DEFAULT_RETENTION_SECONDS);
+  return time >= 0 ? time : Math.min(0, Math.max(time + (followsEnd ? targetduration : 0), position.offsetSeconds < 0 ? windowStart : -Infinity));
+}

@@ -27,6 +27,8 @@ class Deployment {
   /** The sequence number after which the encoder has stopped, and whether it has ended its stream. */
   lastSequence = Infinity;
   hasEnded = false;
+  /** The sequence number at which a replay playlist begins. */
+  firstReplaySequence = 1;
   validToken = "first";
   roundTripMs = 30;
   /** The query of a media playlist's URL. It is empty on a CDN. */
@@ -91,7 +93,7 @@ class Deployment {
 
   #renderPlaylist(name, directory) {
     const newest = this.getNewestSequence();
-    const first = name === "live.m3u8" ? newest - LIVE_WINDOW_LENGTH + 1 : 1;
+    const first = name === "live.m3u8" ? newest - LIVE_WINDOW_LENGTH + 1 : this.firstReplaySequence;
     const entries = Array.from({ length: newest - first + 1 }, (_, index) => `${this.getTags(first + index, directory)}#EXTINF:${TARGET_SECONDS},\n${first + index}.ts\n`);
     const text = `#EXTM3U\n#EXT-X-TARGETDURATION:${TARGET_SECONDS}\n#EXT-X-MEDIA-SEQUENCE:${first}\n${entries.join("")}${this.hasEnded ? "#EXT-X-ENDLIST\n" : ""}`;
     return new Response(text, { headers: { ...this.playlistHeaders, "Spillway-Age": performance.now() - (newest - 100) * TARGET_SECONDS * 1000 } });

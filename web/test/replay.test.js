@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import Hls from "hls.js";
-import { createLibraryEnvironment, setStart } from "./library.js";
+import { createLibraryEnvironment, readFile, setStart } from "./library.js";
 
 /** Returns details as hls.js reads it after its end, once expiredCount segments have expired. A track's numbers differ by sequenceOffset. */
 function expireFragments(details, expiredCount, sequenceOffset) {
@@ -58,3 +58,57 @@ test("a replay of an ended stream counts from the live point of the next one", a
   const after = player.getStatus();
   assert.deepEqual([Math.round(after.behindLiveSeconds - before.behindLiveSeconds), after.replayWindowSeconds - before.replayWindowSeconds], [30 - 3, 30]);
 });
+
+test("a track that a replay loads after the next stream's start ends with the ended playlist of the video", async (t) => {
+  const { deployment, startPlayer, waitForEngine, waitForResult } = createLibraryEnvironment(t);
+  const audioTracks = [{ name: "English", language: "en", id: "00000001" }, { name: "Spanish", language: "es", id: "00000002" }];
+  Object.assign(deployment, { hasEnded: true, lastSequence: 90, audioTracks });
+  startPlayer({ replaySeconds: 100 });
+  const { hls } = await waitForEngine();
+  Object.assign(deployment, { hasEnded: false, lastSequence: 100, getTags: (sequence) => ({ 91: "#EXT-X-GAP\n", 92: "#EXT-X-DISCONTINUITY\n" })[sequence] ?? "" });
+  const playlist = await waitForResult(readFile(hls, { type: "audioTrack", url: "https://e1/hls/first/audio-00000002/replay.m3u8" }));
+  assert.match(playlist, /\n90\.ts\n#EXT-X-ENDLIST\n$/);
+});
+
+for (const [firstReplaySequence, replaySeconds, expectedJumps] of [[71, 100, [40]], [71, 1000, [140]], [71, 60, []], [1, 1000, []]]) {
+  test(`a replay reports the media that its playlist omits: ${replaySeconds} s behind live, from segment ${firstReplaySequence}`, async (t) => {
+    const { deployment, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+    Object.assign(deployment, { firstReplaySequence, lastSequence: 100 });
+    startPlayer({ replaySeconds });
+    assert.equal((await waitForEngine()).sequence, firstReplaySequence);
+    assert.deepEqual(listJumps(), expectedJumps);
+  });
+}
+
+test("a replay that joins again reports a jump if its position is no longer listed", async (t) => {
+  const { deployment, video, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  deployment.lastSequence = 100;
+  startPlayer({ replaySeconds: 100 });
+  await waitForEngine();
+  [deployment.firstReplaySequence, video.isFrozen] = [71, true];
+  assert.equal((await waitForEngine()).sequence, 71);
+  assert.deepEqual(listJumps().map(Math.round), [40]);
+});
+
+test("a replay that continues in a playlist without the previous stream's end reports no jump", async (t) => {
+  const { deployment, video, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 90 });
+  startPlayer({ replaySeconds: 4 });
+  await waitForEngine();
+  Object.assign(deployment, { hasEnded: false, lastSequence: 100, firstReplaySequence: 92 });
+  video.ended = true;
+  assert.equal((await waitForEngine()).sequence, 92);
+  assert.deepEqual(listJumps(), []);
+});
+
+for (const [clockStepSeconds, expectedParameters] of [[0, ["1970-01-01T00:18:23.000Z", null]], [-100, [null, "103000ms"]]]) {
+  test(`a replay of an earlier stream asks for its tracks by date only if that is unique: clock step of ${clockStepSeconds} s`, async (t) => {
+    const { deployment, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+    const formatDate = (sequence) => new Date(1000 * (1000 + 2 * sequence + (sequence >= 81 ? clockStepSeconds : 0))).toISOString();
+    deployment.getTags = (sequence) => `${sequence === 81 ? "#EXT-X-DISCONTINUITY\n" : ""}#EXT-X-PROGRAM-DATE-TIME:${formatDate(sequence)}\n`;
+    startPlayer({ replaySeconds: 100 });
+    assert.equal((await waitForEngine()).sequence, 51);
+    const { searchParams } = deployment.listJoins().at(-1);
+    assert.deepEqual([searchParams.get("from"), searchParams.get("replay")], expectedParameters);
+  });
+}

@@ -123,6 +123,11 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 		return err
 	}
 	history = r.clipDeferredGaps(history)
+	if end := r.session.replayEnd.Load(); end != nil && r.file.TrackID != "" && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
+		if index := slices.IndexFunc(history, func(entry *media.Entry) bool { return entry.IsEnd && entry.Sequence == end.sequence }); index > 0 {
+			history = history[:index+1]
+		}
+	}
 	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
 	player := hlsformat.ClassifyPlayer(r.Header)
 	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position, liveEnd)
@@ -136,7 +141,21 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	if followsPlayhead && player.NeedsNewEntry {
 		r.session.replayClock.recordListing(playlist.Entries[len(playlist.Entries)-1])
 	}
+	if r.file.TrackID == "" {
+		var end *replayEnd
+		if last := playlist.Entries[len(playlist.Entries)-1]; last.IsEnd {
+			end = &replayEnd{position, liveEnd, last.Sequence}
+		}
+		r.session.replayEnd.Store(end)
+	}
 	return nil
+}
+
+// replayEnd is the entry at which the tracks' playlists of the replay with position and liveEnd must end, also after the channel has started again.
+// hls.js never reloads a rendition's ended playlist, and does not play an audio track whose playlist has a later discontinuity.
+type replayEnd struct {
+	position, liveEnd time.Duration
+	sequence          uint64
 }
 
 // hasStarted reports whether the player has chosen its first segment of a track, if stream is one, or else of a rendition.

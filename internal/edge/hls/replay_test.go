@@ -421,3 +421,22 @@ func TestReplayURLOfThePreviousReleaseKeepsTheNumbersOfTheOrigin(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayOfATrackEndsWithTheViewersRenditionPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendStream(source, media.ContainerMPEGTS, 1, "en", "es")
+		edge := startTestEdge(t, source, ampleCapacity)
+		const playlistName = "/replay.m3u8?replay=5s&live_end=6.001s"
+		ticket, trackID := edge.issueTicket(), hlsformat.FormatTrackID(&media.Track{Name: "es"})
+		const firstStream, bothStreams = "OFFSET=-5.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts ENDLIST", "MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST"
+		expectListing(t, edge.getText(ticket, "0"+playlistName), firstStream)
+		appendStream(source, media.ContainerMPEGTS, 1, "en", "es")
+		expectListing(t, edge.getText(ticket, trackID+playlistName), firstStream)
+		// Another replay of the session is not affected.
+		expectListing(t, edge.getText(ticket, trackID+"/replay.m3u8?replay=4s&live_end=6.001s"), "OFFSET=-10.001 "+bothStreams)
+		// The track continues once the viewer has a rendition's playlist that does.
+		expectListing(t, edge.getText(ticket, "0"+playlistName), "OFFSET=-11.001 "+bothStreams)
+		expectListing(t, edge.getText(ticket, trackID+playlistName), "OFFSET=-11.001 "+bothStreams)
+	})
+}
