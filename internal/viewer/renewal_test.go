@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -75,4 +76,28 @@ func TestViewerThatWaitsForATokenRequestsOneAfterEachDenial(t *testing.T) {
 			t.Fatalf("period %d of %s has no request for a token", period, deniedRetryDelay+second)
 		}
 	}
+}
+
+func TestTokenIsRequestedBeforeItsExpiryIfSteeringClockIsBehind(t *testing.T) {
+	t.Parallel()
+	countRequests := func(clockOffset time.Duration) int {
+		s := newSimulation(t, 1)
+		s.config.Token, s.config.RefreshesToken = mintToken(s.now+20*second), true
+		for _, node := range s.steering {
+			node.clockOffset = clockOffset
+		}
+		s.start()
+		s.runFor(20 * second)
+		s.expectCounts(map[EventKind]int{EventAttached: 1})
+		return len(s.listEvents(EventTokenNeeded))
+	}
+	if countRequests(0) == 0 {
+		t.Fatal("no EventTokenNeeded with a clockOffset of 0")
+	}
+	testutil.ExpectFailure(t, "steering-clock-delays-token-renewal", func() error {
+		if countRequests(-time.Minute) == 0 {
+			return errors.New("no EventTokenNeeded within the token's lifetime of 20 s, with a clockOffset of -1m")
+		}
+		return nil
+	})
 }

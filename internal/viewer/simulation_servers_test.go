@@ -35,6 +35,8 @@ type testSteering struct {
 	refusal    wire.JoinStatus
 	retryAfter time.Duration
 	joinCount  int
+	// clockOffset is added to the node's wall clock.
+	clockOffset time.Duration
 	// lastRequest is the latest request, without its slices.
 	lastRequest wire.JoinRequest
 
@@ -82,7 +84,7 @@ func (n *testSteering) flushSymbols() {
 
 func (n *testSteering) SendReply(announcement *wire.Announcement) int {
 	n.flushSymbols()
-	join, wallTime := &n.responder.Request, testEpoch.Add(n.now)
+	join, wallTime := &n.responder.Request, testEpoch.Add(n.now+n.clockOffset)
 	status := n.responder.Verify(testVerifier, wallTime)
 	ticket := auth.Ticket{Session: join.Session, Channel: join.Channel, IssuedAt: wallTime, Network: n.network}
 	ticket.SetGrant(n.responder.Grant)

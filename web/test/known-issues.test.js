@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createLibraryEnvironment, readFile } from "./library.js";
+
+const FIXED_MESSAGE = "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md";
+
+/** Makes the edges hold each request whose URL matches pattern until it is aborted, as one that waits for the origin. */
+function holdRequests(deployment, pattern) {
+  const fetchFile = deployment.fetch.bind(deployment);
+  deployment.fetch = (url, init) => (pattern.test(url) ? new Promise((_, reject) => init.signal.addEventListener("abort", () => reject(init.signal.reason))) : fetchFile(url, init));
+}
+
+const listFailoverReasons = ({ notice }) => notice.filter(({ kind }) => kind === "failover").map(({ reason }) => reason);
+
+test("expected failure live-gaps-cause-rejoin: a late stream that resumes with gaps causes no join", async (t) => {
+  const { deployment, video, clock, events, startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
+  Object.assign(deployment, { lastSequence: 100, getTags: (sequence) => (sequence > 100 ? "#EXT-X-GAP\n" : "") });
+  const player = startPlayer();
+  const { hls } = await waitForEngine();
+  async function reloadPlaylists(count) {
+    for (let index = 0; index < count; index++) {
+      await loadPlaylist(hls);
+      await clock.tickAsync(500);
+    }
+  }
+  await reloadPlaylists(8);
+  video.isFrozen = true;
+  await reloadPlaylists(16);
+  assert.deepEqual([player.getStatus().state, listFailoverReasons(events)], ["late", []]);
+  deployment.lastSequence = Infinity;
+  await reloadPlaylists(6);
+  assert.deepEqual(listFailoverReasons(events), ["the picture is frozen"], FIXED_MESSAGE);
+});
+
+test("expected failure pending-track-is-not-reported: a selected track that does not arrive is reported within 5 s", async (t) => {
+  const { deployment, clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  const player = startPlayer({ replaySeconds: 40 });
+  const { hls, sequence } = await waitForEngine();
+  holdRequests(deployment, /\/subtitles-/);
+  readFile(hls, { url: `https://e1/hls/first/subtitles-00000001/${sequence}.vtt` });
+  await clock.tickAsync(5500);
+  assert.deepEqual([player.getStatus().state, events.notice], ["playing", []], FIXED_MESSAGE);
+});
+
+test("expected failure replay-leaves-edge-in-origin-outage: a replay does not take an edge that waits for the origin for a hung one", async (t) => {
+  const { deployment, clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  startPlayer({ replaySeconds: 40 });
+  const { hls, sequence } = await waitForEngine();
+  holdRequests(deployment, /\.ts$/);
+  readFile(hls, { url: `https://e1/hls/first/0/${sequence + 1}.ts` });
+  await clock.tickAsync(3000);
+  assert.deepEqual(listFailoverReasons(events), []);
+  holdRequests(deployment, /\/replay\.m3u8/);
+  await clock.tickAsync(2500);
+  assert.deepEqual(listFailoverReasons(events), ["the edge does not answer"], FIXED_MESSAGE);
+});
