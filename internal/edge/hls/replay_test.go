@@ -440,3 +440,20 @@ func TestReplayOfATrackEndsWithTheViewersRenditionPlaylist(t *testing.T) {
 		expectListing(t, edge.getText(ticket, trackID+playlistName), "OFFSET=-11.001 "+bothStreams)
 	})
 }
+
+func TestViewerOfAnEndedReplayPlaylistIsNotMovedForLackOfRequests(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(3, media.ContainerMPEGTS)
+			if hasEnded {
+				appendStream(source, media.ContainerMPEGTS, 1)
+			}
+			edge := startTestEdge(t, source, ampleCapacity)
+			edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=5s&live_end=6s")
+			time.Sleep(feedtest.SegmentDuration + overdueMargin + 600*time.Millisecond)
+			if moves := edge.GetStatus().Moves; (len(moves) == 0) != hasEnded {
+				t.Errorf("with hasEnded %t, the edge reports the moves %v", hasEnded, moves)
+			}
+		})
+	}
+}

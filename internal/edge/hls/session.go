@@ -244,7 +244,8 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 		s.moveRequestTime = now
 	}
 	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.
-	isOverdue := s.activeRequestCount == 0 && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
+	// It never reloads a replay playlist that has ended, and requests no segment while its buffer is full.
+	isOverdue := s.activeRequestCount == 0 && s.replayEnd.Load() == nil && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
 	if isOverdue || s.path.isStalled || s.admission.GetEviction() != 0 {
 		return Move{wire.ReasonFailover, s.segmentBitrate}, true
 	}
