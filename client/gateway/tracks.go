@@ -106,9 +106,9 @@ func isSeparateAudio(track client.Track) bool {
 	return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
 }
 
-// isTrailingAudio reports whether track is the selected audio, and most of its first file precedes the segment.
+// isTrailingAudio reports whether track is the selected audio, and its first file is no gap and mostly precedes the segment.
 func isTrailingAudio(track client.Track) bool {
-	return isSeparateAudio(track) && len(track.Files) > 0 && track.Files[0].StartOffset+track.Files[0].Duration/2 < 0
+	return isSeparateAudio(track) && len(track.Files) > 0 && track.Files[0].Length > 0 && track.Files[0].StartOffset+track.Files[0].Duration/2 < 0
 }
 
 // extractEmbeddedAudio adds a track to event if its rendition embeds the audio that an MPEG-TS playlist has listed so far.

@@ -85,3 +85,11 @@ func TestBrowserGetsNoDiscontinuityBetweenTrailingAudioAndItsVideo(t *testing.T)
 		})
 	}
 }
+
+func TestAudioGapThatPrecedesTheSegmentIsNotTrailingAudio(t *testing.T) {
+	p, segment := newWindowPlayback(selection{isScriptPlayer: true}), newSegmentWithTrailingAudio(1, client.ContainerFMP4, true)
+	segment.Tracks[0].Files[0].Length = 0
+	if err := p.checkAudioLayout(segment, true); err != nil {
+		t.Errorf("checkAudioLayout returned %q, expected nil", err)
+	}
+}
