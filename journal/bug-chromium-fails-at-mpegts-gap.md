@@ -13,13 +13,15 @@ Of 36 joins at all phases of a gap every 10 segments, 20 failed within 10 s befo
 
 **Failed attempts.** A tag after every gap put the picture ahead of the sound if only the video had a gap. Looking for the audio's gap only in the same entry missed single gaps, which ingest lists one entry later.
 
+A single tag caused a regression, which a model that tested the fix found. If it left the playlist as an encoder's tag or another gap's arrived, the number did not change, and the player failed.
+The number of tags now depends on the sequence number. It is equal for gaps 13 entries apart, which a playlist of six entries never exchanges in one reload.
+
 **Cost.** The tag is not counted once it has left the playlist, which RFC 8216 forbids, so no other player gets it. A consistent number would need the count of all earlier gaps.
 The player skips the gap's time, so that its buffer shrinks. After 6 s of gaps at 10 frames per second, it then froze for up to 1 s at many segments.
 
 **Remaining.**
 
-- If one gap leaves the playlist as another arrives, the number does not change, and the player fails as before (`chromium-fails-at-second-gap`).
 - On the CDN and in fMP4, a first gap is still empty (`chromium-fails-to-start-at-gap`). With separate audio, a join just after a gap can fail too.
 - A gap in only the audio, or in fMP4 in only the video, shifts the sound (`chromium_shifts_sound_at_audio_gap`). No fix was tried. Listing the other track as a gap too would lose its media.
 
-**Tests.** `TestChromiumGetsADiscontinuityAfterAGapInMPEGTS`, `TestChromiumGetsNullPacketsForEveryGapInMPEGTS`.
+**Tests.** `TestChromiumGetsADiscontinuityAfterAGapInMPEGTS`, `TestChromiumSeesANewDiscontinuityNumberWhenAnEarlierGapLeaves`, `TestChromiumGetsNullPacketsForEveryGapInMPEGTS`.

@@ -130,7 +130,7 @@ func (p *MediaPlaylist) Render() []byte {
 func (p *MediaPlaylist) countDiscontinuityTags(index int, discontinuity uint32) uint32 {
 	tagCount := min(max(p.Entries[index].Discontinuity, discontinuity)-discontinuity, maxDiscontinuityCount)
 	if tagCount == 0 && p.needsParserReset(index) {
-		return 1
+		return countParserResetTags(p.Entries[index])
 	}
 	return tagCount
 }

@@ -46,18 +46,6 @@ func listEntriesWithGaps(gapSequences ...uint64) (entries []*media.Entry) {
 	return entries
 }
 
-func TestChromiumSeesANewDiscontinuityNumberAfterEveryGap(t *testing.T) {
-	testutil.ExpectFailure(t, "chromium-fails-at-second-gap", func() error {
-		countDiscontinuities := func(recent []*media.Entry) int {
-			return strings.Count(string((&MediaPlaylist{Entries: ClipLiveWindow(recent), Kind: LivePlaylist, OmitsDates: true}).Render()), "#EXT-X-DISCONTINUITY\n")
-		}
-		if entries := listEntriesWithGaps(2, 8); countDiscontinuities(entries[:8]) == countDiscontinuities(entries) {
-			return errors.New("the segments before and after the second gap have one discontinuity number, because the first gap has left the playlist between them")
-		}
-		return nil
-	})
-}
-
 func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
 	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", func() error {
 		playlist := MediaPlaylist{Entries: ClipLiveWindow(listEntriesWithGaps(4)), Kind: LivePlaylist, OmitsDates: true}

@@ -21,6 +21,13 @@ func (p *MediaPlaylist) needsParserReset(index int) bool {
 	})
 }
 
+// countParserResetTags returns the number of tags for a reset before entry. The player notices a discontinuity only if its number changes, so the
+// uncounted tags that leave in a reload must not equal those that arrive: neither an encoder's single tag, nor those of a gap in the same window.
+func countParserResetTags(entry *media.Entry) uint32 {
+	const minCount, distinctCount = 2, 13
+	return minCount + uint32(entry.Sequence%distinctCount)
+}
+
 // listsGap reports whether a rendition's playlist has a gap for the entry at index.
 func (p *MediaPlaylist) listsGap(index int) bool {
 	source, _, _ := p.getSource(index)

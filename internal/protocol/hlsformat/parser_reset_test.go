@@ -9,7 +9,7 @@ import (
 )
 
 func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
-	const withTag, withoutTag = "7. GAP 8. DISCONTINUITY 9.", "7. GAP 8. 9."
+	withTag, withoutTag := "7. GAP 8. "+strings.Repeat("DISCONTINUITY ", 11)+"9.", "7. GAP 8. 9."
 	for name, test := range map[string]struct {
 		changePlaylist func(playlist *MediaPlaylist, gap *media.Entry)
 		expected       string
@@ -22,7 +22,7 @@ func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
 		"late files": {func(_ *MediaPlaylist, gap *media.Entry) {
 			gap.Renditions[0], gap.Tracks[0].Rendition = media.Rendition{Length: 1, Late: true}, media.Rendition{Length: 1, Late: true}
 		}, withTag},
-		"discontinuity of the encoder": {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.Entries[2].Discontinuity = 1 }, withTag},
+		"discontinuity of the encoder": {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.Entries[2].Discontinuity = 1 }, "7. GAP 8. DISCONTINUITY 9."},
 		"gap in video alone":           {func(_ *MediaPlaylist, gap *media.Entry) { gap.Tracks[0].Length = 1 }, withoutTag},
 		"audio in other entries":       {func(_ *MediaPlaylist, gap *media.Entry) { gap.Tracks[0].IsDeferred = true }, withoutTag},
 		"fMP4":                         {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.Entries[2].Container = media.ContainerFMP4 }, withoutTag},
@@ -45,6 +45,19 @@ func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
 		words := regexp.MustCompile(`(?m)GAP|DISCONTINUITY$|\b[7-9]\.\b`).FindAllString(string(playlist.Render()), -1)
 		if listing := strings.Join(words, " "); listing != test.expected {
 			t.Errorf("%s: got %q, expected %q", name, listing, test.expected)
+		}
+	}
+}
+
+func TestChromiumSeesANewDiscontinuityNumberWhenAnEarlierGapLeaves(t *testing.T) {
+	countDiscontinuities := func(recent []*media.Entry) int {
+		return strings.Count(string((&MediaPlaylist{Entries: ClipLiveWindow(recent), Kind: LivePlaylist, OmitsDates: true}).Render()), "#EXT-X-DISCONTINUITY\n")
+	}
+	withRestart := listEntriesWithGaps(2)
+	withRestart[8].Discontinuity, withRestart[9].Discontinuity = 1, 1
+	for name, entries := range map[string][]*media.Entry{"second gap": listEntriesWithGaps(2, 8), "restart": withRestart} {
+		if count := countDiscontinuities(entries); count == countDiscontinuities(entries[:8]) {
+			t.Errorf("%s: the playlists before and after it both have %d discontinuities", name, count)
 		}
 	}
 }
