@@ -14,13 +14,18 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-const stallSegmentCount = 12
+const (
+	stallSegmentCount = 12
+	// timestampStep is the unit of stalledEncoder.timestampOffset, in segments.
+	timestampStep = 50
+)
 
 // stalledEncoder sends video and two languages. Uploads that are due from stallStart to stallEnd are sent at stallEnd, in order.
 type stalledEncoder struct {
 	directory                   string
 	id                          byte
 	delay, stallStart, stallEnd time.Duration
+	timestampOffset             int
 }
 
 func formatAudioMarker(id byte, languageIndex, segmentIndex int) []byte {
@@ -42,9 +47,10 @@ video/index.m3u8
 				dueTime = e.stallEnd
 			}
 			time.Sleep(max(10*time.Millisecond, time.Until(startTime.Add(dueTime))))
-			body := bytes.ReplaceAll(encodeAudio(target.t, 2000*index, 2000), []byte{1, 2, 3}, formatAudioMarker(e.id, trackIndex, index))
+			position := index + timestampStep*e.timestampOffset
+			body := bytes.ReplaceAll(encodeAudio(target.t, 2000*position, 2000), []byte{1, 2, 3}, formatAudioMarker(e.id, trackIndex, index))
 			if track == "video" {
-				body = encodeFrames(target.t, 20*index, 20, time.Second/10, 100+int(e.id))
+				body = encodeFrames(target.t, 20*position, 20, time.Second/10, 100+int(e.id))
 			}
 			counters[trackIndex].Renumber(body)
 			target.putFile(fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body)
@@ -66,7 +72,7 @@ func listStallLosses(t *testing.T, encoders ...stalledEncoder) (losses []string)
 	for _, submission := range sink.listSubmissions() {
 		content = append(content, bytes.Join(submission.Segments, nil)...)
 		if video := submission.Segments[0]; video != nil {
-			videoIndices = append(videoIndices, int(testutil.RequireValue(remux.ParseMPEGTS(video, 0)).GetStart()/(2*time.Second)))
+			videoIndices = append(videoIndices, int(testutil.RequireValue(remux.ParseMPEGTS(video, 0)).GetStart()/(2*time.Second))%timestampStep)
 		}
 		for _, track := range submission.Tracks {
 			if track.Language == "" {
@@ -97,13 +103,27 @@ func TestStallOfBothEncodersLosesNothing(t *testing.T) {
 				for _, backupLag := range []time.Duration{-203 * millisecond, -3 * millisecond, 3 * millisecond, 203 * millisecond, 1503 * millisecond} {
 					t.Run(fmt.Sprint(delay, " ", start, " ", end, " ", backupLag), func(t *testing.T) {
 						synctest.Test(t, func(t *testing.T) {
-							if losses := listStallLosses(t, stalledEncoder{"", 0, 0, start, end}, stalledEncoder{"backup/", 1, delay, start, end + backupLag}); len(losses) > 0 {
+							if losses := listStallLosses(t, stalledEncoder{"", 0, 0, start, end, 0}, stalledEncoder{"backup/", 1, delay, start, end + backupLag, 0}); len(losses) > 0 {
 								t.Errorf("the timeline lacks %q", losses)
 							}
 						})
 					})
 				}
 			}
+		}
+	}
+}
+
+func TestEncodersThatStartTogetherKeepTheirAudio(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Millisecond, 23 * time.Millisecond, 73 * time.Millisecond, 303 * time.Millisecond} {
+		for offset := range 2 {
+			t.Run(fmt.Sprint(delay, " ", offset), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					if losses := listStallLosses(t, stalledEncoder{timestampOffset: offset}, stalledEncoder{id: 1, delay: delay, timestampOffset: 1 - offset}); len(losses) > 0 {
+						t.Errorf("the timeline lacks %q", losses)
+					}
+				})
+			})
 		}
 	}
 }

@@ -336,6 +336,7 @@ func (s *switcher) isLead(segment *parsedSegment) bool {
 
 func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	if s.isLead(segment.parsedSegment) {
+		s.removeRivalAudio(now, segment.parsedSegment)
 		s.setLeadOpaque(now, segment.part.isOpaque)
 	} else {
 		s.chooseTimeSource(segment.parsedSegment)
@@ -371,10 +372,13 @@ func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 func (s *switcher) setLeadOpaque(now time.Time, isOpaque bool) {
 	isChanged := isOpaque != s.isLeadOpaque
 	s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || isChanged
-	if s.isLeadOpaque = isOpaque; !isChanged || s.leadTrack != "" {
-		return
+	if s.isLeadOpaque = isOpaque; isChanged && s.leadTrack == "" {
+		s.replaceEarlyAudio(now, s.earlyAudio)
 	}
-	earlyAudio := s.earlyAudio
+}
+
+// replaceEarlyAudio forgets the audio that has passed before an encoder's first video, and passes earlyAudio instead.
+func (s *switcher) replaceEarlyAudio(now time.Time, earlyAudio []heldSegment) {
 	s.earlyAudio, s.assembler.aligner.audioQueue = nil, nil
 	clear(s.passed)
 	for _, audio := range earlyAudio {

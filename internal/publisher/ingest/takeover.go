@@ -105,3 +105,34 @@ func (s *switcher) resumesAudio(now time.Time, segment *parsedSegment, current *
 func (s *switcher) accompaniesStandbyVideo(held heldSegment) bool {
 	return held.run.creationTime.Before(s.leadTime) && !s.isLead(held.parsedSegment) && len(s.assembler.activeLadder.listAudioTracks()) > 0
 }
+
+// removeRivalAudio chooses between encoders that have both sent an audio file of one track and number before lead, the first video.
+// The one with the sender of lead stays on air, or else the one with the nearer timestamps.
+func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
+	if s.leadTrack != "" {
+		return
+	}
+	var rivals []*run
+	for _, audio := range s.earlyAudio {
+		if slices.ContainsFunc(s.earlyAudio, func(other heldSegment) bool {
+			isBetter := (other.part.start - lead.part.start).Abs() < (audio.part.start - lead.part.start).Abs()
+			if other.sender != audio.sender {
+				isBetter = other.sender == lead.sender || isBetter && audio.sender != lead.sender
+			}
+			return isBetter && other.track == audio.track && other.listing.sequence == audio.listing.sequence && other.run != audio.run
+		}) {
+			rivals, audio.run.isOnAir, audio.run.wasOnAir = append(rivals, audio.run), false, false
+		}
+	}
+	if len(rivals) == 0 {
+		return
+	}
+	kept := slices.DeleteFunc(s.earlyAudio, func(audio heldSegment) bool { return slices.Contains(rivals, audio.run) })
+	for _, audio := range kept {
+		// A rival that went on air has removed it.
+		if !slices.Contains(s.runs[audio.track], audio.run) && len(s.runs[audio.track]) < maxRunCount {
+			s.runs[audio.track] = append(s.runs[audio.track], audio.run)
+		}
+	}
+	s.replaceEarlyAudio(now, kept)
+}
