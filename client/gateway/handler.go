@@ -102,7 +102,9 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
-	g.waitUntil(request.Context(), p, func() bool { return p.getEntryCount() > 0 && p.retryAfter.Cause == nil || mustOverflow() })
+	g.waitUntil(request.Context(), p, func() bool {
+		return p.getEntryCount() > 0 && !p.isLayoutPending && p.retryAfter.Cause == nil || mustOverflow()
+	})
 	if mustOverflow() {
 		p.failPlayback(errReplaced)
 		return nil, &httpError{status: http.StatusFound, message: "no edge has room", location: overflowURL}
@@ -110,6 +112,7 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
+	p.isLayoutPending = false
 	return p.window.RenderMultivariant(strconv.Itoa(p.number) + "/"), nil
 }
 

@@ -36,6 +36,8 @@ var errNeedsOneRendition = errors.New("the player cannot follow a change of rend
 
 var errNeedsSeparateAudio = errors.New("the player cannot follow multiplexed audio that trails its video")
 
+var errNeedsMultiplexedAudio = errors.New("the player cannot start an audio playlist that begins with a gap")
+
 var errFormatChanged = errors.New("request the multivariant playlist again")
 
 // selection is what the URL of the multivariant playlist asks for.
@@ -65,6 +67,10 @@ type playback struct {
 	listsAudio bool
 	// hasSeparateAudio repeats the stream's Options.SeparateAudio.
 	hasSeparateAudio bool
+	// isLayoutPending means that hasSeparateAudio can still be revoked: the audio playlist has no file, and no player has the multivariant playlist.
+	isLayoutPending bool
+	// keepsAudioMultiplexed means that hasSeparateAudio was revoked.
+	keepsAudioMultiplexed bool
 	// videoFormat is the first of the newest segment's codecs, without its profile and level.
 	videoFormat string
 	// trackNames holds the name under which the selected track of each kind was first listed.
@@ -84,14 +90,17 @@ type playback struct {
 	idleTimer   *time.Timer
 }
 
+func newWindow(selected selection) *localhls.Window {
+	if selected.IsReplay() {
+		return localhls.NewWindow(localhls.ReplayListedCount)
+	}
+	return localhls.NewWindow(localhls.LiveListedCount)
+}
+
 // startPlayback opens the stream in the background. It ends with stopStream.
 func startPlayback(g *Gateway, selected selection) *playback {
-	listedCount := localhls.LiveListedCount
-	if selected.IsReplay() {
-		listedCount = localhls.ReplayListedCount
-	}
 	p := &playback{
-		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: localhls.NewWindow(listedCount), fetchedCounts: map[string]uint64{},
+		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: newWindow(selected), fetchedCounts: map[string]uint64{},
 		trackNames: map[client.TrackKind]string{},
 	}
 	options := g.options.Stream
@@ -174,6 +183,10 @@ func (p *playback) playStream(ctx context.Context, options client.Options) error
 		})
 		err = p.receiveEvents(ctx, options)
 	}
+	if errors.Is(err, errNeedsMultiplexedAudio) {
+		p.updateState(ctx, func() { options.Token, options.SeparateAudio = p.gateway.options.Stream.Token, false })
+		err = p.receiveEvents(ctx, options)
+	}
 	canRetry := false
 	if isDenial(err) && options.RefreshToken != nil {
 		p.updateState(ctx, func() {
@@ -215,7 +228,9 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := cmp.Or(p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()), p.checkAudioLayout(event, listingTime.IsZero() && !options.SeparateAudio)); err != nil {
+		if err := cmp.Or(
+			p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()), p.checkAudioLayout(event, listingTime.IsZero() && !options.SeparateAudio), p.revokeSeparateAudio(ctx, event),
+		); err != nil {
 			return err
 		}
 		p.gateway.options.HandleEvent(event)
@@ -256,10 +271,27 @@ func (p *playback) checkRenditionLimit(event client.Event, maxBitrate int64, isF
 // the video. Multiplexed, such a segment has no time for which both are present, and Shaka Player skips segments.
 func (p *playback) checkAudioLayout(event client.Event, canRestart bool) error {
 	segment, _ := event.(client.Segment)
-	if canRestart && p.isScriptPlayer && segment.Container == client.ContainerFMP4 && !segment.NeedsSeparateAudio() && slices.ContainsFunc(segment.Tracks, isTrailingAudio) {
+	if canRestart && !p.keepsAudioMultiplexed && p.isScriptPlayer && segment.Container == client.ContainerFMP4 && !segment.NeedsSeparateAudio() && slices.ContainsFunc(segment.Tracks, isTrailingAudio) {
 		return errNeedsSeparateAudio
 	}
 	return nil
+}
+
+// revokeSeparateAudio empties the playback for a join with multiplexed audio, if no player has its
+// multivariant playlist and event cannot start the audio playlist. It then returns errNeedsMultiplexedAudio.
+func (p *playback) revokeSeparateAudio(ctx context.Context, event client.Event) (err error) {
+	segment, isSegment := event.(client.Segment)
+	if !isSegment || !p.hasSeparateAudio {
+		return nil
+	}
+	p.updateState(ctx, func() {
+		if (p.getEntryCount() == 0 || p.isLayoutPending) && !p.canStartAudioPlaylist(&segment) {
+			p.window, p.cueRepeater, p.dateRangeEntries, p.stream = newWindow(p.selection), cueRepeater{}, nil, nil
+			p.hasSeparateAudio, p.listsAudio, p.isLayoutPending, p.keepsAudioMultiplexed = false, false, false, true
+			err = errNeedsMultiplexedAudio
+		}
+	})
+	return err
 }
 
 // chooseListingDelay returns how long to withhold a segment that plays after lead, and that has

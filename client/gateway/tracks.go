@@ -17,6 +17,7 @@ import (
 
 // addSegment lists only captions and the selected tracks, because the edge sends no others. It returns an error if event cannot continue the playlists.
 func (p *playback) addSegment(event *client.Segment) error {
+	p.splitEmbeddedAudio(event)
 	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
 		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
@@ -53,9 +54,9 @@ func (p *playback) addSegment(event *client.Segment) error {
 				p.trackNames[track.Kind] = track.Name
 			}
 			track.Name = p.trackNames[track.Kind]
-			// A script player aligns the beginnings of the playlists, so audio from before the first video would displace all later audio.
-			for p.isScriptPlayer && p.getEntryCount() == 0 && isTrailingAudio(track) {
-				track.Data, track.Files = slices.Concat(track.Data[:track.InitLength], track.Data[track.InitLength+track.Files[0].Length:]), track.Files[1:]
+			track = p.trimTrailingAudio(track)
+			if track.Kind == client.TrackAudio {
+				p.isLayoutPending = p.hasSeparateAudio && p.getEntryCount() == 0 && len(track.Files) == 0
 			}
 			segment.Tracks = append(segment.Tracks, convertTrack(&track))
 		}
@@ -109,6 +110,54 @@ func isSeparateAudio(track client.Track) bool {
 // isTrailingAudio reports whether track is the selected audio, and its first file is no gap and mostly precedes the segment.
 func isTrailingAudio(track client.Track) bool {
 	return isSeparateAudio(track) && len(track.Files) > 0 && track.Files[0].Length > 0 && track.Files[0].StartOffset+track.Files[0].Duration/2 < 0
+}
+
+// trimTrailingAudio returns track without the audio files that precede a script player's first segment.
+// Such a player aligns the beginnings of the playlists, so they would displace all later audio.
+func (p *playback) trimTrailingAudio(track client.Track) client.Track {
+	for p.isScriptPlayer && p.getEntryCount() == 0 && isTrailingAudio(track) {
+		track.Data, track.Files = slices.Concat(track.Data[:track.InitLength], track.Data[track.InitLength+track.Files[0].Length:]), track.Files[1:]
+	}
+	return track
+}
+
+// canStartAudioPlaylist reports whether event, as the next segment of a playback without audio files, avoids an audio playlist that begins with a gap.
+// Only the first segment may leave that playlist empty.
+func (p *playback) canStartAudioPlaylist(event *client.Segment) bool {
+	index := slices.IndexFunc(event.Tracks, isSeparateAudio)
+	if index < 0 {
+		return p.getEntryCount() == 0
+	}
+	if files := p.trimTrailingAudio(event.Tracks[index]).Files; len(files) > 0 {
+		return files[0].Length > 0
+	}
+	return p.getEntryCount() == 0
+}
+
+// splitEmbeddedAudio moves the audio of an fMP4 rendition into a track of event, if trailing audio has got a playlist of its own.
+// If that is not possible, chooseAudioLayout returns the error.
+func (p *playback) splitEmbeddedAudio(event *client.Segment) {
+	if !p.hasSeparateAudio || !p.listsAudio || event.IsEncrypted || event.Container != client.ContainerFMP4 || slices.ContainsFunc(event.Tracks, isSeparateAudio) {
+		return
+	}
+	clip, err := remux.ParseSegment(media.ContainerFMP4, event.Data, event.InitLength, 0)
+	if err != nil {
+		return
+	}
+	video, audio, err := clip.SplitAudio()
+	if err != nil {
+		return
+	}
+	videoData, videoInitLength, videoErr := video.Encode()
+	audioData, audioInitLength, audioErr := audio.Encode()
+	if videoErr != nil || audioErr != nil {
+		return
+	}
+	event.Data, event.InitLength = videoData, videoInitLength
+	event.Tracks = append(slices.Clip(event.Tracks), client.Track{
+		Kind: client.TrackAudio, IsSelected: true, Container: client.ContainerFMP4, Codecs: audio.Describe().Codecs, Data: audioData, InitLength: audioInitLength,
+		Files: []client.File{{Offset: audioInitLength, Length: len(audioData) - audioInitLength, Duration: event.Duration}},
+	})
 }
 
 // extractEmbeddedAudio adds a track to event if its rendition embeds the audio that an MPEG-TS playlist has listed so far.

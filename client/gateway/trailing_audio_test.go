@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -91,5 +94,59 @@ func TestAudioGapThatPrecedesTheSegmentIsNotTrailingAudio(t *testing.T) {
 	segment.Tracks[0].Files[0].Length = 0
 	if err := p.checkAudioLayout(segment, true); err != nil {
 		t.Errorf("checkAudioLayout returned %q, expected nil", err)
+	}
+}
+
+func TestScriptPlayerGetsMultiplexedAudioIfItsPlaylistWouldBeginWithAGap(t *testing.T) {
+	trailing, gap, deferred := newSegmentWithTrailingAudio(1, client.ContainerFMP4, false), newSegmentWithTrailingAudio(2, client.ContainerFMP4, false), newSegmentWithAudio(2, client.ContainerFMP4, "", false)
+	gap.Tracks[0].Data, gap.Tracks[0].Files[0].Length = nil, 0
+	deferred.Tracks[0].Data, deferred.Tracks[0].Files = nil, nil
+	for name, c := range map[string]struct {
+		separate            []any
+		expectedStreamCount int
+	}{
+		"first segment has a gap":    {[]any{gap}, 3},
+		"second segment has a gap":   {[]any{trailing, gap}, 3},
+		"second segment has no file": {[]any{trailing, deferred}, 3},
+		"second segment has a file":  {[]any{trailing, newSegmentWithTrailingAudio(2, client.ContainerFMP4, false)}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			multiplexed := []any{newSegmentWithTrailingAudio(1, client.ContainerFMP4, true)}
+			f := startFixture(t, client.Options{}, multiplexed, c.separate, multiplexed)
+			playlist := f.fetchMultivariant(scriptPlayerHeader)
+			if len(f.streams) != c.expectedStreamCount || strings.Contains(playlist, "AUDIO") != (c.expectedStreamCount == 2) {
+				t.Fatalf("got\n%s\nfrom %d streams, expected %d, and an audio playlist only with 2", playlist, len(f.streams), c.expectedStreamCount)
+			}
+			for index := range c.expectedStreamCount {
+				if actual := (<-f.streams).options.SeparateAudio; actual != (index == 1) {
+					t.Errorf("SeparateAudio of stream %d is %t", index, actual)
+				}
+			}
+			if _, playlist := f.fetchFile("0/media.m3u8"); !strings.Contains(playlist, "#EXT-X-MEDIA-SEQUENCE:0\n") || strings.Count(playlist, "\n1.m4s") != 1 {
+				t.Errorf("got\n%s\nexpected segment 1 once, with the media sequence number 0", playlist)
+			}
+		})
+	}
+}
+
+func TestPlaylistOfTrailingAudioContinuesWithEmbeddedAudio(t *testing.T) {
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
+	}
+	p := newWindowPlayback(selection{isScriptPlayer: true})
+	p.hasSeparateAudio = true
+	separate, embedded := newSegmentWithTrailingAudio(1, client.ContainerFMP4, false), newSegment(2)
+	arguments := "-f lavfi -i testsrc2 -f lavfi -i sine -t 1 -c:v libx264 -c:a aac -f mp4 -movflags empty_moov+default_base_moof -"
+	embedded.Data = testutil.RequireValue(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output())
+	embedded.Container, embedded.InitLength = client.ContainerFMP4, bytes.Index(embedded.Data, []byte("moof"))-4
+	testutil.RequireSuccess(t, p.addSegment(&separate))
+	testutil.RequireSuccess(t, p.addSegment(&embedded))
+	for name, initName := range map[string]string{"2.m4s": "init-2.mp4", "audio-00000000-2-0.m4s": "audio-00000000-2-init.mp4"} {
+		initSection, _, _ := p.window.FindFile(initName)
+		body, _, _ := p.window.FindFile(name)
+		clip := testutil.RequireValue(remux.ParseFMP4(initSection, body))
+		if isVideo := name == "2.m4s"; clip.HasVideo() != isVideo || clip.HasAudioSamples() == isVideo || clip.GetDuration() < time.Second {
+			t.Errorf("%s has %s of %q, expected 1 s of its own track alone", name, clip.GetDuration(), clip.Describe().Codecs)
+		}
 	}
 }

@@ -297,6 +297,25 @@ func ExtractAudio(segment []byte) ([]byte, error) {
 	return encodeMPEGTS(audio.tracks)
 }
 
+// SplitAudio returns the video and the audio tracks of an fMP4 Clip as two Clips, or an error if either has no samples.
+func (c *Clip) SplitAudio() (video, audio *Clip, err error) {
+	video, audio = &Clip{Container: c.Container, events: c.events}, &Clip{Container: c.Container}
+	for _, source := range c.tracks {
+		if source.kind != kindAudio {
+			video.tracks = append(video.tracks, source)
+			continue
+		}
+		// encodeFMP4 removes a negative editOffset of the video, which must delay the audio equally.
+		shifted := *source
+		shifted.editOffset -= min(c.tracks[0].editOffset, 0)
+		audio.tracks = append(audio.tracks, &shifted)
+	}
+	if video.getMainTrack() == nil || audio.getMainTrack() == nil {
+		return nil, nil, errNoSamples
+	}
+	return video, audio, nil
+}
+
 // WithoutSamples returns an argument for Merge that declares the tracks of c while they pause.
 func (c *Clip) WithoutSamples() *Clip {
 	empty := &Clip{Container: c.Container}
