@@ -7,10 +7,12 @@
 **Cause.** An edge took a session without requests for one whose requests are lost. A player never reloads an ended playlist.
 The new edge's playlists then continued into the second half, whose media hls.js did not play.
 
-**Fix.** A session whose latest replay playlist ends with a stream is not overdue.
+**Fix.** A session whose latest replay playlist ends with a stream is not overdue once it has requested the last segment.
 
-**Cost.** If only such a viewer's own path to its edge fails while no request is open, the manifest no longer moves it, so the player's own timeout must. A dead edge is detected as before.
+**Failed attempt.** Exempting the session from its first ended playlist on. A model that tested the fix dropped a viewer's packets: hls.js and video.js then froze for 31 to 48 s, instead of at most 1.4 s.
+
+**Cost.** Before its last segment, such a replay can still move between healthy edges while its buffer is full.
 
 **Open.** A real move still causes the freeze (`hls_js_freezes_at_end_of_first_half_replay`). No fix was tried for it.
 
-**Test.** `TestViewerOfAnEndedReplayPlaylistIsNotMovedForLackOfRequests`.
+**Test.** `TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment`.

@@ -441,18 +441,24 @@ func TestReplayOfATrackEndsWithTheViewersRenditionPlaylist(t *testing.T) {
 	})
 }
 
-func TestViewerOfAnEndedReplayPlaylistIsNotMovedForLackOfRequests(t *testing.T) {
-	for _, hasEnded := range []bool{false, true} {
+func TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment(t *testing.T) {
+	for _, test := range []struct {
+		hasEnded     bool
+		segmentPath  string
+		expectedMove bool
+	}{{false, "0/3.ts", true}, {true, "0/5.ts", true}, {true, "0/6.ts", false}} {
 		synctest.Test(t, func(t *testing.T) {
 			source := newTestSource(3, media.ContainerMPEGTS)
-			if hasEnded {
+			if test.hasEnded {
 				appendStream(source, media.ContainerMPEGTS, 1)
 			}
 			edge := startTestEdge(t, source, ampleCapacity)
-			edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=5s&live_end=6s")
+			ticket := edge.issueTicket()
+			edge.getText(ticket, "0/replay.m3u8?replay=5s&live_end=6s")
+			edge.getText(ticket, test.segmentPath)
 			time.Sleep(feedtest.SegmentDuration + overdueMargin + 600*time.Millisecond)
-			if moves := edge.GetStatus().Moves; (len(moves) == 0) != hasEnded {
-				t.Errorf("with hasEnded %t, the edge reports the moves %v", hasEnded, moves)
+			if moves := edge.GetStatus().Moves; (len(moves) > 0) != test.expectedMove {
+				t.Errorf("%+v: the edge reports the moves %v", test, moves)
 			}
 		})
 	}

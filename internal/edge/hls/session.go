@@ -244,8 +244,10 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 		s.moveRequestTime = now
 	}
 	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.
-	// It never reloads a replay playlist that has ended, and requests no segment while its buffer is full.
-	isOverdue := s.activeRequestCount == 0 && s.replayEnd.Load() == nil && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
+	// It has nothing left to request after the last segment of a replay playlist that has ended.
+	end := s.replayEnd.Load()
+	hasRequestedLastSegment := end != nil && s.requestedSequence+1 >= end.sequence
+	isOverdue := s.activeRequestCount == 0 && !hasRequestedLastSegment && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
 	if isOverdue || s.path.isStalled || s.admission.GetEviction() != 0 {
 		return Move{wire.ReasonFailover, s.segmentBitrate}, true
 	}
