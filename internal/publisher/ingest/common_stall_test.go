@@ -26,6 +26,8 @@ type stalledEncoder struct {
 	id                          byte
 	delay, stallStart, stallEnd time.Duration
 	timestampOffset             int
+	sendsVideoFirst             bool
+	sender                      uint32
 }
 
 func formatAudioMarker(id byte, languageIndex, segmentIndex int) []byte {
@@ -40,9 +42,14 @@ func (e stalledEncoder) pushSegments(target *encoder) {
 #EXT-X-STREAM-INF:BANDWIDTH=300000,AUDIO="a"
 video/index.m3u8
 `))
+	trackOrder := []int{0, 1, 2}
+	if e.sendsVideoFirst {
+		trackOrder = []int{2, 0, 1}
+	}
 	for index := range stallSegmentCount {
-		for trackIndex, track := range []string{"es", "en", "video"} {
-			dueTime := e.delay + time.Duration(index+1)*2*time.Second + time.Duration(trackIndex)*50*time.Millisecond
+		for uploadIndex, trackIndex := range trackOrder {
+			track := []string{"es", "en", "video"}[trackIndex]
+			dueTime := e.delay + time.Duration(index+1)*2*time.Second + time.Duration(uploadIndex)*50*time.Millisecond
 			if dueTime >= e.stallStart && dueTime < e.stallEnd {
 				dueTime = e.stallEnd
 			}
@@ -53,7 +60,8 @@ video/index.m3u8
 				body = encodeFrames(target.t, 20*position, 20, time.Second/10, 100+int(e.id))
 			}
 			counters[trackIndex].Renumber(body)
-			target.putFile(fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body)
+			file := upload{path: fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body: body, arrivalTime: time.Now(), sender: e.sender}
+			testutil.RequireSuccess(target.t, target.channel.addUpload(file))
 			target.putFile(e.directory+track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%[1]d.ts\n", index))
 		}
 	}
@@ -103,7 +111,8 @@ func TestStallOfBothEncodersLosesNothing(t *testing.T) {
 				for _, backupLag := range []time.Duration{-203 * millisecond, -3 * millisecond, 3 * millisecond, 203 * millisecond, 1503 * millisecond} {
 					t.Run(fmt.Sprint(delay, " ", start, " ", end, " ", backupLag), func(t *testing.T) {
 						synctest.Test(t, func(t *testing.T) {
-							if losses := listStallLosses(t, stalledEncoder{"", 0, 0, start, end, 0}, stalledEncoder{"backup/", 1, delay, start, end + backupLag, 0}); len(losses) > 0 {
+							backup := stalledEncoder{directory: "backup/", id: 1, delay: delay, stallStart: start, stallEnd: end + backupLag}
+							if losses := listStallLosses(t, stalledEncoder{stallStart: start, stallEnd: end}, backup); len(losses) > 0 {
 								t.Errorf("the timeline lacks %q", losses)
 							}
 						})
@@ -126,4 +135,13 @@ func TestEncodersThatStartTogetherKeepTheirAudio(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		primary := stalledEncoder{delay: 73 * time.Millisecond, sendsVideoFirst: true}
+		if losses := listStallLosses(t, primary, stalledEncoder{id: 1, timestampOffset: 1, sender: 1}); len(losses) > 0 {
+			t.Errorf("the timeline lacks %q", losses)
+		}
+	})
 }

@@ -107,14 +107,14 @@ func (s *switcher) accompaniesStandbyVideo(held heldSegment) bool {
 }
 
 // removeRivalAudio chooses between encoders that have both sent an audio file of one track and number before lead, the first video.
-// The one with the sender of lead stays on air, or else the one with the nearer timestamps.
+// The one with the sender of lead stays on air, or else the one with the nearer timestamps. Audio that begins another stream needs no such comparison.
 func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
 	if s.leadTrack != "" {
 		return
 	}
 	var rivals []*run
 	for _, audio := range s.earlyAudio {
-		if slices.ContainsFunc(s.earlyAudio, func(other heldSegment) bool {
+		if audio.beginsOtherStream(lead) || slices.ContainsFunc(s.earlyAudio, func(other heldSegment) bool {
 			isBetter := (other.part.start - lead.part.start).Abs() < (audio.part.start - lead.part.start).Abs()
 			if other.sender != audio.sender {
 				isBetter = other.sender == lead.sender || isBetter && audio.sender != lead.sender
@@ -135,4 +135,10 @@ func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
 		}
 	}
 	s.replaceEarlyAudio(now, kept)
+}
+
+// beginsOtherStream reports whether s and lead are the first segments of playlists from different senders, with unrelated timestamps.
+func (s *parsedSegment) beginsOtherStream(lead *parsedSegment) bool {
+	areFirst := s.listing.sequence == 0 && lead.listing.sequence == 0 && s.listing.restoredTime.IsZero() && !s.part.isOpaque && !lead.part.isOpaque
+	return areFirst && s.sender != lead.sender && (s.part.start-lead.part.start).Abs() > maxLateness
 }
