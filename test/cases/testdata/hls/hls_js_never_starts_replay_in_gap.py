@@ -19,7 +19,7 @@ entry_count = encoder.next_index
 wait_until(lambda: encoder.next_index > entry_count, 5, "the next entry is uploaded")
 time.sleep(0.5)
 for index, player in enumerate(players):
-    player.start_playback(deployment.get_join_url(query=f"replay={2 * (encoder.next_index - GAP_INDEX) + index % 3}s"), True)
+    player.start_playback(deployment.get_join_url(query=f"replay={2 * (encoder.next_index - GAP_INDEX) - index % 3}s"), True)
 time.sleep(30)
 samples = [player.list_samples()[-1] for player in players]
 report_result(any(sample["frame_count"] == 0 for sample in samples),
