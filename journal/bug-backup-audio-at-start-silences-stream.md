@@ -9,7 +9,8 @@
 **Fix.** At the first video, `removeRivalAudio` chooses between audio files of one track and number: by sender, and else by the nearer timestamps.
 Demoting any audio whose timestamps are far from the video's was not built, because audio that has passed a splice first looks the same.
 A second tester showed the same loss if only the backup's audio precedes the video. A playlist's first audio from another sender, over 10 s from the first video, now leaves the air too.
+That first lost audio whose own sender had merely started earlier, as a third tester showed, so a run that has reached the video's timestamps stays.
 
 **Open.** That case remains with one sender or nearer timestamps. With timestamps 0.7 s apart, the backup's audio can accompany the primary's video.
 
-**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`.
+**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`, `TestAudioOfAnotherSenderThatStartsFirstStaysOnAir`.

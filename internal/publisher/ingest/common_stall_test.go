@@ -145,3 +145,27 @@ func TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir(t *testing.T) {
 		}
 	})
 }
+
+func TestAudioOfAnotherSenderThatStartsFirstStaysOnAir(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const firstVideoIndex = 6
+		options, sink := newTestOptions(t)
+		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"es\",URI=\"es/index.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=300000,AUDIO=\"a\"\nvideo/index.m3u8\n"))
+		putSegment := func(track string, sender uint32, number int, body []byte) {
+			testutil.RequireSuccess(t, source.channel.addUpload(upload{path: fmt.Sprintf("%s/%d.ts", track, number), body: body, arrivalTime: time.Now(), sender: sender}))
+			source.putFile(track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%[1]d.ts\n", number))
+		}
+		for index := range stallSegmentCount {
+			time.Sleep(2 * time.Second)
+			if putSegment("es", 1, index, encodeAudio(t, 2000*index, 2000)); index >= firstVideoIndex {
+				putSegment("video", 2, index-firstVideoIndex, encodeFrames(t, 20*index, 20, time.Second/10, 100))
+			}
+		}
+		time.Sleep(time.Second)
+		submissions := sink.listSubmissions()
+		if len(submissions) != stallSegmentCount-firstVideoIndex || slices.ContainsFunc(submissions[0].Segments, func(segment []byte) bool { return segment == nil }) {
+			t.Errorf("got %d entries, expected %d without a gap in the first", len(submissions), stallSegmentCount-firstVideoIndex)
+		}
+	})
+}

@@ -114,7 +114,10 @@ func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
 	}
 	var rivals []*run
 	for _, audio := range s.earlyAudio {
-		if audio.beginsOtherStream(lead) || slices.ContainsFunc(s.earlyAudio, func(other heldSegment) bool {
+		reachesLead := slices.ContainsFunc(s.earlyAudio, func(later heldSegment) bool {
+			return later.run == audio.run && (later.part.start-lead.part.start).Abs() <= maxLateness
+		})
+		if audio.beginsOtherStream(lead) && !reachesLead || slices.ContainsFunc(s.earlyAudio, func(other heldSegment) bool {
 			isBetter := (other.part.start - lead.part.start).Abs() < (audio.part.start - lead.part.start).Abs()
 			if other.sender != audio.sender {
 				isBetter = other.sender == lead.sender || isBetter && audio.sender != lead.sender
