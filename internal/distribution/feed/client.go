@@ -35,8 +35,9 @@ func (c *Client) CheckHealth(ctx context.Context) (prefersRanges bool, err error
 
 // StreamTimeline passes to apply what a Window with the status known lacks, and
 // then every change and heartbeat, with times on the local clock. All updates of
-// one stream have the same TimelineID. It returns the first error.
-func (c *Client) StreamTimeline(ctx context.Context, known Status, apply func(Update) error) error {
+// one stream have the same TimelineID. sendTime is when an update would
+// have arrived without queueing. It returns the first error.
+func (c *Client) StreamTimeline(ctx context.Context, known Status, apply func(update Update, sendTime time.Time) error) error {
 	body, err := c.openBody(ctx, fmt.Sprintf("%s?timeline_id=%d&position=%d", timelinePath, known.TimelineID, known.Position))
 	if err != nil {
 		return err
@@ -53,7 +54,7 @@ func (c *Client) StreamTimeline(ctx context.Context, known Status, apply func(Up
 		if err != nil {
 			return fmt.Errorf("parse timeline update: %w", err)
 		}
-		if err := apply(update); err != nil {
+		if err := apply(update, clock.lastSendTime); err != nil {
 			return err
 		}
 	}

@@ -138,7 +138,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 		cancel()
 	})
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
-	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update) error {
+	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update, sendTime time.Time) error {
 		now := time.Now()
 		previousTime := current.updateTime.Swap(&now)
 		current.wasPunctual.Store(previousTime != nil && now.Sub(*previousTime) < feed.HeartbeatInterval+feed.ProgressInterval)
@@ -147,6 +147,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 			return err
 		}
 		isFirst = false
+		f.relay.resolvePendingTransfers(update.Status, sendTime)
 		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge + searchDelay))
 		if time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
 			return errPreferredUpstream

@@ -26,6 +26,12 @@ const (
 	unavailabilityMemory = maxOutageSearchInterval + slowTransferTime + time.Second
 )
 
+// slowTransfer is a live transfer that reached slowTransferTime at slowTime.
+type slowTransfer struct {
+	request  feed.SegmentRequest
+	slowTime time.Time
+}
+
 // HasSlowFetches reports whether live transfers from several upstreams have recently been slow.
 // Then either this node's own link is faulty, or its whole upstream tier is overloaded.
 func (r *Relay) HasSlowFetches(now time.Time) bool {
@@ -57,8 +63,7 @@ func (r *Relay) recordStalledFetch() {
 			return
 		}
 		nearCount++
-		updateTime := upstream.updateTime.Load()
-		hasHeartbeat = hasHeartbeat || updateTime != nil && now.Sub(*updateTime) < feed.StaleAge
+		hasHeartbeat = hasHeartbeat || upstream.hasRecentUpdate()
 	}
 	if nearCount >= minSlowUpstreamCount && slowCount > 0 && hasHeartbeat {
 		r.stallTime.Store(&now)
@@ -77,15 +82,38 @@ func (r *Relay) HasUpstreamChange(now time.Time) bool {
 
 // recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer
 // during an outage of the origin or across its end, because an upstream that has lost the origin waits without saying so.
-func (r *Relay) recordSlowTransfer(upstream *upstream, request feed.SegmentRequest) {
-	now := time.Now()
-	if request.Priority != Live || r.GetStatus().IsStale(now) {
+func (r *Relay) recordSlowTransfer(source *upstream, request feed.SegmentRequest) {
+	if request.Priority != Live {
 		return
 	}
-	upstream.mutex.Lock()
-	defer upstream.mutex.Unlock()
-	if now.Sub(upstream.unavailableTime) >= unavailabilityMemory {
-		upstream.slowTime, upstream.slowRequest = now, &request
+	transfer := &slowTransfer{request, time.Now()}
+	if !r.GetStatus().IsStale(transfer.slowTime) {
+		source.markSlow(transfer)
+	} else if slices.ContainsFunc(r.getUpstreams(), (*upstream).hasRecentUpdate) {
+		// A slow link also delays the confirmation. Without any update, this node may have been paused instead.
+		source.pendingTransfer.CompareAndSwap(nil, transfer)
+	}
+}
+
+// resolvePendingTransfers counts each pending transfer at whose slowTime the timeline was stale only because the update with status was queued.
+// It discards those that precede sendTime.
+func (r *Relay) resolvePendingTransfers(status feed.Status, sendTime time.Time) {
+	for _, upstream := range r.getUpstreams() {
+		switch transfer := upstream.pendingTransfer.Load(); {
+		case transfer == nil:
+		case sendTime.After(transfer.slowTime):
+			upstream.pendingTransfer.CompareAndSwap(transfer, nil)
+		case !status.IsStale(transfer.slowTime) && upstream.pendingTransfer.CompareAndSwap(transfer, nil):
+			upstream.markSlow(transfer)
+		}
+	}
+}
+
+func (u *upstream) markSlow(transfer *slowTransfer) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if transfer.slowTime.Sub(u.unavailableTime) >= unavailabilityMemory && !transfer.slowTime.Before(u.slowTime) {
+		u.slowTime, u.slowRequest = transfer.slowTime, &transfer.request
 	}
 }
 

@@ -67,6 +67,8 @@ type upstream struct {
 	healthChecks singleflight.Group
 	// wasFast says that the last live fetch succeeded within half of slowTransferTime.
 	wasFast atomic.Bool
+	// pendingTransfer is the oldest slow transfer that waits for resolvePendingTransfers, or nil.
+	pendingTransfer atomic.Pointer[slowTransfer]
 	// prefersRanges is from the last health check that succeeded.
 	prefersRanges atomic.Bool
 	rangeSlots    rangeSlots
@@ -169,6 +171,12 @@ func (u *upstream) isWorseThan(other *upstream) bool {
 	isSuspect, wasOvertaken := u.suspect, time.Since(u.overtakeTime) < overtakeMemory
 	u.mutex.Unlock()
 	return !other.isSuspect() && (isSuspect || wasOvertaken && other.Tier == u.Tier && other.wasFast.Load() && time.Since(other.getSlowTime()) >= slowTransferMemory)
+}
+
+// hasRecentUpdate reports whether u has sent a timeline update, confirmed or not, within feed.StaleAge.
+func (u *upstream) hasRecentUpdate() bool {
+	updateTime := u.updateTime.Load()
+	return updateTime != nil && time.Since(*updateTime) < feed.StaleAge
 }
 
 // hasMissedHeartbeat reports whether the timeline stream of u has just fallen silent. An overloaded one is late every time.
