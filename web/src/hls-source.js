@@ -262,7 +262,8 @@ export class HLSSource {
       if (isRendition) {
         this.#boundary.addPlaylist(text, this.#hasTrackChange());
       }
-      return { ...reply, body: this.#boundary.clipPlaylist(text) };
+      // getFigures adds the media after #endedPlaylist, so the remainder must not include it.
+      return { ...reply, body: this.#boundary.clipPlaylist(text, isRendition || !this.#endedPlaylist) };
     }
     checkTracks(this.#multivariant, reply.headers?.get("Spillway-Tracks") ?? this.#multivariant);
     if (isRendition) {

@@ -39,10 +39,13 @@ export class ReplayBoundary {
     this.#isFinal ||= text.includes("#EXT-X-ENDLIST");
   }
 
-  /** @param {string} text The playlist of a rendition or track. */
-  clipPlaylist(text) {
+  /**
+   * @param {string} text The playlist of a rendition or track.
+   * @param {boolean} shouldUpdateRemainder getRemainingSeconds is to count up to the end of text.
+   */
+  clipPlaylist(text, shouldUpdateRemainder) {
     const clipped = this.#isFinal ? truncatePlaylist(text, this.#lastDiscontinuity + 1) : text;
-    if (clipped !== text) {
+    if (shouldUpdateRemainder && clipped !== text) {
       const { edge, live } = parseMediaPlaylist(text, "");
       this.#remainder = { seconds: edge - parseMediaPlaylist(clipped, "").edge, time: performance.now(), isGrowing: live };
     }

@@ -112,3 +112,16 @@ for (const [clockStepSeconds, expectedParameters] of [[0, ["1970-01-01T00:18:23.
     assert.deepEqual([searchParams.get("from"), searchParams.get("replay")], expectedParameters);
   });
 }
+
+test("a track that is selected in a replay of an ended stream does not move the live point", async (t) => {
+  const { deployment, startPlayer, waitForEngine, waitForResult, clock } = createLibraryEnvironment(t);
+  Object.assign(deployment, { hasEnded: true, lastSequence: 100, playlistHeaders: { "Spillway-End": 200_000 } });
+  const player = startPlayer({ replaySeconds: 100 });
+  const { hls } = await waitForEngine();
+  const getTags = (sequence) => ({ 101: "#EXT-X-GAP\n", 102: "#EXT-X-DISCONTINUITY\n" })[sequence] ?? "";
+  Object.assign(deployment, { hasEnded: false, lastSequence: 115, playlistHeaders: { "Spillway-End": 230_000 }, getTags });
+  await clock.tickAsync(31_000);
+  const expectedSeconds = player.getStatus().replayWindowSeconds;
+  assert.match(await waitForResult(readFile(hls, { url: "https://e1/hls/first/audio-00000001/replay.m3u8" })), /#EXT-X-ENDLIST/);
+  assert.equal(player.getStatus().replayWindowSeconds, expectedSeconds);
+});
