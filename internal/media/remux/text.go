@@ -63,6 +63,8 @@ var (
 	localTimestamp  = regexp.MustCompile(`X-TIMESTAMP-MAP=.*LOCAL:` + webVTTTime)
 	mpegTSTimestamp = regexp.MustCompile(`X-TIMESTAMP-MAP=.*MPEGTS:(\d{1,18})`)
 	blockSeparator  = regexp.MustCompile(`\n{2,}`)
+
+	lineEndingReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 )
 
 // IsWebVTT reports whether body has the signature of a WebVTT file.
@@ -73,14 +75,14 @@ func IsWebVTT(body []byte) bool {
 // ParseWebVTT reads a file for which IsWebVTT is true. Its 33-bit timestamp map gives the cues the times nearest to expectedStart.
 func ParseWebVTT(body []byte, expectedStart time.Duration) *Text {
 	text := &Text{Container: media.ContainerWebVTT}
-	document := strings.TrimSpace(strings.ReplaceAll(strings.TrimPrefix(string(body), "\uFEFF"), "\r\n", "\n"))
+	document := strings.TrimSpace(lineEndingReplacer.Replace(strings.TrimPrefix(string(body), "\uFEFF")))
 	var offset time.Duration
 	if local, ticks := localTimestamp.FindStringSubmatch(document), mpegTSTimestamp.FindStringSubmatch(document); local != nil && ticks != nil {
 		count, _ := strconv.ParseInt(ticks[1], 10, 64) // The pattern matches only valid numbers.
 		offset = convertTicks(count%timestampModulus, mpegTSTimeScale) - parseWebVTTTime(local[1])
 	}
 	reference := convertToTicks(expectedStart, mpegTSTimeScale)
-	for index, block := range blockSeparator.Split(document, -1) {
+	for index, block := range splitWebVTTBlocks(document) {
 		if timing := cueTiming.FindStringSubmatch(block); timing != nil && index > 0 {
 			start, end := parseWebVTTTime(timing[1]), parseWebVTTTime(timing[2])
 			unwrapped := convertTicks(reference+subtractTimestamps(convertToTicks(start+offset, mpegTSTimeScale), reference), mpegTSTimeScale)
@@ -90,6 +92,21 @@ func ParseWebVTT(body []byte, expectedStart time.Duration) *Text {
 		}
 	}
 	return text
+}
+
+// splitWebVTTBlocks splits document at empty lines, and before each timing line that does not follow a cue's identifier.
+func splitWebVTTBlocks(document string) (blocks []string) {
+	for paragraphIndex, paragraph := range blockSeparator.Split(document, -1) {
+		lines, startIndex := strings.Split(paragraph, "\n"), 0
+		for index := 1; index < len(lines); index++ {
+			followsIdentifier := paragraphIndex > 0 && index == 1 && !cueTiming.MatchString(lines[0])
+			if !followsIdentifier && cueTiming.MatchString(lines[index]) {
+				blocks, startIndex = append(blocks, strings.Join(lines[startIndex:index], "\n")), index
+			}
+		}
+		blocks = append(blocks, strings.Join(lines[startIndex:], "\n"))
+	}
+	return blocks
 }
 
 func parseWebVTTTime(text string) time.Duration {
