@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -21,6 +22,12 @@ const (
 	DrainPath         = "/v1/drain"
 	drainPollInterval = 20 * time.Millisecond
 )
+
+// readinessErrorsByCause holds the causes that node.ErrNotServing does not describe.
+var readinessErrorsByCause = map[departure.Cause]error{
+	departure.CauseIsolated: errors.New("the edge has no current timeline from a shield"),
+	departure.CauseSlow:     errors.New("the edge receives segments from its shields too slowly"),
+}
 
 // lockedPolicy shares the departure.Policy among the supervisor, the reporter and the drain handlers.
 type lockedPolicy struct {
@@ -67,6 +74,7 @@ func (s *server) updateDeparture(now time.Time) {
 		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
 	})
 	isLeaving := decision.Cause != departure.CauseNone
+	s.env.SetReadinessCheck(func() error { return readinessErrorsByCause[decision.Cause] })
 	s.env.SetReady(!isLeaving && !confirmedTime.IsZero())
 	s.shared.IsLeaving.Store(isLeaving)
 	if decision.HasChanged && !confirmedTime.IsZero() {

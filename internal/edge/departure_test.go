@@ -3,8 +3,10 @@ package edge
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -70,6 +72,9 @@ func TestEdgeWithSlowFetchesLeavesOnlyIfItsPeersAreAhead(t *testing.T) {
 	}
 	arePeersAhead.Store(true)
 	waitWhileFetching("the edge is not ready", func() bool { return !edge.IsReady() })
+	waitWhileFetching("the readiness error names the slow fetches", func() bool {
+		return strings.Contains(fmt.Sprint(edge.CheckReadiness()), "too slowly")
+	})
 }
 
 func TestStoppingEdgeRefusesToChangeItsDrain(t *testing.T) {
