@@ -54,3 +54,26 @@ test("expected failure replay-leaves-edge-in-origin-outage: a replay does not ta
   await clock.tickAsync(2500);
   assert.deepEqual(listFailoverReasons(events), ["the edge does not answer"], FIXED_MESSAGE);
 });
+
+/** Seeks to segment 81. Its stream begins at 71, with dates shifted by clockStepSeconds. The previous stream has no audio in 51 to 55. */
+async function seekBeforeClockStep(t, clockStepSeconds) {
+  const { deployment, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  const formatDate = (sequence) => new Date(1000 * (1000 + 2 * sequence + (sequence >= 71 ? clockStepSeconds : 0))).toISOString();
+  function getTags(sequence, directory) {
+    const isGap = directory.startsWith("audio-") && sequence >= 51 && sequence <= 55;
+    return `${sequence === 71 ? "#EXT-X-DISCONTINUITY\n" : ""}#EXT-X-PROGRAM-DATE-TIME:${formatDate(sequence)}\n${isGap ? "#EXT-X-GAP\n" : ""}`;
+  }
+  Object.assign(deployment, { lastSequence: 100, audioTracks: [{ name: "English", language: "en", id: "00000001" }], getTags });
+  const player = startPlayer({ replaySeconds: 10 });
+  await waitForEngine();
+  player.seekBehindLive(39.5);
+  return { sequence: (await waitForEngine()).sequence, jumps: listJumps().map(Math.round) };
+}
+
+test("a seek ignores the audio gaps of an earlier stream with other dates", async (t) => {
+  assert.deepEqual(await seekBeforeClockStep(t, 0), { sequence: 81, jumps: [] });
+});
+
+test("expected failure seek-lands-late-if-dates-overlap: a seek ignores the audio gaps of an earlier stream with the same dates", async (t) => {
+  assert.deepEqual(await seekBeforeClockStep(t, -60), { sequence: 86, jumps: [10] }, FIXED_MESSAGE);
+});

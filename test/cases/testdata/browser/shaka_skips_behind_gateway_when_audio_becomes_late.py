@@ -1,33 +1,5 @@
 #!/usr/bin/env python3
 """Behind the gateway, Shaka Player must play through a splice if fMP4 audio becomes 1.5 s late after its join. With --control it stays on time."""
-import shutil
+from late_audio_splice import report_steps_at_splice
 
-from browser_harness import Browser, Deployment, Encoder, encode_media, report_result
-from late_audio import LateAudioEncoder
-from stock_pages import open_stock_page, start_gateway
-
-FIRST_LATE_INDEX, SPLICE_INDEX = 7, 10
-
-
-class SlowingEncoder(LateAudioEncoder):
-    def upload_track(self, track: str, index: int, is_last: bool) -> None:
-        (LateAudioEncoder if index >= FIRST_LATE_INDEX else Encoder).upload_track(self, track, index, is_last)
-
-
-deployment = Deployment()
-browser = Browser(deployment)
-encoder = SlowingEncoder(deployment, encode_media("first", 2 * SPLICE_INDEX, languages=("en",)))
-successor = Encoder(deployment, encode_media("second", 30, first_second=2 * SPLICE_INDEX, languages=("en",)))
-for track, segments in encoder.playlists.items():
-    del segments[SPLICE_INDEX:]
-    for segment in successor.playlists[track]:
-        shutil.copy(f"second/{track}/{segment['uri']}", f"first/{track}/second-{segment['uri']}")
-        segments.append({**segment, "uri": "second-" + segment["uri"]})
-encoder.get_tags = lambda index: "#EXT-X-DISCONTINUITY\n" * (index == SPLICE_INDEX)
-encoder.start_push()
-deployment.wait_for_sequence(4)
-page = open_stock_page(browser, "shaka", start_gateway(deployment, "gateway"))
-page.wait_for_picture(32)
-page.print_record()
-steps = [(before, after) for _, before, after in page.list_picture_steps()]
-report_result(bool(steps), f"the picture's steps are {steps}")
+report_steps_at_splice("shaka", join_sequence=4)
