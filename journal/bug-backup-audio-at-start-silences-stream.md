@@ -10,7 +10,11 @@
 Demoting any audio whose timestamps are far from the video's was not built, because audio that has passed a splice first looks the same.
 A second tester showed the same loss if only the backup's audio precedes the video. A playlist's first audio from another sender, over 10 s from the first video, now leaves the air too.
 That first lost audio whose own sender had merely started earlier, as a third tester showed, so a run that has reached the video's timestamps stays.
+The loss remained with one sender, or if the backup's audio came between the first video and its audio. In a stream's first 10 s, `removeStandbyAudio` therefore
+replaces audio that fits the standby's video by audio that fits the video on air.
 
-**Open.** That case remains with one sender or nearer timestamps. With timestamps 0.7 s apart, the backup's audio can accompany the primary's video.
+**Open** (`backup-audio-accompanies-primary-video`). The backup's audio can stay on air if timestamps are under 10 s apart with one sender, or under 3 s with two.
+With timestamps 1.5 s apart, a primary that returns from a stall can likewise put its audio beside the backup's video.
+Replacing audio by sender alone, at 0.7 s apart, repeated two files that entries had already carried.
 
-**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`, `TestAudioOfAnotherSenderThatStartsFirstStaysOnAir`.
+**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`, `TestAudioOfAnotherSenderThatStartsFirstStaysOnAir`, `TestEncodersWithEqualNamesLoseNoAudio`.

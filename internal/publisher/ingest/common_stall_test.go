@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -28,6 +29,9 @@ type stalledEncoder struct {
 	timestampOffset             int
 	sendsVideoFirst             bool
 	sender                      uint32
+	// failureTime, unless 0, is when the encoder stops for good. frameOffset adds to timestampOffset, in frames of 100 ms.
+	failureTime time.Duration
+	frameOffset int
 }
 
 func formatAudioMarker(id byte, languageIndex, segmentIndex int) []byte {
@@ -53,11 +57,14 @@ video/index.m3u8
 			if dueTime >= e.stallStart && dueTime < e.stallEnd {
 				dueTime = e.stallEnd
 			}
+			if e.failureTime > 0 && dueTime >= e.failureTime {
+				return
+			}
 			time.Sleep(max(10*time.Millisecond, time.Until(startTime.Add(dueTime))))
-			position := index + timestampStep*e.timestampOffset
-			body := bytes.ReplaceAll(encodeAudio(target.t, 2000*position, 2000), []byte{1, 2, 3}, formatAudioMarker(e.id, trackIndex, index))
+			firstFrame := 20*(index+timestampStep*e.timestampOffset) + e.frameOffset
+			body := bytes.ReplaceAll(encodeAudio(target.t, 100*firstFrame, 2000), []byte{1, 2, 3}, formatAudioMarker(e.id, trackIndex, index))
 			if track == "video" {
-				body = encodeFrames(target.t, 20*position, 20, time.Second/10, 100+int(e.id))
+				body = encodeFrames(target.t, firstFrame, 20, time.Second/10, 100+int(e.id))
 			}
 			counters[trackIndex].Renumber(body)
 			file := upload{path: fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body: body, arrivalTime: time.Now(), sender: e.sender}
@@ -67,17 +74,20 @@ video/index.m3u8
 	}
 }
 
-// listStallLosses returns the segments that neither encoder has got on air, and the tracks that have lost their language.
-func listStallLosses(t *testing.T, encoders ...stalledEncoder) (losses []string) {
-	options, sink := newTestOptions(t)
-	source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+func runStalledEncoders(t *testing.T, encoders ...stalledEncoder) []*publisher.Submission {
+	source := newEncoder(t)
 	for _, next := range encoders {
 		go next.pushSegments(source)
 	}
 	time.Sleep(45 * time.Second)
+	return source.sink.listSubmissions()
+}
+
+// listStallLosses returns the segments that neither encoder has got on air, and the tracks that have lost their language.
+func listStallLosses(t *testing.T, encoders ...stalledEncoder) (losses []string) {
 	var videoIndices []int
 	var content []byte
-	for _, submission := range sink.listSubmissions() {
+	for _, submission := range runStalledEncoders(t, encoders...) {
 		content = append(content, bytes.Join(submission.Segments, nil)...)
 		if video := submission.Segments[0]; video != nil {
 			videoIndices = append(videoIndices, int(testutil.RequireValue(remux.ParseMPEGTS(video, 0)).GetStart()/(2*time.Second))%timestampStep)

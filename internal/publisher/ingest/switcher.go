@@ -86,6 +86,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 	s.catalog.hasUnsavedState = s.catalog.initSections.recordUse(parsed) || s.catalog.hasUnsavedState
 	s.assignDueTime(now, parsed)
 	s.resumeTrack(now, parsed)
+	isReplacement := s.removeStandbyAudio(now, parsed, source)
 	s.assignPeriod(now, parsed, source)
 	isOnAir := s.belongsOnAir(now, parsed, source)
 	isRetry := s.isRetry(parsed, source)
@@ -100,7 +101,7 @@ func (s *switcher) addSegment(now time.Time, segment trackSegment) {
 		return
 	}
 	// A rendition's first segment can precede the multivariant playlist that adds it.
-	if index := slices.IndexFunc(s.held, func(held heldSegment) bool { return held.run == source }); index >= 0 && s.assembler.activeLadder.isEmpty() {
+	if index := slices.IndexFunc(s.held, func(held heldSegment) bool { return held.run == source }); index >= 0 && (isReplacement || s.assembler.activeLadder.isEmpty()) {
 		s.passHeldRun(now, index)
 	}
 	s.passSegment(now, heldSegment{parsed, source})
@@ -317,6 +318,9 @@ func (s *switcher) isNewAudio(now time.Time, part trackPart, source, current *ru
 		return true
 	case source != nil && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout() && s.hasStandby():
 		return false
+	case source != nil && current != nil && source.creationTime.Before(current.arrivalTime) && silence > s.assembler.aligner.targetDuration && s.hasStandby():
+		// The video on air is overdue too, so the standby's audio stays held for the takeover.
+		return false
 	}
 	// Audio can be ahead of the last video by the time since that arrived.
 	return lead > -s.getTimeout() && lead <= silence+s.getTimeout()/2
@@ -336,6 +340,9 @@ func (s *switcher) isLead(segment *parsedSegment) bool {
 
 func (s *switcher) passSegment(now time.Time, segment heldSegment) {
 	if s.isLead(segment.parsedSegment) {
+		if s.leadTrack == "" && s.alignPackedAudio(segment.parsedSegment) {
+			s.replaceEarlyAudio(now, s.earlyAudio)
+		}
 		s.removeRivalAudio(now, segment.parsedSegment)
 		s.setLeadOpaque(now, segment.part.isOpaque)
 	} else {
@@ -443,6 +450,8 @@ func (s *switcher) takeOver(now time.Time) {
 	if isBackup {
 		s.takeoverCount++
 		first = s.rewindToAudioEnd(held, first)
+	} else {
+		s.alignPackedAudio(first.parsedSegment)
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0
@@ -456,15 +465,7 @@ func (s *switcher) takeOver(now time.Time) {
 	}
 	s.held, s.leadTrack = nil, ""
 	clear(s.passed)
-	var replacedAudio []heldSegment
-	for _, audio := range s.earlyAudio {
-		if s.catalog.findMultivariant(audio.track) != playlist {
-			replacedAudio = append(replacedAudio, audio)
-		} else if audio.part.start < candidate.part.getEnd()+s.getTimeout() {
-			held = append(held, audio)
-		}
-	}
-	s.earlyAudio = nil
+	held, replacedAudio := s.takeEarlyAudio(held, first, candidate, isBackup)
 	for _, segment := range held {
 		if segment.text != nil && isBackup && !trimStandbyText(segment.parsedSegment, first.parsedSegment) {
 			continue

@@ -122,7 +122,7 @@ func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
 			if other.sender != audio.sender {
 				isBetter = other.sender == lead.sender || isBetter && audio.sender != lead.sender
 			}
-			return isBetter && other.track == audio.track && other.listing.sequence == audio.listing.sequence && other.run != audio.run
+			return isBetter && other.isRivalOf(audio)
 		}) {
 			rivals, audio.run.isOnAir, audio.run.wasOnAir = append(rivals, audio.run), false, false
 		}
@@ -140,8 +140,92 @@ func (s *switcher) removeRivalAudio(now time.Time, lead *parsedSegment) {
 	s.replaceEarlyAudio(now, kept)
 }
 
+// isRivalOf reports whether h and other have one track and number, but different runs.
+func (h heldSegment) isRivalOf(other heldSegment) bool {
+	return h.track == other.track && h.listing.sequence == other.listing.sequence && h.run != other.run
+}
+
+// conflictsWithHeld reports whether a backup that takes over at first has a run in held that early audio h cannot continue:
+// the run has a file with the name and number of h, or would reach that number at other timestamps.
+func (h heldSegment) conflictsWithHeld(held []heldSegment, first heldSegment) bool {
+	return slices.ContainsFunc(held, func(other heldSegment) bool {
+		if other.track != h.track || other.run.wasOnAir || other.run.isRetry || !other.outlastsStartOf(first.parsedSegment) {
+			return false
+		}
+		return other.isRivalOf(h) && other.path == h.path ||
+			h.listing.sequence == other.listing.sequence+1 && !h.listing.hasSplice && !isNear(other.part.getEnd(), h.part.start, h.part.duration)
+	})
+}
+
 // beginsOtherStream reports whether s and lead are the first segments of playlists from different senders, with unrelated timestamps.
 func (s *parsedSegment) beginsOtherStream(lead *parsedSegment) bool {
 	areFirst := s.listing.sequence == 0 && lead.listing.sequence == 0 && s.listing.restoredTime.IsZero() && !s.part.isOpaque && !lead.part.isOpaque
 	return areFirst && s.sender != lead.sender && (s.part.start-lead.part.start).Abs() > maxLateness
+}
+
+// removeStandbyAudio reports whether it has taken the run of segment's track off the air. It does so after two encoders have started together,
+// if that run accompanies the standby's video and segment the video on air. segment continues source, which can be nil.
+func (s *switcher) removeStandbyAudio(now time.Time, segment *parsedSegment, source *run) bool {
+	current, lead := s.findRunOnAir(segment.track), s.findRunOnAir(s.leadTrack)
+	if current == nil || current == source || lead == nil || s.isLead(segment) || segment.part.isOpaque || now.Sub(lead.creationTime) > s.assembler.aligner.getMaxLateness() {
+		return false
+	}
+	// Tracks pass a splice at different times, so their timestamps do not identify an encoder then.
+	hasSplice := segment.listing.hasSplice || s.passed[segment.track].spliceCount > 0 || s.passed[s.leadTrack].spliceCount > 0
+	if hasSplice || (segment.part.getEnd()-lead.end).Abs() > s.getTimeout() || !slices.ContainsFunc(s.held, func(video heldSegment) bool {
+		if video.track != s.leadTrack || video.run.wasOnAir || video.run.isRetry || (current.end-video.run.end).Abs() > s.getTimeout() {
+			return false
+		}
+		if video.sender != lead.sender {
+			return current.sender == video.sender && segment.sender == lead.sender && (current.end-segment.part.getEnd()).Abs() > s.getTimeout()
+		}
+		return (current.end - lead.end).Abs() > s.assembler.aligner.getMaxLateness()
+	}) {
+		return false
+	}
+	current.isOnAir, current.wasOnAir = false, false
+	s.earlyAudio = slices.DeleteFunc(s.earlyAudio, func(audio heldSegment) bool { return audio.run == current })
+	s.assembler.aligner.audioQueue = slices.DeleteFunc(s.assembler.aligner.audioQueue, func(queued queuedAudio) bool {
+		return queued.track == current.track && slices.ContainsFunc(current.recentUploads, func(id uploadID) bool { return id.digest == queued.digest })
+	})
+	delete(s.passed, segment.track)
+	return true
+}
+
+// alignPackedAudio gives early packed audio without timestamps the times of lead, its encoder's first video. It reports whether any has changed.
+func (s *switcher) alignPackedAudio(lead *parsedSegment) (isChanged bool) {
+	offsets := make(map[*playlistClock]time.Duration)
+	for _, audio := range s.earlyAudio {
+		if lead.part.isOpaque || audio.part.isOpaque || classifyFile(audio.upload) != kindPackedAudio || !audio.clock.beginTime.After(s.leadTime) {
+			continue
+		}
+		offset, isKnown := offsets[audio.clock]
+		if !isKnown {
+			if offset = lead.part.start - audio.listing.start; audio.clock.beginsStream && lead.clock.beginsStream {
+				offset = lead.part.start - lead.listing.start
+			}
+		}
+		aligned, err := parseSegment(audio.trackSegment, offset+audio.listing.start)
+		if err == nil && aligned.part.start != audio.part.start {
+			audio.part, audio.run.end, isChanged = audio.part.withClip(aligned.part.clip), aligned.part.getEnd(), true
+		}
+		// Listed durations can be rounded.
+		offsets[audio.clock] = audio.part.getEnd() - audio.listing.start - audio.listing.duration
+	}
+	return isChanged
+}
+
+// takeEarlyAudio empties earlyAudio. It returns held with the files that can be from the encoder of candidate, which takes over at first, and the other files.
+func (s *switcher) takeEarlyAudio(held []heldSegment, first, candidate heldSegment, isBackup bool) (extended, replacedAudio []heldSegment) {
+	playlist := s.catalog.findMultivariant(candidate.track)
+	for _, audio := range s.earlyAudio {
+		fitsCandidate := audio.part.start < candidate.part.getEnd()+s.getTimeout() && audio.outlastsStartOf(first.parsedSegment)
+		if s.catalog.findMultivariant(audio.track) == playlist && fitsCandidate && (!isBackup || !audio.conflictsWithHeld(held, first)) {
+			held = append(held, audio)
+		} else {
+			replacedAudio = append(replacedAudio, audio)
+		}
+	}
+	s.earlyAudio = nil
+	return held, replacedAudio
 }

@@ -1,0 +1,106 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestEncodersWithEqualNamesLoseNoAudio(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, encoders := range map[string][]stalledEncoder{
+		"the backup's audio starts first, with one sender": {
+			{delay: 73 * millisecond, sendsVideoFirst: true}, {id: 1, timestampOffset: 1}},
+		"the backup's audio starts between the first video and its audio": {
+			{delay: 23 * millisecond, sendsVideoFirst: true}, {id: 1, timestampOffset: 1, sender: 1}},
+		"the backup's audio starts first, 5 s ahead": {
+			{delay: 73 * millisecond, sendsVideoFirst: true}, {id: 1, frameOffset: 50, sender: 1}},
+		"the primary fails between a video and its audio": {
+			{failureTime: 8025 * millisecond, sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}},
+		"the primary fails between audio and its video": {
+			{failureTime: 8075 * millisecond, frameOffset: 15}, {id: 1, delay: 303 * millisecond}},
+		"the primary fails between audio and its video, 1.7 s ahead of the backup": {
+			{failureTime: 8075 * millisecond, frameOffset: 15}, {id: 1, delay: 1703 * millisecond}},
+		"both stall between the primary's audio and its video": {
+			{stallStart: 8025 * millisecond, stallEnd: 12300 * millisecond},
+			{id: 1, delay: 300 * millisecond, stallStart: 8025 * millisecond, stallEnd: 12503 * millisecond, timestampOffset: 1, sender: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { testutil.RequireSuccess(t, checkNoLoss(t, encoders...)) })
+		})
+	}
+}
+
+func checkNoLoss(t *testing.T, encoders ...stalledEncoder) error {
+	if losses := listStallLosses(t, encoders...); len(losses) > 0 {
+		return fmt.Errorf("the timeline lacks %q", losses)
+	}
+	return nil
+}
+
+// checkPrimaryAudio expects each entry to have the audio of encoders[0], whose video goes on air first.
+func checkPrimaryAudio(t *testing.T, encoders ...stalledEncoder) error {
+	for index, entry := range runStalledEncoders(t, encoders...)[:stallSegmentCount] {
+		if !bytes.Contains(entry.Segments[1], formatAudioMarker(encoders[0].id, 0, index)) {
+			return fmt.Errorf("entry %d lacks the primary's audio file %[1]d", index)
+		}
+	}
+	return nil
+}
+
+// checkLastDate expects the last entry to end, by its date, within 0.5 s of the last upload of either encoder.
+func checkLastDate(t *testing.T, encoders ...stalledEncoder) error {
+	uploadTime := time.Now().Add(stallSegmentCount*2*time.Second + max(encoders[0].delay, encoders[1].delay))
+	entries := runStalledEncoders(t, encoders...)
+	last := entries[len(entries)-1]
+	if lead := last.ProgramTime.Add(last.Duration).Sub(uploadTime); lead.Abs() > time.Second/2 {
+		return fmt.Errorf("the last entry ends %v after its upload", lead)
+	}
+	return nil
+}
+
+func TestKnownIssuesOfRedundantEncoders(t *testing.T) {
+	const millisecond = time.Millisecond
+	primary := stalledEncoder{delay: 73 * millisecond, sendsVideoFirst: true}
+	for name, issue := range map[string]struct {
+		bugName           string
+		check             func(*testing.T, ...stalledEncoder) error
+		encoders, control []stalledEncoder
+	}{
+		"two senders, 0.7 s apart": {"backup-audio-accompanies-primary-video", checkPrimaryAudio,
+			[]stalledEncoder{primary, {id: 1, frameOffset: 7, sender: 1}},
+			[]stalledEncoder{primary, {id: 1, frameOffset: 7, sender: 1, delay: 303 * millisecond}}},
+		"one sender, 5 s apart": {"backup-audio-accompanies-primary-video", checkPrimaryAudio,
+			[]stalledEncoder{primary, {id: 1, frameOffset: 50}},
+			[]stalledEncoder{primary, {id: 1, frameOffset: 50, delay: 303 * millisecond}}},
+		"failure after the first segment": {"encoder-takeover-loses-audio-file", checkNoLoss,
+			[]stalledEncoder{{failureTime: 3 * time.Second}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}},
+			[]stalledEncoder{{}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}}},
+		"failure with timestamps 0.3 s apart": {"encoder-takeover-loses-audio-file", checkNoLoss,
+			[]stalledEncoder{{failureTime: 9 * time.Second, frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}},
+			[]stalledEncoder{{frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}}},
+		"stall within the second segment": {"encoder-takeover-loses-audio-file", checkNoLoss,
+			[]stalledEncoder{{stallStart: 4068 * millisecond, stallEnd: 5394 * millisecond, timestampOffset: 1},
+				{directory: "backup/", id: 1, delay: 63 * millisecond, stallStart: 4068 * millisecond, stallEnd: 5485 * millisecond}},
+			[]stalledEncoder{{timestampOffset: 1}, {directory: "backup/", id: 1, delay: 63 * millisecond}}},
+		"stall within the second segment, with equal timestamps": {"early-stall-of-equal-encoders-loses-video", checkNoLoss,
+			[]stalledEncoder{{delay: 109 * millisecond, stallStart: 4005 * millisecond, stallEnd: 9527 * millisecond},
+				{id: 1, delay: 244 * millisecond, stallStart: 4005 * millisecond, stallEnd: 9730 * millisecond, sender: 1, sendsVideoFirst: true}},
+			[]stalledEncoder{{delay: 109 * millisecond}, {id: 1, delay: 244 * millisecond, sender: 1, sendsVideoFirst: true}}},
+		"stall of 5 s": {"dates-lead-after-encoder-stall", checkLastDate,
+			[]stalledEncoder{{stallStart: 9500 * millisecond, stallEnd: 14500 * millisecond, failureTime: 20 * time.Second},
+				{directory: "backup/", id: 1, delay: 300 * millisecond, stallStart: 9500 * millisecond, stallEnd: 14297 * millisecond}},
+			[]stalledEncoder{{}, {directory: "backup/", id: 1, delay: 300 * millisecond, failureTime: 20 * time.Second}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				testutil.RequireSuccess(t, issue.check(t, issue.control...))
+				testutil.ExpectFailure(t, issue.bugName, func() error { return issue.check(t, issue.encoders...) })
+			})
+		})
+	}
+}
