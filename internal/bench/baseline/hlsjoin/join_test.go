@@ -27,6 +27,7 @@ var (
 	browserCount   = flag.Int("browsers", 3, "concurrent browsers on each server")
 	playDuration   = flag.Duration("play", 0, "how long each join plays")
 	loadRate       = flag.Float64("load", 0, "further joins per second on the steering node, over loopback")
+	threadCount    = flag.String("threads", "", "GOMAXPROCS of each node. By default, a steering node has 2.")
 	segmentType    = flag.String("container", "mpegts", "mpegts, fmp4 for hls.js, or without nginx: chunks for hls.js, and synthetic for the models")
 	isEncrypted    = flag.Bool("encrypt", false, "encrypt with AES-128. The key's request is not delayed.")
 )

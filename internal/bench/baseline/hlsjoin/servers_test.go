@@ -62,8 +62,12 @@ func startServers(b *testing.B) *servers {
 	for _, name := range []string{"viewer.crt", "viewer.key"} {
 		testutil.RequireSuccess(b, os.WriteFile(filepath.Join(string(directory), name), testutil.RequireValue(testbed.EncodeKeyPair(certificate)), 0o600))
 	}
+	var environment []string
+	if *threadCount != "" {
+		environment = []string{"GOMAXPROCS=" + *threadCount}
+	}
 	s := &servers{nginxURLs: map[string]string{}, deployment: testutil.RequireValue(video.Start(b.Context(), video.Options{
-		Cluster:   cluster.Options{Executable: *executablePath, Hosts: []netip.Addr{serverAddress}, SecretsDirectory: string(directory)},
+		Cluster:   cluster.Options{Executable: *executablePath, Hosts: []netip.Addr{serverAddress}, SecretsDirectory: string(directory), Environment: environment},
 		EdgeCount: 2, EdgeCapacity: 100 * units.Gbps, MaxViewers: 20_000, OmitsEncoder: true, LogOutput: io.Discard,
 	}))}
 	b.Cleanup(func() { s.deployment.Close() })
