@@ -287,7 +287,11 @@ A later benchmark on 32 idle cores (`-duration 26s`, about 520 joins in each cel
 | 0427d1a | 530 | 792 / 3,833 / 10,000 | 840 / 3,903 / 10,000 | 311 |
 
 So other work on the machine is not the cause, nor is a change since 0427d1a. Something saturates between 285 and 530 joins/s, with at most 12 of 32 cores in use.
-The load's players share a process with the measured players and the link's forwarder. Moving them to their own process is the next experiment.
+The load's players share a process with the measured players and the link's forwarder. Moving them to their own process changed nothing in three alternating runs (medians of 711 to 927 ms for the built-in player).
+
+**The limit was the launcher's `GOMAXPROCS=2` for a steering node**, which is why it used 2.0 cores in every run. In three alternating runs, the built-in player's median was 674 to 1,087 ms with two threads, and every run had timeouts.
+With `-threads 8` it was 535 to 558 ms, and the slowest join took 3.7 s. We first took the rise from 412 ms for the load's, but 40 joins/s now have 542 ms too.
+A bisection led to de843404, so it is the cost of [whole first segments](bug-start-pathway-numbering.md).
 
 ## Both scenarios at c216ef4
 
