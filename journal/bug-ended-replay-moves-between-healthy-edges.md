@@ -11,8 +11,9 @@ The new edge's playlists then continued into the second half, whose media hls.js
 
 **Failed attempt.** Exempting the session from its first ended playlist on. A model that tested the fix dropped a viewer's packets: hls.js and video.js then froze for 31 to 48 s, instead of at most 1.4 s.
 
-**Cost.** Before its last segment, such a replay can still move between healthy edges while its buffer is full.
+**Cost.** Before its last segment, such a replay can still move between healthy edges while its buffer is full (`ended-replay-leaves-healthy-edge`).
+The edge sees the same silence from a full buffer, a pause and lost requests, so no further fix was tried.
 
 **Open.** A real move still causes the freeze (`hls_js_freezes_at_end_of_first_half_replay`). No fix was tried for it.
 
-**Test.** `TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment`.
+**Tests.** `TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment`, and `TestViewerOfAnEndedReplayIsNotMovedWhileItsBufferIsFull`, which is expected to fail.

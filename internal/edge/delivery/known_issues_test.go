@@ -53,6 +53,26 @@ func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
 	})
 }
 
+func TestEdgeRecoversAfterSharingItsCore(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	// checkRecovery divides the core of an edge that uses 60% of it among processCount processes for 10 s.
+	checkRecovery := func(processCount int) error {
+		const viewerCount = 1000
+		s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.6, 900*time.Microsecond)
+		s.worker.messageCost *= time.Duration(processCount)
+		s.runUntil(21 * time.Second)
+		s.worker.messageCost /= time.Duration(processCount)
+		s.runUntil(41 * time.Second)
+		if count := s.measurePlayback(47*time.Second, viewers...).segmentCount; count < 3*viewerCount*9/10 {
+			return fmt.Errorf("viewers got %d segments from 20 to 26 s after the core became free, expected %d", count, 3*viewerCount)
+		}
+		return nil
+	}
+	testutil.RequireSuccess(t, checkRecovery(1))
+	testutil.ExpectFailure(t, "edge-stays-overloaded-after-sharing-core", func() error { return checkRecovery(4) })
+}
+
 // The simulated steering refuses nobody, as if it had no load report.
 func TestEdgeRecoversFromTenTimesItsAudience(t *testing.T) {
 	testutil.SkipIfShort(t)
