@@ -69,6 +69,8 @@ type Delivery struct {
 	Bitrate int64
 	// IsContinuation says that a joining player has had its first segment from steering.
 	IsContinuation bool
+	// IsReplay says that the viewer has chosen its lag, which therefore implies no stall.
+	IsReplay bool
 	// NewestAge is the time since the newest entry of the Request was saved.
 	NewestAge time.Duration
 }
@@ -182,7 +184,7 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart 
 	switch {
 	case isStart:
 	case !p.hasSegment():
-		p.resumePlayback(now, entry, delivery.NewestAge)
+		p.resumePlayback(now, delivery)
 	case entry.Start < p.deliveredEnd-maxLag:
 		p.bufferedDuration = 0 // The viewer has sought backward.
 	case entry.Sequence <= p.deliveredSequence:
@@ -199,12 +201,13 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart 
 
 // resumePlayback begins the model of a player that was playing before it came. Its playhead is at the usual lag,
 // unless it needs a segment that is older still, for which it has been frozen. Only the stall that any start would have had counts.
-func (p *StockPlayer) resumePlayback(now time.Duration, entry *media.Entry, newestAge time.Duration) {
+func (p *StockPlayer) resumePlayback(now time.Duration, delivery *Delivery) {
+	entry := delivery.Entry
 	lag := p.newestEnd - entry.Start
 	margin := time.Duration(usualLagFactor*float64(entry.TargetDuration)) - lag
 	// The buffer ignores newestAge, because one that is too short would show as a stall later.
 	p.bufferedDuration = max(margin, 0)
-	if stall := lag + newestAge - maxLagFactor*entry.TargetDuration; stall > 0 && lag <= maxCarriedDuration && !p.session.isStale(now) {
+	if stall := lag + delivery.NewestAge - maxLagFactor*entry.TargetDuration; stall > 0 && !delivery.IsReplay && lag <= maxCarriedDuration && !p.session.isStale(now) {
 		p.watchDuration, p.stallDuration, p.hasNewStall = stall, stall, true
 		p.report.StallCount++
 	}

@@ -82,6 +82,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
+	r.session.isReplay.Store(playlist.Kind == hlsformat.ReplayPlaylist)
 	liveEnd := cmp.Or(route.LiveEnd, newest.GetEnd())
 	position := liveEnd - route.ReplayOffset
 	if playlist.Kind == hlsformat.ReplayPlaylist {
@@ -123,7 +124,7 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 		return err
 	}
 	history = r.clipDeferredGaps(history)
-	if end := r.session.replayEnd.Load(); end != nil && r.file.TrackID != "" && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
+	if end := r.session.replayEnd.Load(); end != nil && r.file.Stream != end.stream && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
 		if index := slices.IndexFunc(history, func(entry *media.Entry) bool { return entry.IsEnd && entry.Sequence == end.sequence }); index > 0 {
 			history = history[:index+1]
 		}
@@ -144,18 +145,20 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 	if r.file.TrackID == "" {
 		var end *replayEnd
 		if last := playlist.Entries[len(playlist.Entries)-1]; last.IsEnd {
-			end = &replayEnd{position, liveEnd, last.Sequence}
+			end = &replayEnd{position, liveEnd, last.Sequence, r.file.Stream}
 		}
 		r.session.replayEnd.Store(end)
 	}
 	return nil
 }
 
-// replayEnd is the entry at which the tracks' playlists of the replay with position and liveEnd must end, also after the channel has started again.
+// replayEnd is the entry at which the other playlists of the replay with position and liveEnd must end, also after the channel has started again.
 // hls.js never reloads a rendition's ended playlist, and does not play an audio track whose playlist has a later discontinuity.
 type replayEnd struct {
 	position, liveEnd time.Duration
 	sequence          uint64
+	// stream is the rendition whose playlist has ended. A player that reloads it continues into the next stream.
+	stream hlsformat.Stream
 }
 
 // hasStarted reports whether the player has chosen its first segment of a track, if stream is one, or else of a rendition.

@@ -1,11 +1,13 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
@@ -31,4 +33,26 @@ func TestStockPlayerIsSeenToStartFreezeAndLeave(t *testing.T) {
 			t.Errorf("unexpected record %+v", record)
 		}
 	})
+}
+
+func TestLagOfMovedPlayerCountsAsStallOnlyIfItIsLive(t *testing.T) {
+	for playlistPath, isStallExpected := range map[string]bool{"0/live.m3u8": true, "0/replay.m3u8?replay=16s": false} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(3, media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			records := make(chan *audience.Record, 1)
+			edge.audience.HandleRecord = func(record *audience.Record) { records <- record }
+			ticket := edge.issueTicket()
+			var newest *media.Entry
+			for range maxFirstCandidateTicketAge / feedtest.SegmentDuration {
+				time.Sleep(feedtest.SegmentDuration)
+				newest = appendEntry(source, media.ContainerMPEGTS, 0)
+			}
+			edge.expectStatus(ticket, playlistPath, http.StatusOK)
+			edge.expectStatus(ticket, fmt.Sprintf("0/%d.ts", newest.Sequence-7), http.StatusOK)
+			if record := <-records; (record.StallCount > 0) != isStallExpected {
+				t.Errorf("after %s, the record is %+v, expected a stall: %v", playlistPath, record, isStallExpected)
+			}
+		})
+	}
 }

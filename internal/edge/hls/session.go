@@ -62,6 +62,8 @@ type session struct {
 	// requestedAudio is the latest requested segment of an audio track, or nil.
 	requestedAudio atomic.Pointer[hlsformat.File]
 	replayClock    replayClock
+	// isReplay is set while the latest playlist is that of a replay.
+	isReplay atomic.Bool
 	// replayEnd is set while the latest replay playlist of a rendition ends with a stream.
 	replayEnd atomic.Pointer[replayEnd]
 	// player is replaced when an idle session is admitted, and so never during a request.

@@ -1,0 +1,11 @@
+# A change of rendition freezes a replay of the first half
+
+**Found by** a model that tested the clients independently. hls.js and Shaka Player neither ended nor continued at the end of the first half, if they had changed renditions during the second.
+
+**Cause.** The edge ended only the tracks' playlists with the viewer's ended playlist. The new rendition listed the second half, which the loaded audio playlist lacked.
+
+**Fix.** Every other playlist of that replay ends there. Only a reload of the ended playlist continues. **Cost:** with audio in the renditions, such a replay now ends too, as it does without the change of rendition.
+
+**Open.** The CDN and another edge do not know the session, so they keep the fault (`first_half_replay_never_ends_on_cdn_after_language_change`, `hls_js_freezes_at_end_of_first_half_replay`).
+
+**Test.** `TestReplayOfAnotherRenditionEndsWithTheViewersEndedPlaylist`. The first case passes.
