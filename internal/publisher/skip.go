@@ -136,6 +136,38 @@ func (q *channelQueue) mustDeferSkip(records []*record, reply channelReply) bool
 	return false
 }
 
+// ownerSilenceTimeout is the time after the channel's last segment at which a standby whose
+// encoder stopped earlier ends the stream, because the owner of the lease may never return.
+const ownerSilenceTimeout = time.Minute
+
+// hasEncoderStoppedEarly reports whether the channel has continued after this publisher's last segment. The oldest record is an end.
+func (q *channelQueue) hasEncoderStoppedEarly(end *record, reply channelReply) bool {
+	stopTime := q.loadedSourceTime
+	if previous := q.lastDiscarded.Load(); previous != nil {
+		// Only an operator repeats an end.
+		if previous.Entry.IsEnd {
+			return false
+		}
+		stopTime = previous.SourceTime
+	}
+	return !stopTime.IsZero() && q.getEndTime(reply).Sub(stopTime) > end.Entry.TargetDuration/2
+}
+
+// mustDeferEnd reports whether oldest is an end that has to wait for another publisher, which owns the expired lease and may have a backlog.
+func (q *channelQueue) mustDeferEnd(oldest *record, reply channelReply) bool {
+	if !oldest.Entry.IsEnd || oldest.IsPinned || reply.Lease == nil || !reply.Lease.NeedsReservation {
+		return false
+	}
+	return time.Since(selectLatest(oldest.SubmitTime, q.origin.getReconnectTime())).Abs() < upload.ReconnectTimeout ||
+		q.hasEncoderStoppedEarly(oldest, reply) && time.Since(q.getEndTime(reply)) < ownerSilenceTimeout
+}
+
+// isEndSuperseded reports whether records[0] is a standby's end that would keep its successor from reserving gaps for the lease owner's backlog.
+func (q *channelQueue) isEndSuperseded(records []*record, reply channelReply) bool {
+	next := findFirstTimely(records[1:])
+	return records[0].Entry.IsEnd && next != nil && q.hasEncoderStoppedEarly(records[0], reply) && q.newReservation(next, reply).Count > 0
+}
+
 // skipDeferral is the state of mustDeferSkip.
 type skipDeferral struct {
 	record    *record

@@ -109,8 +109,12 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 		if canUpload, err := q.waitAsStandby(ctx, records, reply); !canUpload || err != nil {
 			return err
 		}
+		if q.isEndSuperseded(records, reply) {
+			q.discardRecord(oldest, "another publisher has continued the stream, and the encoder has started again")
+			return nil
+		}
 	}
-	if q.mustDeferSkip(records, reply) {
+	if !isLeaseOwned && q.mustDeferEnd(oldest, reply) || q.mustDeferSkip(records, reply) {
 		return wait.Sleep(ctx, standbyInterval/2)
 	}
 	if !oldest.IsPinned {
@@ -224,10 +228,12 @@ func countCoveredRecords(records []*record, coveredTime time.Time, unverifiedLag
 			excess += stored.Shortfall
 		}
 		isLastSegment := !stored.Entry.IsLate && !stored.Entry.IsEnd && (next == nil || next.Entry.IsEnd)
+		// A takeover may repeat a segment, but a gap has no content that could be lost.
+		isCoveredGap := isGap(stored) && !hasSegments(&stored.Entry) && excess < stored.Entry.Duration/2
 		switch {
 		case stored.IsPinned:
 			return count
-		case stored.Entry.IsLate, excess <= 0, lease.HasEnded && stored.Entry.IsEnd:
+		case stored.Entry.IsLate, excess <= 0, isCoveredGap, lease.HasEnded && stored.Entry.IsEnd:
 			if count == index {
 				count++
 			}
