@@ -119,6 +119,9 @@ func isMultivariantPlaylist(body string) bool {
 // parseMediaPlaylist does not use gohlslib, which drops unknown tags and refuses
 // numbers that ffmpeg writes: a target duration of 0, and sequence numbers from 2^31.
 func parseMediaPlaylist(file upload) (parsed mediaPlaylist, err error) {
+	if text := strings.TrimSpace(string(file.body)); strings.Contains(text, "\r") && !strings.Contains(text, "\n") {
+		return mediaPlaylist{}, fmt.Errorf("the lines of playlist %q must end with LF or CRLF, got CR", path.Base(file.path))
+	}
 	var next listedSegment
 	var isByteRange bool
 	var durations []time.Duration

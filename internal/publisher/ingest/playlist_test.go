@@ -52,3 +52,10 @@ func TestUnusableKeysAndByteRangesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaylistWithCRLineEndingsIsRefused(t *testing.T) {
+	_, err := parseMediaPlaylist(upload{path: "index.m3u8", body: []byte("#EXTM3U\r#EXTINF:2,\r0.ts\r")})
+	if err == nil || !strings.Contains(err.Error(), "LF or CRLF") {
+		t.Errorf("got error %v, expected one that names the line endings", err)
+	}
+}
