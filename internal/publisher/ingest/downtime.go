@@ -42,6 +42,10 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 	}
 	// Without continuous timestamps, only the elapsed time tells a splice or a wrap from an encoder that has restarted. A retry adds to it.
 	excess, isListed := total+part.duration-elapsed, unlistedCount == 0 && elapsed <= 2*tolerance
+	// The downtime has ended with the first slot. A track whose first files are late resumes as the others have.
+	if slots := s.assembler.aligner.slots; len(slots) > 0 && unlistedCount == 0 && excess.Abs() <= tolerance {
+		isListed = isListed || slots[0].creationTime.Sub(missed.Time) <= 2*tolerance
+	}
 	isFirstLead := s.leadTime.IsZero() && s.isLead(segment)
 	if total > maxOutage || !isListed && (!isFirstLead || len(skipped) == 0 || excess > tolerance || !isContinuous && excess < -tolerance-pendingTimeout) {
 		return

@@ -80,8 +80,9 @@ func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *r
 	case s.hasSpliceAheadOfLead(segment):
 		part.period = s.passed[s.leadTrack].period + 1
 	}
-	// The first files of a stream can still arrive.
-	if skipped := segment.skipped; !isKnown && len(skipped) > 0 && skipped[0].beginsPlaylist {
+	// The first files of a stream can still arrive. So can those since a downtime, for which another track has opened slots.
+	joinsTimeline := segment.downtime != nil && !s.leadTime.IsZero() && !part.isDiscontinuity && countMarks(segment.skipped) == 0
+	if skipped := segment.skipped; !isKnown && len(skipped) > 0 && (skipped[0].beginsPlaylist || joinsTimeline) {
 		placeSkipped(part, skipped, 0, part.period)
 	} else if !isKnown && part.isDiscontinuity && !segment.listing.beginsPlaylist {
 		part.spliceCount++
