@@ -6,4 +6,6 @@
 - **Why it is open.** In the first case, both publishers receive their uploads at the same times as from two encoders in step. In the second, at the same times as from a primary that has fallen behind and a live standby, where the four segments are needed. In the third, as from a file that is pushed faster than real time. Timestamps, sequence numbers and bytes are each encoder's own, and so is ffmpeg's program date, so only the pictures differ. Before the rule for lag, the second case repeated one segment, and its twin lost segments, which is worse.
 - **No rule can fix it.** Each case has a twin run that needs the opposite decision. Two encoders share no timestamp, number or date, and with AES-128 under different IVs or keys the pictures are hidden too, so all that a publisher can read is equal in both runs.
   Any rule therefore decides both alike: it repeats segments in one, or loses them in the other. Only a clock that both encoders take from their source, such as a timecode, would separate the runs, and ingest requires none.
+- **A slow recovery.** A model that tested the core independently showed a fourth case. The standby's encoder stalls for 12 s, and then sends its backlog at 1.18 times real time. A takeover repeats six segments. Its twin is an encoder that has dropped five segments during the stall, and has a short backlog.
+  An attempt counted every interval of an encoder that had caught up by half a target duration as a burst. That removed the repeats, but the twin then lost segments without a gap, so it was reverted. `TestStandbyWhoseEncoderCatchesUpSlowly` runs both, and expects the first to fail.
 - **Test.** `TestTakeoverFromAnEncoderThatStartedBehind`, `TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource` and `TestStandbyThatReceivesAWholeStreamInABurst` are expected to fail.
