@@ -7,5 +7,5 @@
 - **No rule can fix it.** Each case has a twin run that needs the opposite decision. Two encoders share no timestamp, number or date, and with AES-128 under different IVs or keys the pictures are hidden too, so all that a publisher can read is equal in both runs.
   Any rule therefore decides both alike: it repeats segments in one, or loses them in the other. Only a clock that both encoders take from their source, such as a timecode, would separate the runs, and ingest requires none.
 - **A slow recovery.** A model that tested the core independently showed a fourth case. The standby's encoder stalls for 12 s, and then sends its backlog at 1.18 times real time. A takeover repeats six segments. Its twin is an encoder that has dropped five segments during the stall, and has a short backlog.
-  An attempt counted every interval of an encoder that had caught up by half a target duration as a burst. That removed the repeats, but the twin then lost segments without a gap, so it was reverted. `TestStandbyWhoseEncoderCatchesUpSlowly` runs both, and expects the first to fail.
+  An attempt counted every interval of an encoder that had caught up by half a target duration as a burst. That halved the repeats, but the twin then lost two segments without a gap, so it was reverted. `TestStandbyWhoseEncoderCatchesUpSlowly` runs both, and expects the first to fail.
 - **Test.** `TestTakeoverFromAnEncoderThatStartedBehind`, `TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource` and `TestStandbyThatReceivesAWholeStreamInABurst` are expected to fail.

@@ -48,6 +48,7 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 	}
 	isFirstLead := s.leadTime.IsZero() && s.isLead(segment)
 	if total > maxOutage || !isListed && (!isFirstLead || len(skipped) == 0 || excess > tolerance || !isContinuous && excess < -tolerance-pendingTimeout) {
+		s.resumeFromFirstSlot(segment)
 		return
 	}
 	end := missed.End
@@ -60,6 +61,24 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 	}
 	segment.skipped, part.followsDowntime = skipped, true
 	s.passed[segment.track] = passedTrack{sequence: missed.NextSequence - 1, end: end, duration: part.duration}
+}
+
+// resumeFromFirstSlot continues a track from the lead track's oldest slot, if segment has overtaken the files of a splice since.
+// It requires that both tracks have had the same sequence number and time in the previous process.
+func (s *switcher) resumeFromFirstSlot(segment *parsedSegment) {
+	slots, saved := s.assembler.aligner.slots, s.catalog.savedProgress[s.leadTrack].Timeline
+	index := slices.IndexFunc(slots, func(candidate *slot) bool { return candidate.parts[s.leadTrack].sequence > 0 })
+	if index < 0 || saved == nil || saved.NextSequence != segment.downtime.NextSequence || !isNear(saved.End, segment.downtime.End, slots[index].duration) {
+		return
+	}
+	first, previousSequence := slots[index], slots[index].parts[s.leadTrack].sequence-1
+	skipped, isListed := segment.listSkipped(previousSequence)
+	markCount := countMarks(append(slices.Clip(skipped), segment.listing))
+	markedSlots := slices.DeleteFunc(slices.Clone(slots[index+1:]), func(later *slot) bool { return !later.isMarked })
+	spliceCount := s.passed[s.leadTrack].spliceCount - markCount
+	if isListed && len(skipped) > 0 && !skipped[0].isDiscontinuity && markCount > 0 && markCount == len(markedSlots) && spliceCount >= 0 {
+		s.passed[segment.track] = passedTrack{sequence: previousSequence, period: first.period, spliceCount: spliceCount, end: first.start, duration: first.duration}
+	}
 }
 
 // discardRestoredTracks removes restored audio and cues that wait for their video, if segment shows that their encoder has restarted instead.

@@ -12,9 +12,10 @@ func TestOvertakenFilesAreSavedAfterARestart(t *testing.T) {
 		skippedCount int
 		expected     string
 	}{
-		"short downtime": {false, 0, "|p0 p1 p2 p3 |p4 p5 p6 p7 p8 p9"},
-		"long downtime":  {false, 5, "|p0 p1 p2 p3 |- - - - - p9 p10 p11 p12 p13 p14"},
-		"splice":         {true, 0, "|p0 p1 p2 p3 |p4 p5 |x0 x1 x2 x3"},
+		"short downtime":           {false, 0, "|p0 p1 p2 p3 |p4 p5 p6 p7 p8 p9"},
+		"long downtime":            {false, 5, "|p0 p1 p2 p3 |- - - - - p9 p10 p11 p12 p13 p14"},
+		"splice":                   {true, 0, "|p0 p1 p2 p3 |p4 p5 |x0 x1 x2 x3"},
+		"long downtime and splice": {true, 5, "|p0 p1 p2 p3 |- - - - - p9 p10 |x0 x1 x2 x3"},
 	} {
 		for _, track := range []string{"high", "a"} {
 			t.Run(name+", "+track, func(t *testing.T) {
@@ -22,7 +23,7 @@ func TestOvertakenFilesAreSavedAfterARestart(t *testing.T) {
 					first := 4 + testCase.skippedCount
 					segments := cutPeriod("p", 0, (first+6)*segmentTicks)
 					if testCase.hasSplice {
-						segments = splicePeriods(segments[:6], cutPeriod("x", 0, 4*segmentTicks))
+						segments = splicePeriods(segments[:first+2], cutPeriod("x", 0, 4*segmentTicks))
 					}
 					var tracks []testTrack
 					for _, trackName := range []string{"low", "high", "a"} {
