@@ -1,0 +1,6 @@
+# GStreamer's playbin starts fMP4 late (open)
+
+- **Found by** an earlier test, which left no script. The model that wrote this test reproduced it.
+- **Symptom.** The first picture takes 8 to 11 s with the test's small renditions, also with multiplexed audio. The first report had 17 to 24 s. `playbin3` and MPEG-TS take under 2 s.
+- **Cause.** Not traced. No fix has been tried.
+- **Test.** `playbin_starts_fmp4_late`, expected to fail.
