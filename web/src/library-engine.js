@@ -4,7 +4,7 @@ import { PlaybackError, TrackChangeError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
-import { chooseSpeed, convertTime, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, locatePosition, measureBufferedGaps, measureOmittedTime } from "./timeline.js";
+import { chooseSpeed, convertTime, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, locatePosition, measureBufferedGaps, measureOmittedTime, TOLERANCE_SECONDS } from "./timeline.js";
 import { deriveController } from "./wait.js";
 import { WebVTTExtractor } from "./webvtt-mp4.js";
 
@@ -400,9 +400,22 @@ export class LibraryEngine {
       handleRewind();
     } else if (!isLive && Math.abs(seconds) > MIN_SEEK_SECONDS && (seconds < 0 || getBufferedSeconds(video, previousTime) > MIN_SEEK_SECONDS)) {
       this.#cues.seekTo(video.currentTime);
+      this.#clampSeekToPlaylist();
     } else if (seconds > HOLE_SECONDS) {
       // hls.js has passed a hole in the buffer, or media that the playlist no longer covers.
       this.#reportJump(seconds);
+    }
+  }
+
+  /** hls.js does not load the first segment for a time before a playlist that has not ended. With B-frames, even a stream's first segment starts after time 0. */
+  #clampSeekToPlaylist() {
+    const [{ video }, details] = [this.#context, this.#hls.latestLevelDetails];
+    if (details?.live && video.currentTime < details.fragmentStart && getBufferedSeconds(video, video.currentTime) === 0) {
+      const seconds = details.fragmentStart - video.currentTime;
+      video.currentTime = this.#expectedTime = details.fragmentStart + TOLERANCE_SECONDS;
+      if (seconds > MIN_SEEK_SECONDS) {
+        this.#reportJump(seconds);
+      }
     }
   }
 

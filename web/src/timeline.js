@@ -29,7 +29,7 @@ const MIN_USUAL_SECONDS = 2;
 /** A replay buffers enough for a failover. An edge limits the download rate, so a longer buffer would delay the next seek. */
 export const FORWARD_BUFFER_SEGMENTS = 3;
 /** A picture within this distance of its target is not corrected. */
-const TOLERANCE_SECONDS = 0.08;
+export const TOLERANCE_SECONDS = 0.08;
 /** A gap's hole in the buffer differs by up to this much at each end from the playlist's times. */
 const GAP_TOLERANCE_SECONDS = 0.25;
 /** The change of speed grows in this range with the distance, up to 1 s. That restores an empty buffer in 35 s with segments of 2 s. */

@@ -125,3 +125,18 @@ test("a track that is selected in a replay of an ended stream does not move the 
   assert.match(await waitForResult(readFile(hls, { url: "https://e1/hls/first/audio-00000001/replay.m3u8" })), /#EXT-X-ENDLIST/);
   assert.equal(player.getStatus().replayWindowSeconds, expectedSeconds);
 });
+
+for (const [playlistStart, isBuffered, expectedTime, expectedJumps] of [[0.2, false, 0.2, []], [20, false, 20, [20]], [20, true, 0, []], [0, false, 0, []]]) {
+  test(`a replay's seek to ${isBuffered ? "buffered" : "unbuffered"} time 0 continues at ${expectedTime} s if the playlist starts at ${playlistStart} s`, async (t) => {
+    const { video, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+    startPlayer({ replaySeconds: 40 });
+    const { hls } = await waitForEngine();
+    hls.latestLevelDetails.fragmentStart = playlistStart;
+    Object.assign(video, { currentTime: 0, seeking: true, buffered: isBuffered ? { length: 1, start: () => 0, end: () => 30 } : [] });
+    // The engine's correction causes the second event.
+    video.dispatchEvent(new Event("seeking"));
+    video.dispatchEvent(new Event("seeking"));
+    assert.ok(expectedTime <= video.currentTime && video.currentTime < expectedTime + 0.1, `currentTime is ${video.currentTime}`);
+    assert.deepEqual(listJumps(), expectedJumps);
+  });
+}
