@@ -43,14 +43,11 @@ func assignSourceTime(previous, next *record) {
 	switch {
 	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
 		next.SourceTime = next.SubmitTime
-	case isAfterPause || next.Entry.Discontinuity:
+	case isAfterPause || next.Entry.Discontinuity || len(previous.delays) > 0:
 		if next.Lag = min(previous.Lag, delay); isAfterPause {
 			next.Lag = discardJitter(next.Lag, next)
 		}
-		assignSourceTimeAfterPause(previous, next, delay-next.Lag, delay-next.Lag)
-	case len(previous.delays) > 0:
-		next.Lag = min(previous.Lag-previous.gainedLag, delay)
-		assignSourceTimeAfterPause(previous, next, delay-next.Lag, previous.delays[0]-previous.gainedLag)
+		assignSourceTimeAfterPause(previous, next, delay-next.Lag)
 	default:
 		next.drift = previous.drift
 		next.Lag = next.drift.subtractDrift(delay, getTolerance(next))
@@ -72,30 +69,21 @@ func getTolerance(stored *record) time.Duration {
 	return time.Duration(paceTolerance * float64(stored.Entry.Duration))
 }
 
-// assignSourceTimeAfterPause takes the delay of next beyond its lag before the pause. Such a segment may have waited in a buffer,
-// so it keeps the cadence of previous until segments arrive at a real-time pace again. The source has skipped at most
-// maxSkipped, the least delay since the pause or discontinuity, so any further delay is lag.
-func assignSourceTimeAfterPause(previous, next *record, delay, maxSkipped time.Duration) {
+// assignSourceTimeAfterPause takes the delay of next beyond its lag. Such a segment may have waited in a buffer,
+// so it keeps the cadence of previous until segments arrive at a real-time pace again.
+func assignSourceTimeAfterPause(previous, next *record, delay time.Duration) {
 	interval := next.SubmitTime.Sub(previous.SubmitTime).Seconds() / next.Entry.Duration.Seconds()
-	delays := append([]time.Duration{delay}, previous.delays[:min(len(previous.delays), maxPeriodLength+1)]...)
-	gainedLag, skipped := max(0, delay-maxSkipped), measureSkippedTime(delays, getTolerance(next))
-	var backlog time.Duration
-	switch {
-	case math.Abs(interval-1) <= paceTolerance && !isCatchingUp(previous):
-	case skipped > 0:
-		gainedLag = max(gainedLag, delay-skipped)
-	case delay > gainedLag:
-		next.delays, next.gainedLag, backlog = delays, gainedLag, delay-gainedLag
+	if math.Abs(interval-1) <= paceTolerance {
+		delay = 0
 	}
-	next.Lag += gainedLag
-	next.SourceTime, next.IsInBurst = next.SubmitTime.Add(-next.Lag-backlog), interval < maxBurstInterval
-}
-
-// isCatchingUp reports whether the delay has fallen with stored, and by more than jitter since the pause.
-// One real-time interval does not show the end of such a backlog.
-func isCatchingUp(stored *record) bool {
-	delays, tolerance := stored.delays, getTolerance(stored)
-	return len(delays) > 1 && delays[1]-delays[0] > tolerance && discardJitter(slices.Max(delays)-delays[0]+tolerance, stored) > 0
+	delays := append([]time.Duration{delay}, previous.delays[:min(len(previous.delays), maxPeriodLength+1)]...)
+	if skipped := measureSkippedTime(delays, getTolerance(next)); skipped > 0 {
+		next.Lag, delay = next.Lag+delay-skipped, 0
+	}
+	if delay > 0 {
+		next.delays = delays
+	}
+	next.SourceTime, next.IsInBurst = next.SubmitTime.Add(-next.Lag-delay), interval < maxBurstInterval
 }
 
 // driftFilter keeps a source whose clock has another rate than the publisher's from accumulating lag.

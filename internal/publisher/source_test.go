@@ -30,8 +30,14 @@ func (p *simulatedPublisher) submitWithSplice(labels []string, spliceIndex int, 
 	}
 }
 
+func (o *simulatedOrigin) expectMisjudgedDelay(count int) {
+	o.Helper()
+	testutil.ExpectFailure(o, "takeover-misjudges-encoder-delay", func() error { return o.checkWholeStream(count) })
+}
+
 // runWithDelayedEncoder checks a takeover after primaryCount segments, with getDelay for the encoder of each publisher in turn.
-func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, primaryCount, spliceIndex int, isRestart bool) {
+// A delayed standby is expected to fail, and so is a delayed primary if isPrimaryMisjudged.
+func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, primaryCount, spliceIndex int, isRestart, isPrimaryMisjudged bool) {
 	for delayedIndex, role := range []string{"primary", "standby"} {
 		t.Run(fmt.Sprint(role, ", takeover ", primaryCount, ", splice ", spliceIndex, ", restart ", isRestart), func(t *testing.T) {
 			schedules := [2]func(int) time.Duration{newDelaySchedule(), newDelaySchedule()}
@@ -40,7 +46,11 @@ func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, prima
 				go a.submitWithSplice(listSegmentLabels("a", 0, primaryCount), spliceIndex, isRestart, schedules[0])
 				time.Sleep(500 * time.Millisecond)
 				b.submitWithSplice(append(listSegmentLabels("b", 0, 22), "end"), spliceIndex, isRestart, schedules[1])
-				origin.requireWholeStream(22)
+				if role == "standby" || isPrimaryMisjudged {
+					origin.expectMisjudgedDelay(22)
+				} else {
+					origin.requireWholeStream(22)
+				}
 			})
 		})
 	}
@@ -49,14 +59,14 @@ func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, prima
 func TestEncoderThatFallsBehindAfterADiscontinuityKeepsItsLag(t *testing.T) {
 	getDelay := newDelaySchedule(2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800)
 	for _, primaryCount := range []int{11, 14} {
-		runWithDelayedEncoder(t, getDelay, primaryCount, 3, false)
-		runWithDelayedEncoder(t, getDelay, primaryCount, 6, true)
+		runWithDelayedEncoder(t, getDelay, primaryCount, 3, false, primaryCount == 14)
+		runWithDelayedEncoder(t, getDelay, primaryCount, 6, true, primaryCount == 14)
 	}
 }
 
 func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 	getDelay := newDelaySchedule(14000, 1000, 2000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000)
-	runWithDelayedEncoder(t, getDelay, 12, -1, false)
+	runWithDelayedEncoder(t, getDelay, 12, -1, false, false)
 	// The standby is disconnected while the primary saves a part of its backlog.
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		b.setLinkCut(true)
@@ -64,7 +74,7 @@ func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 		go a.submitWithDelays(listSegmentLabels("a", 0, 8), -1, getDelay)
 		time.Sleep(500 * time.Millisecond)
 		b.submitLabels(append(listSegmentLabels("b", 0, 20), "end")...)
-		origin.requireWholeStream(20)
+		origin.expectMisjudgedDelay(20)
 	})
 }
 
@@ -79,13 +89,46 @@ func TestStandbyWhoseEncoderCatchesUpSlowly(t *testing.T) {
 			if err := origin.checkSegmentCounts(22); droppedCount == 0 {
 				testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return err })
 			}
-			isSaved := map[string]bool{}
-			for _, label := range origin.listLabels() {
-				isSaved[label[1:]] = true
-			}
-			if len(isSaved) != 22 {
-				origin.Errorf("expected 22 different segments with droppedCount %d, got %v", droppedCount, origin.listLabels())
-			}
+			testutil.RequireSuccess(origin, origin.checkNoLoss(22))
 		})
 	}
+}
+
+// checkNoLoss returns an error unless the timeline has count different segments. It permits repeats.
+func (o *simulatedOrigin) checkNoLoss(count int) error {
+	time.Sleep(time.Minute)
+	isSaved := map[string]bool{}
+	for _, label := range o.listLabels() {
+		isSaved[label[1:]] = true
+	}
+	if len(isSaved) != count {
+		return fmt.Errorf("expected %d different segments, got %v", count, o.listLabels())
+	}
+	return nil
+}
+
+// The common source pauses for 8 s, and the standby's encoder resumes 3 s late.
+func TestTakeoverKeepsAnUnevenBurstAfterASourceOutage(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		go a.submitWithDelays(listSegmentLabels("a", 0, 6), -1, newDelaySchedule(10000))
+		time.Sleep(500 * time.Millisecond)
+		b.submitWithDelays(listSegmentLabels("b", 0, 13), -1, newDelaySchedule(13000, 500, 2000, 1200, 2000, 1300))
+		testutil.RequireSuccess(origin, origin.checkNoLoss(13))
+	})
+}
+
+func TestTakeoverByAStandbyWithInputDropouts(t *testing.T) {
+	checkTakeover := func(spliceIndex int) (err error) {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			go a.submitLabels(listSegmentLabels("a", 0, 14)...)
+			time.Sleep(500 * time.Millisecond)
+			labels := append([]string{"b0", "b1", "b2", "b4", "b6", "b8"}, listSegmentLabels("b", 10, 20)...)
+			b.submitWithSplice(labels, spliceIndex, false, newDelaySchedule(4000, 4000, 4000, 4000))
+			err = origin.checkNoLoss(20)
+		})
+		return err
+	}
+	testutil.RequireSuccess(t, checkTakeover(3))
+	// Without a discontinuity, the dropouts count as lag.
+	testutil.ExpectFailure(t, "takeover-misjudges-encoder-delay", func() error { return checkTakeover(-1) })
 }

@@ -80,8 +80,6 @@ type record struct {
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.
 	delays []time.Duration
 	drift  driftFilter
-	// gainedLag is the part of Lag that has arisen since the pause. It is 0 if delays is empty.
-	gainedLag time.Duration
 	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
 	uploadStart time.Time
 }

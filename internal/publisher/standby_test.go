@@ -30,21 +30,26 @@ func listSegmentLabels(name string, first, end int) (labels []string) {
 // requireWholeStream expects every segment below count in order, at most one repeat per takeover, and then one end.
 func (o *simulatedOrigin) requireWholeStream(count int) {
 	o.Helper()
+	testutil.RequireSuccess(o, o.checkWholeStream(count))
+}
+
+func (o *simulatedOrigin) checkWholeStream(count int) error {
 	time.Sleep(time.Minute)
 	labels, next := o.listLabels(), 0
 	if slices.Index(labels, "end") != len(labels)-1 {
-		o.Fatalf("expected one end, after all segments, got %v", labels)
+		return fmt.Errorf("expected one end, after all segments, got %v", labels)
 	}
 	for position, label := range labels[:len(labels)-1] {
 		index := testutil.RequireValue(strconv.Atoi(label[1:]))
 		if index != next && (index != next-1 || label[0] == labels[position-1][0]) {
-			o.Fatalf("expected segment %d in place of %s in %v", next, label, labels)
+			return fmt.Errorf("expected segment %d in place of %s in %v", next, label, labels)
 		}
 		next = index + 1
 	}
 	if next != count {
-		o.Errorf("expected %d segments, got %v", count, labels)
+		return fmt.Errorf("expected %d segments, got %v", count, labels)
 	}
+	return nil
 }
 
 func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
