@@ -153,19 +153,26 @@ func (q *channelQueue) hasEncoderStoppedEarly(end *record, reply channelReply) b
 	return !stopTime.IsZero() && q.getEndTime(reply).Sub(stopTime) > end.Entry.TargetDuration/2
 }
 
-// mustDeferEnd reports whether oldest is an end that has to wait for another publisher, which owns the expired lease and may have a backlog.
-func (q *channelQueue) mustDeferEnd(oldest *record, reply channelReply) bool {
+// isAwaitingOwner reports whether end belongs to an encoder that stopped early, and ownerSilenceTimeout has not passed.
+func (q *channelQueue) isAwaitingOwner(end *record, reply channelReply) bool {
+	return q.hasEncoderStoppedEarly(end, reply) && time.Since(q.getEndTime(reply)) < ownerSilenceTimeout
+}
+
+// mustDeferEnd reports whether records[0] is an end that has to wait for another publisher, which owns the expired lease and may have a backlog.
+// An end with live segments behind it waits only for upload.ReconnectTimeout.
+func (q *channelQueue) mustDeferEnd(records []*record, reply channelReply) bool {
+	oldest := records[0]
 	if !oldest.Entry.IsEnd || oldest.IsPinned || reply.Lease == nil || !reply.Lease.NeedsReservation {
 		return false
 	}
 	return time.Since(selectLatest(oldest.SubmitTime, q.origin.getReconnectTime())).Abs() < upload.ReconnectTimeout ||
-		q.hasEncoderStoppedEarly(oldest, reply) && time.Since(q.getEndTime(reply)) < ownerSilenceTimeout
+		findFirstTimely(records[1:]) == nil && q.isAwaitingOwner(oldest, reply)
 }
 
 // isEndSuperseded reports whether records[0] is a standby's end that would keep its successor from reserving gaps for the lease owner's backlog.
 func (q *channelQueue) isEndSuperseded(records []*record, reply channelReply) bool {
 	next := findFirstTimely(records[1:])
-	return records[0].Entry.IsEnd && next != nil && q.hasEncoderStoppedEarly(records[0], reply) && q.newReservation(next, reply).Count > 0
+	return records[0].Entry.IsEnd && next != nil && q.isAwaitingOwner(records[0], reply) && q.newReservation(next, reply).Count > 0
 }
 
 // skipDeferral is the state of mustDeferSkip.

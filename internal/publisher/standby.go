@@ -114,7 +114,7 @@ func (q *channelQueue) pollChannel(ctx context.Context) error {
 			return nil
 		}
 	}
-	if !isLeaseOwned && q.mustDeferEnd(oldest, reply) || q.mustDeferSkip(records, reply) {
+	if !isLeaseOwned && q.mustDeferEnd(records, reply) || q.mustDeferSkip(records, reply) {
 		return wait.Sleep(ctx, standbyInterval/2)
 	}
 	if !oldest.IsPinned {

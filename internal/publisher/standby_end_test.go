@@ -100,3 +100,86 @@ func TestStandbySavesAGapOnlyForUnsavedTime(t *testing.T) {
 		})
 	}
 }
+
+// The standby's encoder starts again too soon after the channel's last segment for a reserved gap.
+func TestEndBeforeLiveSegmentsWaitsOnlyForTheReconnectTimeout(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1") })
+		a.submitLabels(listSegmentLabels("a", 0, 7)...)
+		a.stop()
+		b.submitBurst("end", "b7")
+		origin.requireSavesWithin(6*time.Second, 1, 1)
+		// mustDeferSkip has its own timeout for the first segment after an end.
+		origin.requireSavesWithin(5*time.Second, 1, 1)
+	})
+}
+
+func TestEndIsKeptAfterTheOwnerSilenceTimeout(t *testing.T) {
+	runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, _, b *simulatedPublisher) {
+		b.setLinkCut(true)
+		b.submitBurst("end")
+		time.Sleep(time.Minute)
+		b.submitLabels("b37")
+		b.setLinkCut(false)
+		origin.requireLabels("a0 a1 a2 a3 end b37")
+	})
+}
+
+func TestEndOfAStreamWhoseSuccessorStartsWithoutThePrimary(t *testing.T) {
+	for name, stopPrimary := range map[string]func(*simulatedPublisher){
+		"disconnected primary has an end too":   func(a *simulatedPublisher) { a.submitBurst("end") },
+		"operator ends a dead primary's stream": func(a *simulatedPublisher) { a.stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkEnd := func(breakDuration time.Duration) (err error) {
+				runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+					stopPrimary(a)
+					b.submitBurst("end")
+					time.Sleep(breakDuration)
+					time.AfterFunc(5*time.Second, func() { a.setLinkCut(false) })
+					b.submitLabels(listSegmentLabels("c", 0, 10)...)
+					if replay := origin.listReplay(); slices.Index(replay, "end") != 4 || slices.Contains(replay, "gap") {
+						err = fmt.Errorf("expected an end after a3 and no gaps, got %v", replay)
+					}
+				})
+				return err
+			}
+			testutil.RequireSuccess(t, checkEnd(time.Minute))
+			testutil.ExpectFailure(t, "standby-discards-end-of-stream", func() error { return checkEnd(20 * time.Second) })
+		})
+	}
+}
+
+// expectPrematureEnd runs schedule with and without the end that it submits. Only the latter keeps a stream of count segments open.
+func expectPrematureEnd(t *testing.T, bugName string, count int, schedule func(a, b *simulatedPublisher, endLabels []string)) {
+	checkStream := func(endLabels ...string) (err error) {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			schedule(a, b, endLabels)
+			err = origin.checkOpenStream(count)
+		})
+		return err
+	}
+	testutil.RequireSuccess(t, checkStream())
+	testutil.ExpectFailure(t, bugName, func() error { return checkStream("end") })
+}
+
+func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {
+	expectPrematureEnd(t, "standby-ends-stream-in-long-outage", 23, func(a, b *simulatedPublisher, endLabels []string) {
+		time.AfterFunc(300*time.Millisecond, func() { b.runEncoder("b", strings.Repeat("o", 23)) })
+		time.AfterFunc(13*time.Second, func() { b.setLinkCut(true) })
+		time.AfterFunc(15*time.Second, func() { a.submitBurst(endLabels...) })
+		time.AfterFunc(37*time.Second, func() { b.setLinkCut(false) })
+		a.runEncoder("a", "ooo"+strings.Repeat("x", 12)+strings.Repeat("o", 8))
+	})
+}
+
+func TestEndOfAStandbyWhileThePrimaryRestarts(t *testing.T) {
+	expectPrematureEnd(t, "primary-restart-releases-standby-end", 9, func(a, b *simulatedPublisher, endLabels []string) {
+		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1", "b2") })
+		time.AfterFunc(15*time.Second, func() { b.submitBurst(endLabels...) })
+		a.submitLabels(listSegmentLabels("a", 0, 7)...)
+		a = a.restartAfter(10 * time.Second)
+		time.Sleep(segmentDuration)
+		a.submitLabels("a7", "a8")
+	})
+}
