@@ -6,4 +6,6 @@
 
 **Fix.** A session whose latest playlist is a replay's gets no such stall. **Cost:** a real stall of such a replay during its move is not inferred.
 
+**Open.** A player whose first request to the new edge is for a segment still counts, because only a playlist's URL shows a replay (`moved_replay_of_ended_stream_counts_as_stalled`).
+
 **Test.** `TestLagOfMovedPlayerCountsAsStallOnlyIfItIsLive`. The first case now gives no warning.

@@ -4,7 +4,10 @@
 
 **Cause.** The edge ended only the tracks' playlists with the viewer's ended playlist. The new rendition listed the second half, which the loaded audio playlist lacked.
 
-**Fix.** Every other playlist of that replay ends there. Only a reload of the ended playlist continues. **Cost:** with audio in the renditions, such a replay now ends too, as it does without the change of rendition.
+**Fix.** If the session plays separate audio, every other playlist of that replay ends there. Only a reload of the ended playlist continues.
+
+**Failed attempt.** The first version did so for every session. A model that tested it independently found that a replay without separate audio then ended in the second half, if it had continued on another edge and returned.
+With separate audio, such a return within the session's 32 s could freeze before this fix too, and still can (`returning-replay-gets-old-end`).
 
 **Open.** The CDN and another edge do not know the session, so they keep the fault (`first_half_replay_never_ends_on_cdn_after_language_change`, `hls_js_freezes_at_end_of_first_half_replay`).
 

@@ -124,7 +124,8 @@ func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlis
 		return err
 	}
 	history = r.clipDeferredGaps(history)
-	if end := r.session.replayEnd.Load(); end != nil && r.file.Stream != end.stream && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
+	involvesTrack := r.file.TrackID != "" || r.session.requestedAudio.Load() != nil
+	if end := r.session.replayEnd.Load(); end != nil && involvesTrack && r.file.Stream != end.stream && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
 		if index := slices.IndexFunc(history, func(entry *media.Entry) bool { return entry.IsEnd && entry.Sequence == end.sequence }); index > 0 {
 			history = history[:index+1]
 		}

@@ -442,18 +442,23 @@ func TestReplayOfATrackEndsWithTheViewersRenditionPlaylist(t *testing.T) {
 }
 
 func TestReplayOfAnotherRenditionEndsWithTheViewersEndedPlaylist(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := feedtest.NewSource()
-		appendStream(source, media.ContainerMPEGTS, 2, "en")
-		edge := startTestEdge(t, source, ampleCapacity)
-		const playlistName, firstStream = "/replay.m3u8?replay=5s&live_end=6.001s", "OFFSET=-5.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts ENDLIST"
-		ticket := edge.issueTicket()
-		expectListing(t, edge.getText(ticket, "0"+playlistName), firstStream)
-		appendStream(source, media.ContainerMPEGTS, 2, "en")
-		for _, directory := range []string{"1", hlsformat.FormatTrackID(&media.Track{Name: "en"})} {
-			expectListing(t, edge.getText(ticket, directory+playlistName), firstStream)
-		}
-	})
+	const playlistName, firstStream = "/replay.m3u8?replay=5s&live_end=6.001s", "OFFSET=-5.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts ENDLIST"
+	for playsSeparateAudio, expected := range map[bool]string{true: firstStream, false: "OFFSET=-11.001 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST"} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			appendStream(source, media.ContainerMPEGTS, 2, "en")
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket, trackID := edge.issueTicket(), hlsformat.FormatTrackID(&media.Track{Name: "en"})
+			expectListing(t, edge.getText(ticket, "0"+playlistName), firstStream)
+			if playsSeparateAudio {
+				edge.getText(ticket, trackID+"/1.ts")
+			}
+			appendStream(source, media.ContainerMPEGTS, 2, "en")
+			for _, directory := range []string{"1", trackID} {
+				expectListing(t, edge.getText(ticket, directory+playlistName), expected)
+			}
+		})
+	}
 }
 
 func TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment(t *testing.T) {
