@@ -6,4 +6,6 @@
 
 **Fix.** CR ends a line too, and a timing line begins a block unless it follows a cue's identifier. Cues of such files are saved with LF and empty lines.
 
+**Failed attempt.** Read as two line endings, the CR CR LF of a file that was converted twice parted each cue from its text. It counts as one.
+
 **Test.** `TestParseWebVTTFindsCuesInEveryLayout`.

@@ -64,7 +64,7 @@ var (
 	mpegTSTimestamp = regexp.MustCompile(`X-TIMESTAMP-MAP=.*MPEGTS:(\d{1,18})`)
 	blockSeparator  = regexp.MustCompile(`\n{2,}`)
 
-	lineEndingReplacer = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	lineEndingReplacer = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
 )
 
 // IsWebVTT reports whether body has the signature of a WebVTT file.

@@ -16,6 +16,7 @@ func TestParseWebVTTFindsCuesInEveryLayout(t *testing.T) {
 	for name, variant := range map[string]string{
 		"CRLF":                        strings.ReplaceAll(document, "\n", "\r\n"),
 		"CR":                          strings.ReplaceAll(document, "\n", "\r"),
+		"CRLF converted twice":        strings.ReplaceAll(document, "\n", "\r\r\n"),
 		"no empty line before timing": strings.ReplaceAll(document, "\n\n00", "\n00"),
 	} {
 		if actual := ParseWebVTT([]byte(variant), 0); !reflect.DeepEqual(actual, expected) {
