@@ -11,10 +11,11 @@ Demoting any audio whose timestamps are far from the video's was not built, beca
 A second tester showed the same loss if only the backup's audio precedes the video. A playlist's first audio from another sender, over 10 s from the first video, now leaves the air too.
 That first lost audio whose own sender had merely started earlier, as a third tester showed, so a run that has reached the video's timestamps stays.
 The loss remained with one sender, or if the backup's audio came between the first video and its audio. In a stream's first 10 s, `removeStandbyAudio` therefore
-replaces audio that fits the standby's video by audio that fits the video on air.
+replaces audio that fits the standby's video by audio that fits the video on air. A playlist's first file does so only within a target duration of the first video,
+because a restarted primary's otherwise displaced a file of the backup.
 
 **Open** (`backup-audio-accompanies-primary-video`). The backup's audio can stay on air if timestamps are under 10 s apart with one sender, or under 3 s with two.
 With timestamps 1.5 s apart, a primary that returns from a stall can likewise put its audio beside the backup's video.
 Replacing audio by sender alone, at 0.7 s apart, repeated two files that entries had already carried.
 
-**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`, `TestAudioOfAnotherSenderThatStartsFirstStaysOnAir`, `TestEncodersWithEqualNamesLoseNoAudio`.
+**Tests.** `TestEncodersThatStartTogetherKeepTheirAudio`, `TestBackupAudioAloneBeforeTheFirstVideoLeavesTheAir`, `TestAudioOfAnotherSenderThatStartsFirstStaysOnAir`, `TestEncodersWithEqualNamesLoseNoAudio`, `TestRestartedPrimaryDoesNotDisplaceBackupAudio`.

@@ -1,4 +1,4 @@
-# Early audio without timestamps became gaps
+# Early audio without timestamps became gaps (partly open)
 
 **Found by** a model that tested the fixes of takeovers independently.
 
@@ -6,8 +6,13 @@
 
 **Cause.** Such a file begins with the video that waits for it. With none waiting, it began at 0 or at the previous encoder's end, and each later file continued from there.
 
-**Fix.** At an encoder's first video, `alignPackedAudio` parses its early audio again with that video's times. Files with an ID3 timestamp keep it.
+**Fix.** At a publisher's first video, `alignPackedAudio` parses early audio again with that video's times, if all of it is over 10 s behind and one file has the video's number.
+That covers large timestamps and a restarted publisher. Files with an ID3 timestamp keep it.
 
-**Cost.** A publisher that joins a running stream assumes that the first such file begins with the first video, as it already did when the video came first.
+**Failed attempt.** Aligning the oldest early file with every encoder's first video broke streams that had been right, as a second model showed.
+Audio was 1.7 s late if the source began between keyframes, late by the lost time if the first video uploads failed, and 2 s early if a restarted encoder repeated its bytes.
 
-**Tests.** The three in `untimed_audio_test.go`. On real processes, 9 of 9 audio files were gaps before the fix, and none after it.
+**Open** (`audio-without-timestamps-is-misaligned`). Audio that precedes a video with a first timestamp under 10 s is early by that timestamp: 1.4 s with ffmpeg's default `-muxdelay`.
+By its timestamps, that is the same as video that starts later. An encoder's restart can lose or shift such audio, and a splice with a timestamp jump can lose all that follows.
+
+**Tests.** Those in `untimed_audio_test.go`, of which the open cases are expected to fail.

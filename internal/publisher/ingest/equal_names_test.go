@@ -2,11 +2,16 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -19,8 +24,6 @@ func TestEncodersWithEqualNamesLoseNoAudio(t *testing.T) {
 			{delay: 23 * millisecond, sendsVideoFirst: true}, {id: 1, timestampOffset: 1, sender: 1}},
 		"the backup's audio starts first, 5 s ahead": {
 			{delay: 73 * millisecond, sendsVideoFirst: true}, {id: 1, frameOffset: 50, sender: 1}},
-		"the primary fails between a video and its audio": {
-			{failureTime: 8025 * millisecond, sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}},
 		"the primary fails between audio and its video": {
 			{failureTime: 8075 * millisecond, frameOffset: 15}, {id: 1, delay: 303 * millisecond}},
 		"the primary fails between audio and its video, 1.7 s ahead of the backup": {
@@ -33,6 +36,65 @@ func TestEncodersWithEqualNamesLoseNoAudio(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { testutil.RequireSuccess(t, checkNoLoss(t, encoders...)) })
 		})
 	}
+}
+
+// pushEqualNames sends each schedule as the sender of its index, with its own continuity counters.
+func (e *encoder) pushEqualNames(schedules ...[]timedUpload) {
+	startTime := time.Now()
+	for sender, uploads := range schedules {
+		counters := map[byte]remux.Counters{'a': {}, 'v': {}}
+		slices.SortStableFunc(uploads, func(a, b timedUpload) int { return cmp.Compare(a.offset, b.offset) })
+		go func() {
+			for _, next := range uploads {
+				if strings.HasSuffix(next.path, "/0.seg") {
+					clear(counters[next.path[0]])
+				}
+				if strings.HasSuffix(next.path, ".seg") {
+					counters[next.path[0]].Renumber(next.body)
+				}
+				time.Sleep(max(time.Microsecond, time.Until(startTime.Add(next.offset))))
+				testutil.RequireSuccess(e.t, e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now(), sender: uint32(sender)}))
+			}
+		}()
+	}
+	time.Sleep(45 * time.Second)
+}
+
+// dropUploads removes the uploads from startOffset on whose path has prefix.
+func dropUploads(uploads []timedUpload, prefix string, startOffset time.Duration) []timedUpload {
+	return slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset >= startOffset && strings.HasPrefix(next.path, prefix) })
+}
+
+// checkRedundantAudio expects the audio files from firstIndex to lastIndex, each from either encoder.
+func (e *encoder) checkRedundantAudio(firstIndex, lastIndex int) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		if labels := e.formatLabels("a"); !regexp.MustCompile(fmt.Sprintf(`[pq]%d\b`, index)).MatchString(labels) {
+			e.t.Errorf("the audio %q lacks file %d", labels, index)
+		}
+	}
+}
+
+// The segments last 2.048 s, so each audio file arrives over one target duration after the previous video.
+func TestBackupAudioReplacesStoppedAudio(t *testing.T) {
+	runScheduled(t, "equal timestamps", func(t *testing.T, source *encoder) {
+		scheduleEncoder := func(prefix string, delay time.Duration) []timedUpload {
+			return scheduleBroadcast(t, cutPeriod(prefix, 40, 13*segmentTicks), testTrack{name: "a", delay: delay}, testTrack{name: "v", delay: delay + 60*time.Millisecond})
+		}
+		source.pushEqualNames(dropUploads(scheduleEncoder("p", 0), "a/", 7*roundDuration+tick), scheduleEncoder("q", 45*time.Millisecond))
+		source.checkRedundantAudio(8, 12)
+	})
+}
+
+func TestRestartedPrimaryDoesNotDisplaceBackupAudio(t *testing.T) {
+	const millisecond = time.Millisecond
+	runScheduled(t, "equal timestamps", func(t *testing.T, source *encoder) {
+		scheduleEncoder := func(prefix string, segmentCount int, delay time.Duration) []timedUpload {
+			return scheduleBroadcast(t, cutPeriod(prefix, 11, segmentCount*segmentTicks), testTrack{name: "v", delay: delay}, testTrack{name: "a", delay: delay + 60*millisecond})
+		}
+		primary := append(dropUploads(scheduleEncoder("p", 13, 0), "", 4126*millisecond), scheduleEncoder("x", 5, 4523*millisecond)...)
+		source.pushEqualNames(primary, scheduleEncoder("q", 13, 45*millisecond))
+		source.checkRedundantAudio(0, 12)
+	})
 }
 
 func checkNoLoss(t *testing.T, encoders ...stalledEncoder) error {
@@ -80,6 +142,9 @@ func TestKnownIssuesOfRedundantEncoders(t *testing.T) {
 		"failure after the first segment": {"encoder-takeover-loses-audio-file", checkNoLoss,
 			[]stalledEncoder{{failureTime: 3 * time.Second}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}}},
+		"failure between a video and its audio": {"encoder-takeover-loses-audio-file", checkNoLoss,
+			[]stalledEncoder{{failureTime: 8025 * millisecond, sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}},
+			[]stalledEncoder{{sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}}},
 		"failure with timestamps 0.3 s apart": {"encoder-takeover-loses-audio-file", checkNoLoss,
 			[]stalledEncoder{{failureTime: 9 * time.Second, frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}}},

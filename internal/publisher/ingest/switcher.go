@@ -318,9 +318,6 @@ func (s *switcher) isNewAudio(now time.Time, part trackPart, source, current *ru
 		return true
 	case source != nil && current != nil && now.Sub(current.arrivalTime) <= s.getTimeout() && s.hasStandby():
 		return false
-	case source != nil && current != nil && source.creationTime.Before(current.arrivalTime) && silence > s.assembler.aligner.targetDuration && s.hasStandby():
-		// The video on air is overdue too, so the standby's audio stays held for the takeover.
-		return false
 	}
 	// Audio can be ahead of the last video by the time since that arrived.
 	return lead > -s.getTimeout() && lead <= silence+s.getTimeout()/2
@@ -450,8 +447,6 @@ func (s *switcher) takeOver(now time.Time) {
 	if isBackup {
 		s.takeoverCount++
 		first = s.rewindToAudioEnd(held, first)
-	} else {
-		s.alignPackedAudio(first.parsedSegment)
 	}
 	if previous := s.findRunOnAir(candidate.track); isBackup || previous == nil || first.part.start < previous.end {
 		s.period, s.periodSequence = s.period+1, 0

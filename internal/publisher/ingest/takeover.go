@@ -170,6 +170,10 @@ func (s *switcher) removeStandbyAudio(now time.Time, segment *parsedSegment, sou
 	if current == nil || current == source || lead == nil || s.isLead(segment) || segment.part.isOpaque || now.Sub(lead.creationTime) > s.assembler.aligner.getMaxLateness() {
 		return false
 	}
+	// A first file that arrives a whole segment after the first video can be from a restarted encoder.
+	if segment.listing.sequence == 0 && now.Sub(lead.creationTime) > s.assembler.aligner.targetDuration {
+		return false
+	}
 	// Tracks pass a splice at different times, so their timestamps do not identify an encoder then.
 	hasSplice := segment.listing.hasSplice || s.passed[segment.track].spliceCount > 0 || s.passed[s.leadTrack].spliceCount > 0
 	if hasSplice || (segment.part.getEnd()-lead.end).Abs() > s.getTimeout() || !slices.ContainsFunc(s.held, func(video heldSegment) bool {
@@ -192,8 +196,14 @@ func (s *switcher) removeStandbyAudio(now time.Time, segment *parsedSegment, sou
 	return true
 }
 
-// alignPackedAudio gives early packed audio without timestamps the times of lead, its encoder's first video. It reports whether any has changed.
+// alignPackedAudio gives early packed audio without timestamps the times of lead, the stream's first video. It reports whether any has changed.
+// Tracks need not begin together, so it only shifts audio that is over getMaxLateness behind lead, from the file with the number of lead.
 func (s *switcher) alignPackedAudio(lead *parsedSegment) (isChanged bool) {
+	if !s.leadTime.IsZero() || slices.ContainsFunc(s.earlyAudio, func(audio heldSegment) bool {
+		return lead.part.start-audio.part.start <= s.assembler.aligner.getMaxLateness()
+	}) {
+		return false
+	}
 	offsets := make(map[*playlistClock]time.Duration)
 	for _, audio := range s.earlyAudio {
 		if lead.part.isOpaque || audio.part.isOpaque || classifyFile(audio.upload) != kindPackedAudio || !audio.clock.beginTime.After(s.leadTime) {
@@ -201,9 +211,10 @@ func (s *switcher) alignPackedAudio(lead *parsedSegment) (isChanged bool) {
 		}
 		offset, isKnown := offsets[audio.clock]
 		if !isKnown {
-			if offset = lead.part.start - audio.listing.start; audio.clock.beginsStream && lead.clock.beginsStream {
-				offset = lead.part.start - lead.listing.start
+			if audio.listing.sequence != lead.listing.sequence {
+				continue
 			}
+			offset = lead.part.start - audio.listing.start
 		}
 		aligned, err := parseSegment(audio.trackSegment, offset+audio.listing.start)
 		if err == nil && aligned.part.start != audio.part.start {

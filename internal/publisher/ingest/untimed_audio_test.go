@@ -3,6 +3,8 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +16,10 @@ import (
 
 // scheduleADTSBroadcast returns the tracks "v" and "a". A file of "a" is segmentTicks ADTS frames without a timestamp, of which the first has its label.
 func scheduleADTSBroadcast(t *testing.T, segments []testSegment, startDelay, videoDelay time.Duration) []timedUpload {
-	uploads := scheduleBroadcast(t, segments, testTrack{name: "a", delay: startDelay}, testTrack{name: "v", delay: startDelay + videoDelay})
+	return convertToADTS(scheduleBroadcast(t, segments, testTrack{name: "a", delay: startDelay}, testTrack{name: "v", delay: startDelay + videoDelay}))
+}
+
+func convertToADTS(uploads []timedUpload) []timedUpload {
 	for index, next := range uploads {
 		if payload := labelPattern.Find(next.body); bytes.HasPrefix(payload, []byte("<<a:")) {
 			var frames mpeg4audio.ADTSPackets
@@ -34,24 +39,36 @@ func TestAudioWithoutTimestampsBeginsWithTheFirstVideo(t *testing.T) {
 			runScheduled(t, fmt.Sprint(startTick, " ", videoDelay), func(t *testing.T, source *encoder) {
 				segments := cutPeriod("p", startTick, 6*segmentTicks)
 				source.pushUploads(scheduleADTSBroadcast(t, segments, 0, videoDelay))
-				source.checkPackedAudio(joinNames(segments))
+				source.checkPackedAudio(joinNames(segments), videoDelay > 0 && (startTick == 11 || startTick == 40))
 			})
 		}
 	}
 }
 
-func (e *encoder) checkPackedAudio(expectedLabels string) {
+func (e *encoder) checkPackedAudio(expectedLabels string, isKnownIssue bool) {
 	e.t.Helper()
-	e.checkLabels(expectedLabels, "v", "a")
+	e.checkLabels(expectedLabels, "v")
+	if isKnownIssue {
+		testutil.ExpectFailure(e.t, "audio-without-timestamps-is-misaligned", func() error { return e.comparePackedAudio(expectedLabels) })
+	} else {
+		testutil.RequireSuccess(e.t, e.comparePackedAudio(expectedLabels))
+	}
+}
+
+func (e *encoder) comparePackedAudio(expectedLabels string) error {
+	if labels := e.formatLabels("a"); labels != expectedLabels {
+		return fmt.Errorf("the audio is %q, expected %q", labels, expectedLabels)
+	}
 	for index, entry := range e.sink.listSubmissions() {
 		if entry.Segments[0] == nil || entry.Segments[1] == nil {
 			continue
 		}
 		videoStart := testutil.RequireValue(remux.ParseMPEGTS(entry.Segments[0], 0)).GetStart()
 		if audioStart := testutil.RequireValue(remux.ParsePackedAudio(entry.Segments[1], 0)).GetStart(); audioStart != videoStart {
-			e.t.Fatalf("the audio of entry %d starts at %v, expected %v", index, audioStart, videoStart)
+			return fmt.Errorf("the audio of entry %d starts at %v, expected %v", index, audioStart, videoStart)
 		}
 	}
+	return nil
 }
 
 func TestAudioWithoutTimestampsFollowsARestartedEncoder(t *testing.T) {
@@ -61,7 +78,7 @@ func TestAudioWithoutTimestampsFollowsARestartedEncoder(t *testing.T) {
 				runScheduled(t, fmt.Sprint(startTick, " ", videoDelay, " ", pause), func(t *testing.T, source *encoder) {
 					first, second := cutPeriod("p", 0, 6*segmentTicks), cutPeriod("q", startTick, 4*segmentTicks)
 					source.pushUploads(scheduleADTSBroadcast(t, first, 0, videoDelay), scheduleADTSBroadcast(t, second, 6*roundDuration+pause, videoDelay))
-					source.checkPackedAudio(joinNames(first) + " " + joinNames(second))
+					source.checkPackedAudio(joinNames(first)+" "+joinNames(second), videoDelay > 0 || pause == 2*tick)
 				})
 			}
 		}
@@ -75,8 +92,65 @@ func TestAudioWithoutTimestampsContinuesInARestartedPublisher(t *testing.T) {
 				segments := cutPeriod("p", 0, 10*segmentTicks)
 				source.pushUploads(scheduleADTSBroadcast(t, segments, 0, tick), []timedUpload{{offset: 6*roundDuration + restartDelay, path: action}})
 				savedCount := int((6*roundDuration + restartDelay - tick) / roundDuration)
-				source.checkPackedAudio(joinNames(segments[:savedCount]) + " " + joinNames(segments[savedCount:]))
+				source.checkPackedAudio(joinNames(segments[:savedCount])+" "+joinNames(segments[savedCount:]), false)
 			})
 		}
+	}
+}
+
+// checkAudioStart expects the saved audio file of segment to begin at its startTick.
+func (e *encoder) checkAudioStart(segment testSegment) {
+	for _, entry := range e.sink.listSubmissions() {
+		if len(entry.Segments) > 1 && string(labelPattern.Find(entry.Segments[1])) == "<<a:"+segment.name+">>" {
+			if start, expected := testutil.RequireValue(remux.ParsePackedAudio(entry.Segments[1], 0)).GetStart(), time.Duration(segment.startTick)*tick; start != expected {
+				e.t.Errorf("audio file %s starts at %v, expected %v", segment.name, start, expected)
+			}
+			return
+		}
+	}
+	e.t.Errorf("the audio %q lacks %s", e.formatLabels("a"), segment.name)
+}
+
+func TestAudioWithoutTimestampsKeepsItsStartIfVideoStartsLater(t *testing.T) {
+	runScheduled(t, "between keyframes", func(t *testing.T, source *encoder) {
+		audio, video, segments := testTrack{name: "a"}, testTrack{name: "v", delay: 13 * tick}, cutPeriod("p", 0, 8*segmentTicks)
+		source.pushUploads([]timedUpload{{0, "master.m3u8", formatMultivariant(audio, video)}},
+			convertToADTS(audio.scheduleUploads(t, segments)), video.scheduleUploads(t, cutPeriod("p", 13, 7*segmentTicks)))
+		source.checkAudioStart(segments[5])
+	})
+}
+
+func TestAudioWithoutTimestampsKeepsItsStartIfFirstVideoIsLost(t *testing.T) {
+	for _, firstSequence := range []int{0, 1} {
+		for _, lostCount := range []int{2, 5} {
+			runScheduled(t, fmt.Sprint(firstSequence, " ", lostCount), func(t *testing.T, source *encoder) {
+				segments := cutPeriod("p", 0, 12*segmentTicks)
+				uploads := scheduleBroadcast(t, segments, testTrack{name: "a", firstSequence: firstSequence}, testTrack{name: "v", firstSequence: firstSequence, delay: tick})
+				source.pushUploads(slices.DeleteFunc(convertToADTS(uploads), func(next timedUpload) bool { return next.path[0] == 'v' && int(next.offset/roundDuration) <= lostCount }))
+				source.checkAudioStart(segments[8])
+			})
+		}
+	}
+}
+
+func TestRestartWithEqualBytesKeepsSecondAudioFileWithoutTimestamps(t *testing.T) {
+	runScheduled(t, "clean stop", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 7*segmentTicks)
+		first := scheduleBroadcast(t, segments[:3], testTrack{name: "a", isEnded: true}, testTrack{name: "v", delay: tick / 2, isEnded: true})
+		source.pushUploads(convertToADTS(first), scheduleADTSBroadcast(t, segments, 3*roundDuration+tick, tick/2))
+		if labels, expectedSuffix := source.formatLabels("a"), " p1 p2 p3 p4 p5 p6"; !strings.HasSuffix(labels, expectedSuffix) {
+			t.Errorf("the audio is %q, expected the suffix %q", labels, expectedSuffix)
+		}
+		source.checkPackedAudio(joinNames(segments[:3])+" "+joinNames(segments), true)
+	})
+}
+
+func TestAudioWithoutTimestampsFollowsASplice(t *testing.T) {
+	for _, jumpTicks := range []int{0, 800} {
+		runScheduled(t, jumpTicks, func(t *testing.T, source *encoder) {
+			segments := splicePeriods(cutPeriod("p", 0, 4*segmentTicks), cutPeriod("q", 4*segmentTicks+jumpTicks, 4*segmentTicks))
+			source.pushUploads(scheduleADTSBroadcast(t, segments, 0, tick))
+			source.checkPackedAudio(joinNames(segments), jumpTicks > 0)
+		})
 	}
 }
