@@ -13,3 +13,6 @@ The picture then continued without a freeze, on an edge with fMP4 and MPEG-TS, a
 **Cost.** Such a seek omits the first 0.08 s of the segment.
 
 **Tests.** "a replay's seek to unbuffered time 0 continues at …" in `web/test/replay.test.js`.
+
+**Cost.** A model that tested the fix independently found that a seek to an expired time just after a change of language freezes for 3 s or jumps to live: on 27 of 33 pages, and on 1 of 25 before (`replay_fails_at_expired_seek_with_language_change`).
+It is not traced. The fix stays, because the old freeze, and the old jump at an expired time, needed no change of language.
