@@ -3,6 +3,7 @@ package feedtest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -38,12 +39,19 @@ type Network struct {
 	listeners map[string]*listener
 	links     map[[2]string]Link
 	dialCount int
+	// isClosed keeps a dial that outlasts the test from adding to pumps during its Wait.
+	isClosed bool
 }
 
 // NewNetwork returns a Network that is closed at the end of the test.
 func NewNetwork(t testing.TB) *Network {
 	network := &Network{t: t, listeners: make(map[string]*listener), links: make(map[[2]string]Link)}
-	t.Cleanup(network.pumps.Wait)
+	t.Cleanup(func() {
+		network.mutex.Lock()
+		network.isClosed = true
+		network.mutex.Unlock()
+		network.pumps.Wait()
+	})
 	return network
 }
 
@@ -105,6 +113,11 @@ func (n *Network) connectHosts(ctx context.Context, clientHost, serverHost strin
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		return n.links[[2]string{clientHost, serverHost}]
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return nil, errors.Join(net.ErrClosed, serverInside.Close())
 	}
 	n.startPump(clientInside, serverInside, getLink)
 	n.startPump(serverInside, clientInside, getLink)
