@@ -6,49 +6,7 @@ starts at 24 s. Expected: the replay has the primary's video and audio up to tha
 """
 import sys
 sys.dont_write_bytecode = True
-import concurrent.futures
-from ingest_harness import *
+from ingest_harness import IS_CONTROL, run_case
+from returning_backlog import check_backlog_audio
 
-PRIMARY_GROUP_ID, KEY = 4321, bytes(16)
-PARTITION_TIME, STANDBY_START_TIME, RECOVERY_TIME, END_TIME = 7, 24, 32, 40
-
-
-def schedule_encoder(name: str, start_time: int) -> tuple[list[Segment], list[tuple]]:
-    encode_source(f"{name}-video.mp4", END_TIME - start_time, "-an", "-b:v", f"{80 + start_time}k")
-    encode_source(f"{name}-audio.mp4", END_TIME - start_time, "-vn")
-    video, audio = segment_source(f"{name}-video.mp4", f"{name}/video"), segment_source(f"{name}-audio.mp4", f"{name}/audio", segment_duration=1.6)
-    if not IS_CONTROL:
-        video, audio = encrypt_segments(video, KEY), encrypt_segments(audio, KEY)
-    uploads = [(start_time, "master.m3u8", format_multivariant("video/index.m3u8", audio_paths=["audio/index.m3u8"]))]
-    return video, uploads + schedule_track("audio", audio, start_time - 0.1, is_ended=False) + schedule_track("video", video, start_time, is_ended=False)
-
-
-def check_case() -> list[str]:
-    (video, primary_uploads), (_, standby_uploads) = schedule_encoder("primary", 0), schedule_encoder("standby", STANDBY_START_TIME)
-    os.setgid(PRIMARY_GROUP_ID)
-    primary = Publisher()
-    os.setgid(0)
-    standby = Publisher(port=INGEST_PORT + 1, spool="standby-spool")
-    start_time = time.monotonic()
-    with concurrent.futures.ThreadPoolExecutor(2) as pool:
-        pushes = pool.map(lambda publisher, uploads: push_uploads(publisher, "final", uploads), (primary, standby), (primary_uploads, standby_uploads))
-        sleep_until(start_time + PARTITION_TIME)
-        rules = f"table ip partition {{\n chain output {{\n type filter hook output priority 0\n meta skgid {PRIMARY_GROUP_ID} tcp dport 26101-26103 drop\n}}\n}}\n"
-        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-        sleep_until(start_time + RECOVERY_TIME)
-        subprocess.run(["nft", "delete", "table", "ip", "partition"], check=True)
-        if sum(pushes):
-            raise SetupError("an upload was refused")
-    replay, audio_replay = download_replay("final"), download_replay("final", "TYPE=AUDIO")
-    print(f"video: {format_timeline(replay)}\naudio: {format_timeline(audio_replay)}")
-    if not any(segment.is_discontinuity for segment in replay):
-        raise SetupError("the standby has not taken over")
-    saved = {segment.body for segment in replay}
-    missing = [index for index in range(STANDBY_START_TIME // 2 - 1) if video[index].body not in saved]
-    if missing:
-        raise SetupError(f"the primary's video segments {missing} are not saved")
-    gap_count = sum(segment.is_gap for segment in audio_replay[:len(video) // 2])
-    return [f"the primary's audio has {gap_count} gaps"] * bool(gap_count)
-
-
-run_case(check_case)
+run_case(lambda: check_backlog_audio(partition_time=7, audio_duration=1.6, is_encrypted=not IS_CONTROL))
