@@ -179,6 +179,12 @@ type Rendition struct {
 	Keys string `json:"keys,omitempty"`
 	// InitKeys holds those of the initialization section, if it is encrypted with AES-128.
 	InitKeys string `json:"init_keys,omitempty"`
+	// FirstTimestamp is the decode time of the segment's first sample, in TimeScale units per second.
+	// TimeScale is 0 if the timestamp is not known, as under AES-128.
+	FirstTimestamp int64  `json:"first_timestamp,omitempty"`
+	TimeScale      uint32 `json:"time_scale,omitempty"`
+	// IsFiller means that the publisher has generated the whole segment in place of missing media.
+	IsFiller bool `json:"filler,omitempty"`
 	// Late marks a segment saved after its Entry. Live playlists keep it as a gap.
 	Late bool `json:"late,omitempty"`
 }

@@ -53,8 +53,9 @@ type File struct {
 	// StartOffset is the time from the start of the Entry to that of the file. It can be negative.
 	StartOffset time.Duration `json:"start_offset,omitempty"`
 	Duration    time.Duration `json:"duration"`
-	// Keys is as in Rendition.
-	Keys string `json:"keys,omitempty"`
+	// Keys and IsFiller are as in Rendition.
+	Keys     string `json:"keys,omitempty"`
+	IsFiller bool   `json:"filler,omitempty"`
 }
 
 // CountFiles returns the number of elements of ListFiles.

@@ -19,6 +19,14 @@ type Submission struct {
 	Duration       time.Duration
 	TargetDuration time.Duration
 	Container      media.Container
+	// Session identifies the encoder process among those of the channel on this publisher. Each session's submissions are in order.
+	Session uint64
+	// ContinuedSession, unless 0, is the earlier session whose clock and encoding this one continues.
+	ContinuedSession uint64
+	// AudioLag is how long before the last frame the separate audio ends.
+	AudioLag time.Duration
+	// HasSharedTimestamps means that all encoders of the channel give one frame the same timestamp.
+	HasSharedTimestamps bool
 	// Discontinuity marks a timestamp or encoding change since the previous submission.
 	Discontinuity bool
 	// ResumesSource says that the encoder is that of the previous process, and may be retrying what that one has missed.

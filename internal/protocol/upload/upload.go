@@ -60,6 +60,8 @@ type Entry struct {
 	Omissions []string `json:"omissions,omitempty"`
 	// Known is the latest end of the channel that the origin has ever reported. An origin that is behind it has lost entries.
 	Known ChannelStatus `json:"known,omitzero"`
+	// Candidate replaces Sequence for an encoder's segments, which the origin selects and numbers.
+	Candidate Candidate `json:"candidate,omitzero"`
 	// Source is optional. The origin reports the newest in the channel's Lease.
 	Source Source `json:"source,omitzero"`
 	// Reservation is optional. Sequence follows its gaps.
