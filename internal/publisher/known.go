@@ -167,8 +167,12 @@ func (p *Publisher) IsStreamOpen(channel string) bool {
 	return known.LastSequence > known.StreamEndSequence
 }
 
-// GetLastSubmission returns the highest index that the spool knows to have been used for channel, and the newest Submission.SourceState.
-func (p *Publisher) GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage) {
+// GetLastSubmission returns the highest index that the spool knows to have been used for a session of channel, and its newest Submission.SourceState.
+// The spool attributes all submissions to session 0.
+func (p *Publisher) GetLastSubmission(channel string, session uint64) (index uint64, sourceState json.RawMessage) {
+	if session != 0 {
+		return 0, nil
+	}
 	queue, err := p.acquireChannel(channel)
 	if err != nil {
 		return 0, nil

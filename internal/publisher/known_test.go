@@ -26,7 +26,7 @@ func TestSourceStateOutlastsItsRecord(t *testing.T) {
 			submission.SourceState = []byte("7")
 			expected := testutil.RequireValue(a.Submit(origin.Context(), submission))
 			time.Sleep(segmentDuration)
-			if index, state := a.restartAfter(0).GetLastSubmission(submission.Channel); index != expected || string(state) != "7" {
+			if index, state := a.restartAfter(0).GetLastSubmission(submission.Channel, 0); index != expected || string(state) != "7" {
 				t.Errorf("got the index %d and the state %q, expected %d and 7", index, state, expected)
 			}
 		})

@@ -34,7 +34,7 @@ func (a *assembler) attachCheckpoint() {
 
 // reconcileState adds to a loaded state what has been submitted since its write, and removes the entries whose indexes the Sink will use again.
 func (c *channel) reconcileState(state *channelState) {
-	lastIndex, data := c.options.Sink.GetLastSubmission(c.name)
+	lastIndex, data := c.options.Sink.GetLastSubmission(c.name, 0)
 	c.catalog.stateRevision = state.Revision
 	state.OpenEntries = slices.DeleteFunc(state.OpenEntries, func(entry savedEntry) bool { return entry.Index > lastIndex })
 	var last checkpoint

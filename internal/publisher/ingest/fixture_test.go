@@ -60,7 +60,7 @@ func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publis
 	return nil
 }
 
-func (s *recordingSink) GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage) {
+func (s *recordingSink) GetLastSubmission(channel string, _ uint64) (index uint64, sourceState json.RawMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for position, submission := range s.submissions {

@@ -52,7 +52,7 @@ var emptySegments = regexp.MustCompile(`/(\.?/)+`)
 type Sink interface {
 	Submit(ctx context.Context, submission *publisher.Submission) (index uint64, err error)
 	SubmitLate(ctx context.Context, index uint64, submission *publisher.Submission) error
-	GetLastSubmission(channel string) (index uint64, sourceState json.RawMessage)
+	GetLastSubmission(channel string, session uint64) (index uint64, sourceState json.RawMessage)
 }
 
 // Options configures Serve.
