@@ -78,7 +78,7 @@ func TestLongCueIsRepeatedAfterAChangeOfRendition(t *testing.T) {
 	next.Bitrate *= 2
 	addSubtitles(p, newSegment(1), cueHeader+longCue)
 	// A repeat would show twice in hls.js, which the gateway cannot tell from Shaka Player.
-	testutil.ExpectFailure(t, "shaka-ends-cue-after-rendition-change", func() error {
+	testutil.ExpectFailure(t, "shaka-ends-cue-after-rendition-change", `expected a file with`, func() error {
 		if actual := addSubtitles(p, next, cueHeader); !strings.Contains(actual, longCue) {
 			return fmt.Errorf("got %q, expected a file with %q", actual, longCue)
 		}

@@ -42,7 +42,7 @@ func TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer(t *testing.T) {
 		if len(result.ViolationExamples) == 0 {
 			t.Skip("the intermittent bug did not show")
 		}
-		testutil.ExpectFailure(t, "narrowed-uplink-stalls-hls-viewers", func() error { return fmt.Errorf("the violations are %v", result.ViolationExamples) })
+		testutil.ExpectFailure(t, "narrowed-uplink-stalls-hls-viewers", `silent_stall|live_lag|failover`, func() error { return fmt.Errorf("the violations are %v", result.ViolationExamples) })
 	})
 	log := testutil.RequireValue(os.ReadFile(w.getPath("output/logs/city-edge-1.log")))
 	// The estimate grows between these cuts, so they are its lowest values.

@@ -16,7 +16,7 @@ func TestStartingNodeSurvivesSIGHUP(t *testing.T) {
 	signal.Notify(signals, syscall.SIGHUP)
 	defer signal.Stop(signals)
 	w := newWorkspace(t)
-	testutil.ExpectFailure(t, "sighup-kills-starting-node", func() error {
+	testutil.ExpectFailure(t, "sighup-kills-starting-node", `SIGHUP ended a node`, func() error {
 		for range 50 {
 			command := w.newCommand("edge", "--name", "edge-1")
 			testutil.RequireSuccess(t, command.Start())

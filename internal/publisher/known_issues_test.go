@@ -28,7 +28,7 @@ func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
 		go a.submitLabels(listSegmentLabels("a", 0, 10)...)
 		time.Sleep(800 * time.Millisecond)
 		b.submitLabels(listSegmentLabels("b", 3, 20)...)
-		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(20) })
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return origin.checkSegmentCounts(20) })
 	})
 }
 
@@ -38,7 +38,7 @@ func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
 		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, getStallDelay)
 		time.Sleep(standbyIndex*segmentDuration + getStallDelay(standbyIndex) + 800*time.Millisecond)
 		b.submitLabels(listSegmentLabels("b", standbyIndex, 20)...)
-		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(20) })
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return origin.checkSegmentCounts(20) })
 	})
 }
 
@@ -52,7 +52,7 @@ func TestRestartAfterASpoolDiskRefusedEveryWrite(t *testing.T) {
 		a.stop()
 		testutil.RequireSuccess(origin, os.Rename(directory+".offline", directory))
 		a.restartAfter(0).submitLabels("a3")
-		testutil.ExpectFailure(origin, "unwritable-spool-leaves-no-gaps", func() error {
+		testutil.ExpectFailure(origin, "unwritable-spool-leaves-no-gaps", `got "a0 a3"`, func() error {
 			if actual := strings.Join(origin.listLabels(), " "); actual != "a0 gap gap a3" {
 				return fmt.Errorf("expected 2 gaps between a0 and a3, got %q", actual)
 			}
@@ -65,14 +65,14 @@ func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels(listSegmentLabels("a", 0, 10)...)
 		b.submitBurst(listSegmentLabels("b", 0, 10)...)
-		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return origin.checkSegmentCounts(10) })
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return origin.checkSegmentCounts(10) })
 	})
 }
 
 func TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip(t *testing.T) {
 	schedules := [2]publisherSchedule{{pattern: "ooooo--ooo"}, {"oooooooooo", 300 * time.Millisecond, time.Second, 40 * time.Second}}
 	replay := simulatePublishers(t, schedules)
-	testutil.ExpectFailure(t, "disconnected-publisher-cannot-fill-gaps", func() error { return checkReplay(replay, schedules) })
+	testutil.ExpectFailure(t, "disconnected-publisher-cannot-fill-gaps", `segment 5 is lost`, func() error { return checkReplay(replay, schedules) })
 }
 
 // Some stock players freeze at a gap, but pass a discontinuity.
@@ -82,7 +82,7 @@ func TestReplacementOfADeadPublisherLeavesNoGaps(t *testing.T) {
 		a.stop()
 		time.Sleep(5 * segmentDuration)
 		b.submitLabels(listSegmentLabels("b", 7, 10)...)
-		testutil.ExpectFailure(origin, "dead-publisher-leaves-reserved-gaps", func() error {
+		testutil.ExpectFailure(origin, "dead-publisher-leaves-reserved-gaps", `got "a0 a1 gap`, func() error {
 			if actual, expected := strings.Join(origin.listLabels(), " "), "a0 a1 b7 b8 b9"; actual != expected {
 				return fmt.Errorf("expected %q, got %q", expected, actual)
 			}
@@ -106,6 +106,6 @@ func TestBacklogWithMoreSegmentsThanReservedGaps(t *testing.T) {
 		a.setLinkCut(false)
 		time.Sleep(20 * time.Second)
 		err := checkReplay(origin.listReplay(), [2]publisherSchedule{{pattern: "oooooooo"}})
-		testutil.ExpectFailure(origin, "disconnected-publisher-cannot-fill-gaps", func() error { return err })
+		testutil.ExpectFailure(origin, "disconnected-publisher-cannot-fill-gaps", `segment 5 is lost`, func() error { return err })
 	})
 }

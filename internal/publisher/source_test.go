@@ -32,7 +32,7 @@ func (p *simulatedPublisher) submitWithSplice(labels []string, spliceIndex int, 
 
 func (o *simulatedOrigin) expectMisjudgedDelay(count int) {
 	o.Helper()
-	testutil.ExpectFailure(o, "takeover-misjudges-encoder-delay", func() error { return o.checkWholeStream(count) })
+	testutil.ExpectFailure(o, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return o.checkWholeStream(count) })
 }
 
 // runWithDelayedEncoder checks a takeover after primaryCount segments, with getDelay for the encoder of each publisher in turn.
@@ -87,7 +87,7 @@ func TestStandbyWhoseEncoderCatchesUpSlowly(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			b.submitWithDelays(append(listSegmentLabels("b", 0, 3), listSegmentLabels("b", 3+droppedCount, 22)...), -1, getDelay)
 			if err := origin.checkSegmentCounts(22); droppedCount == 0 {
-				testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", func() error { return err })
+				testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return err })
 			}
 			testutil.RequireSuccess(origin, origin.checkNoLoss(22))
 		})
@@ -130,5 +130,5 @@ func TestTakeoverByAStandbyWithInputDropouts(t *testing.T) {
 	}
 	testutil.RequireSuccess(t, checkTakeover(3))
 	// Without a discontinuity, the dropouts count as lag.
-	testutil.ExpectFailure(t, "takeover-misjudges-encoder-delay", func() error { return checkTakeover(-1) })
+	testutil.ExpectFailure(t, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return checkTakeover(-1) })
 }

@@ -61,7 +61,7 @@ func TestRestartedStandbyReservesGapsInPlaceOfItsEnd(t *testing.T) {
 	}
 	testutil.RequireSuccess(t, checkRestart(20))
 	err := checkRestart(40)
-	testutil.ExpectFailure(t, "standby-ends-stream-in-long-outage", func() error { return err })
+	testutil.ExpectFailure(t, "standby-ends-stream-in-long-outage", `expected no end`, func() error { return err })
 }
 
 func TestStandbyEndsTheStreamOfAFailedPrimary(t *testing.T) {
@@ -145,7 +145,7 @@ func TestEndOfAStreamWhoseSuccessorStartsWithoutThePrimary(t *testing.T) {
 				return err
 			}
 			testutil.RequireSuccess(t, checkEnd(time.Minute))
-			testutil.ExpectFailure(t, "standby-discards-end-of-stream", func() error { return checkEnd(20 * time.Second) })
+			testutil.ExpectFailure(t, "standby-discards-end-of-stream", `a3 gap`, func() error { return checkEnd(20 * time.Second) })
 		})
 	}
 }
@@ -160,7 +160,7 @@ func expectPrematureEnd(t *testing.T, bugName string, count int, schedule func(a
 		return err
 	}
 	testutil.RequireSuccess(t, checkStream())
-	testutil.ExpectFailure(t, bugName, func() error { return checkStream("end") })
+	testutil.ExpectFailure(t, bugName, `expected no end`, func() error { return checkStream("end") })
 }
 
 func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {

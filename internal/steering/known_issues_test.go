@@ -21,7 +21,7 @@ func TestEdgeCannotReportTheLoadOfAnother(t *testing.T) {
 	response, err := deployment.NewEnvironment("edge-2").HTTPClient.Post("https://"+target.GetNode().Address+loadreport.Path, "application/json", strings.NewReader(report))
 	testutil.RequireSuccess(t, err)
 	defer response.Body.Close()
-	testutil.ExpectFailure(t, "edge-reports-for-another", func() error {
+	testutil.ExpectFailure(t, "edge-reports-for-another", `accepted a report`, func() error {
 		if response.StatusCode == http.StatusOK {
 			return errors.New("steering accepted a report for edge-1 with the certificate of edge-2")
 		}

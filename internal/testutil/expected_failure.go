@@ -1,14 +1,20 @@
 package testutil
 
-import "testing"
+import (
+	"regexp"
+	"testing"
+)
 
-// ExpectFailure marks the test of an open bug. reproduce returns an error that describes the wrong behavior, or nil if
-// the behavior is right. The test fails after nil, so that the fix also removes the mark and the README's known issue.
-func ExpectFailure(t testing.TB, bugName string, reproduce func() error) {
+// ExpectFailure runs the reproduction of an open bug, which the known issues list as bugName.
+// It fails the test unless reproduce returns an error that matches the regular expression symptom.
+func ExpectFailure(t testing.TB, bugName, symptom string, reproduce func() error) {
 	t.Helper()
-	if err := reproduce(); err != nil {
+	switch err := reproduce(); {
+	case err == nil:
+		t.Errorf("the bug %s did not show; if it is fixed, make its test an ordinary one, and remove the known issue in README.md", bugName)
+	case !regexp.MustCompile(symptom).MatchString(err.Error()):
+		t.Errorf("the test of the bug %s failed without its symptom %q: %v", bugName, symptom, err)
+	default:
 		t.Logf("expected failure %s: %v", bugName, err)
-	} else {
-		t.Errorf("the bug %s did not show; if it is fixed, remove ExpectFailure and the known issue in README.md", bugName)
 	}
 }

@@ -12,7 +12,7 @@ func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)
 	s.runWithoutTimeline(20*second, false)
-	testutil.ExpectFailure(t, "frozen-viewer-does-not-jump", func() error {
+	testutil.ExpectFailure(t, "frozen-viewer-does-not-jump", `over the lag limit`, func() error {
 		if excess := s.getLongestLagExcess(0, 0); excess > second {
 			return fmt.Errorf("the viewer was over the lag limit for %s of a 20s outage", excess)
 		}
@@ -23,7 +23,7 @@ func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
 func TestLossyViewerStaysOnAHealthyEdge(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	testutil.ExpectFailure(t, "lossy-viewer-leaves-healthy-edge", func() error {
+	testutil.ExpectFailure(t, "lossy-viewer-leaves-healthy-edge", `changed its edge`, func() error {
 		for seed := uint64(2); seed < 300; seed++ {
 			s, class := newSimulation(t, seed), createLossyLinkClass(0.08)
 			class.MeanBurstDuration = second
@@ -60,7 +60,7 @@ func TestNewViewerOfPartsPlaysThroughALateSave(t *testing.T) {
 	if stall := measureStall(false); stall > 0 {
 		t.Fatalf("viewers of whole segments stalled for %s, expected 0", stall)
 	}
-	testutil.ExpectFailure(t, "new-viewer-of-parts-freezes", func() error {
+	testutil.ExpectFailure(t, "new-viewer-of-parts-freezes", `stalled \d+ viewers of parts`, func() error {
 		if stall := measureStall(true); stall > 0 {
 			return fmt.Errorf("a save that is 1.9s late stalled 20 viewers of parts for %s in total", stall)
 		}
@@ -80,7 +80,7 @@ func TestFailoverOnALongPathStaysWithinLagLimit(t *testing.T) {
 		attachTime := s.getLastEvent(EventAttached).Time
 		return s.getLongestLagExcess(attachTime, attachTime)
 	}
-	testutil.ExpectFailure(t, "lag-after-failover-on-long-path", func() error {
+	testutil.ExpectFailure(t, "lag-after-failover-on-long-path", `over the lag limit`, func() error {
 		const maxExcess = 500 * millisecond
 		for seed := range uint64(200) {
 			if excess := measureExcess(seed, true); excess > maxExcess && measureExcess(seed, false) <= maxExcess {

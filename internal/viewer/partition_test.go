@@ -140,7 +140,7 @@ func TestViewerPlaysNothingOldIfEncoderGetsAheadWhileEdgeIsSilent(t *testing.T) 
 func TestViewerPlaysNothingOldIfEncoderGetsFarAheadWhileEdgeIsSilent(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	testutil.ExpectFailure(t, "lag-after-large-advance", func() error { return checkPartitions(t, newAdvanceSchedule(8*second, 16*second)) })
+	testutil.ExpectFailure(t, "lag-after-large-advance", `lag was over the limit`, func() error { return checkPartitions(t, newAdvanceSchedule(8*second, 16*second)) })
 }
 
 // newAdvanceSchedule lets the encoder get ahead at once, while the edge is silent.

@@ -94,7 +94,7 @@ func TestTokenIsRequestedBeforeItsExpiryIfSteeringClockIsBehind(t *testing.T) {
 	if countRequests(0) == 0 {
 		t.Fatal("no EventTokenNeeded with a clockOffset of 0")
 	}
-	testutil.ExpectFailure(t, "steering-clock-delays-token-renewal", func() error {
+	testutil.ExpectFailure(t, "steering-clock-delays-token-renewal", `no EventTokenNeeded`, func() error {
 		if countRequests(-time.Minute) == 0 {
 			return errors.New("no EventTokenNeeded within the token's lifetime of 20 s, with a clockOffset of -1m")
 		}

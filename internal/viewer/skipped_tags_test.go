@@ -126,5 +126,5 @@ func TestAllTagsOfALongSkipAreDelivered(t *testing.T) {
 	s.suspendFor((MaxSkippedTagCount + 10) * segmentDuration)
 	s.runFor(12 * second)
 	s.expectCounts(map[EventKind]int{EventSkip: 1})
-	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", s.checkSkippedTags)
+	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", `got the skipped tags`, s.checkSkippedTags)
 }

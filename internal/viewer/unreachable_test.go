@@ -34,7 +34,7 @@ func TestFailoverPastASecondDeadEdgeReportsNoUnreachable(t *testing.T) {
 	s.edges[0].isDead, s.edges[1].isDead = true, true
 	s.runFor(10 * second)
 	s.expectCounts(map[EventKind]int{EventAttached: 2})
-	testutil.ExpectFailure(t, "unreachable-in-failover-on-long-path", func() error {
+	testutil.ExpectFailure(t, "unreachable-in-failover-on-long-path", `no edge answers`, func() error {
 		if events := s.listEvents(EventUnreachable); len(events) > 0 {
 			return fmt.Errorf("got%s\nexpected no EventUnreachable, because edge 3 works", formatEvents(events))
 		}

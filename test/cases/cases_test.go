@@ -75,7 +75,7 @@ func TestKnownIssues(t *testing.T) {
 	for name, path := range listScripts(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testutil.ExpectFailure(t, name, func() error {
+			testutil.ExpectFailure(t, name, `.`, func() error {
 				for range maxAttemptCount {
 					exitCode, output := runScript(t, path, environment)
 					if exitCode == exitBugShown {

@@ -20,7 +20,7 @@ func TestFFmpegPlaysThroughTheDeathOfItsEdge(t *testing.T) {
 	d.waitForLiveWindow()
 	player, edgeIndex := d.startFFmpegPlayer()
 	d.startFault(scenario.ActionKill, edgeIndex)
-	testutil.ExpectFailure(t, "stock-player-stops-without-its-edge", func() error { return player.checkFreezes(resumeLimit) })
+	testutil.ExpectFailure(t, "stock-player-stops-without-its-edge", `has shown no frame`, func() error { return player.checkFreezes(resumeLimit) })
 }
 
 func TestVLCAndGStreamerPlayThroughAnEncoderRestartInFMP4(t *testing.T) {
@@ -36,7 +36,7 @@ func TestVLCAndGStreamerPlayThroughAnEncoderRestartInFMP4(t *testing.T) {
 	gstreamerResult := make(chan error, 1)
 	go func() { gstreamerResult <- gstreamer.checkFreezes(2*time.Second + resumeLimit) }()
 	testutil.RequireSuccess(t, vlc.checkFreezes(2*time.Second+resumeLimit))
-	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", func() error { return <-gstreamerResult })
+	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", `has shown no frame`, func() error { return <-gstreamerResult })
 }
 
 func TestStockPlayerJoinsDespiteAPausedSteeringNode(t *testing.T) {
@@ -44,7 +44,7 @@ func TestStockPlayerJoinsDespiteAPausedSteeringNode(t *testing.T) {
 	d := startDeployment(t, media.ContainerMPEGTS, 1, units.Gbps, 100)
 	d.StartFault(&cluster.ActiveFault{Fault: scenario.Fault{Action: scenario.ActionPause}, Nodes: d.LocalNodes[len(d.LocalNodes)-len(d.Config.Regions[0].Steering):]})
 	player := d.startPlayer(findStockPlayer("ffmpeg"), d.JoinURL, nil)
-	testutil.ExpectFailure(t, "paused-steering-hangs-join", func() error { return player.checkFreezes(resumeLimit) })
+	testutil.ExpectFailure(t, "paused-steering-hangs-join", `has shown no frame`, func() error { return player.checkFreezes(resumeLimit) })
 }
 
 func findStockPlayer(name string) stockPlayer {

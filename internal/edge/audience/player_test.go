@@ -207,7 +207,7 @@ func TestSlowFirstSegmentIsNoStall(t *testing.T) {
 func TestDepartedPlayerLeavesTheAudienceAtOnce(t *testing.T) {
 	s := startPlayer("")
 	s.Tick(segmentDuration)
-	testutil.ExpectFailure(t, "departed-players-count-as-audience", func() error {
+	testutil.ExpectFailure(t, "departed-players-count-as-audience", `the audience is 1 `, func() error {
 		if sum := sumCumulative(&s.collector, segmentDuration); sum.ViewerCount > 0 {
 			return fmt.Errorf("the audience is %d after the only player has left", sum.ViewerCount)
 		}
@@ -221,7 +221,7 @@ func TestPlayerThatVanishesDuringADownloadIsNotFrozen(t *testing.T) {
 	for s.now = time.Second; s.now < 10*time.Second; s.now += time.Second {
 		s.Tick(s.now)
 	}
-	testutil.ExpectFailure(t, "vanished-players-count-as-frozen", func() error {
+	testutil.ExpectFailure(t, "vanished-players-count-as-frozen", `got 1 frozen viewers`, func() error {
 		if sum := sumCumulative(&s.collector, s.now); sum.FrozenCount > 0 || sum.StallCount > 0 {
 			return fmt.Errorf("got %d frozen viewers and %d stalls, expected none", sum.FrozenCount, sum.StallCount)
 		}

@@ -49,7 +49,7 @@ func checkBufferedReplay(t *testing.T, hasEnded bool) (err error) {
 
 func TestViewerOfAnEndedReplayIsNotMovedWhileItsBufferIsFull(t *testing.T) {
 	testutil.RequireSuccess(t, checkBufferedReplay(t, false))
-	testutil.ExpectFailure(t, "ended-replay-leaves-healthy-edge", func() error { return checkBufferedReplay(t, true) })
+	testutil.ExpectFailure(t, "ended-replay-leaves-healthy-edge", `expected the healthy pathway`, func() error { return checkBufferedReplay(t, true) })
 }
 
 func TestReplayKeepsTheNextStreamWhenItReturnsToItsFirstEdge(t *testing.T) {
@@ -68,6 +68,6 @@ func TestReplayKeepsTheNextStreamWhenItReturnsToItsFirstEdge(t *testing.T) {
 			return nil
 		}
 		testutil.RequireSuccess(t, checkPlaylist(backup.getText(ticket, trackID+playlistName)))
-		testutil.ExpectFailure(t, "returning-replay-gets-old-end", func() error { return checkPlaylist(primary.getText(ticket, trackID+playlistName)) })
+		testutil.ExpectFailure(t, "returning-replay-gets-old-end", `has 3 segments`, func() error { return checkPlaylist(primary.getText(ticket, trackID+playlistName)) })
 	})
 }

@@ -48,7 +48,7 @@ func TestPlayerThatJoinsABusyEdgeStaysWithinTheLagLimit(t *testing.T) {
 		t.Errorf("the lag on an idle edge is %s, expected at most %s", lag, maxLag)
 	}
 	lag := measurePeakJoinLag(t, 1.25e6)
-	testutil.ExpectFailure(t, "hls-join-on-busy-edge-exceeds-lag-limit", func() error {
+	testutil.ExpectFailure(t, "hls-join-on-busy-edge-exceeds-lag-limit", `the lag is [67]\.`, func() error {
 		if lag > maxLag {
 			return fmt.Errorf("the lag is %s, expected at most %s", lag, maxLag)
 		}

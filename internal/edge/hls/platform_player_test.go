@@ -82,5 +82,5 @@ func TestPlayerLeavesAnEdgeThatFailsDuringADownload(t *testing.T) {
 	if err := checkFailoverDuringDownload(t, false); err != nil {
 		t.Fatal(err)
 	}
-	testutil.ExpectFailure(t, "built-in-player-waits-for-silent-edge", func() error { return checkFailoverDuringDownload(t, true) })
+	testutil.ExpectFailure(t, "built-in-player-waits-for-silent-edge", `got no segment for`, func() error { return checkFailoverDuringDownload(t, true) })
 }

@@ -131,7 +131,7 @@ func TestViewersOfADeadEdgeCountAsFrozenUntilTheyResume(t *testing.T) {
 		s.runPoll()
 		s.stopEdges(deadEdges...)
 		s.runPolls(10)
-		testutil.ExpectFailure(t, "viewers-without-room-are-not-frozen", func() error {
+		testutil.ExpectFailure(t, "viewers-without-room-are-not-frozen", `^0 viewers count as frozen`, func() error {
 			if actual, expected := int(s.runPoll().getLatest().Frozen), len(deadEdges)*s.viewerCount; actual < expected {
 				return fmt.Errorf("%d viewers count as frozen, expected the %d that have not resumed", actual, expected)
 			}

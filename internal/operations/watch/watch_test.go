@@ -230,7 +230,7 @@ func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 	if actual := recordRestart(t, video, track); actual != initSection+expected {
 		t.Errorf("got the fMP4 subtitles %q, expected %q", actual, initSection+expected)
 	}
-	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", func() error { return checkTimes([]byte("ciphertext")) })
+	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", `01:00\.500 -->`, func() error { return checkTimes([]byte("ciphertext")) })
 }
 
 func TestTagsOfAPartlyDeliveredSegmentArePrintedOnce(t *testing.T) {

@@ -152,7 +152,7 @@ func TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns(t *testing.T) {
 	b.crashProcess()
 	a.startProcess()
 	s.runFor(time.Minute)
-	testutil.ExpectFailure(t, "origin-waits-for-operator", func() error {
+	testutil.ExpectFailure(t, "origin-waits-for-operator", `have no leader`, func() error {
 		if s.findLeader() == nil {
 			return errors.New("two running replicas have no leader after a minute")
 		}

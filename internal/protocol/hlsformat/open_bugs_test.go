@@ -12,7 +12,7 @@ import (
 )
 
 func TestTargetDurationNeverChanges(t *testing.T) {
-	testutil.ExpectFailure(t, "target-duration-changes", func() error {
+	testutil.ExpectFailure(t, "target-duration-changes", `has changed EXT-X-TARGETDURATION`, func() error {
 		entries := listEntriesWithAudio()
 		entries[2].Duration = 4 * time.Second
 		if !strings.Contains(string((&MediaPlaylist{Entries: entries}).Render()), "TARGETDURATION:2\n") {
@@ -23,7 +23,7 @@ func TestTargetDurationNeverChanges(t *testing.T) {
 }
 
 func TestAudioPlaylistOfAScriptPlayerDoesNotEndWithAGap(t *testing.T) {
-	testutil.ExpectFailure(t, "shaka-fails-at-audio-gap", func() error {
+	testutil.ExpectFailure(t, "shaka-fails-at-audio-gap", `ends with a gap`, func() error {
 		entries := listEntriesWithAudio()
 		playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}, Kind: LivePlaylist, DefersFirstGap: true}
 		entries[1].Tracks, entries[2].Tracks = nil, nil
@@ -47,7 +47,7 @@ func listEntriesWithGaps(gapSequences ...uint64) (entries []*media.Entry) {
 }
 
 func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
-	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", func() error {
+	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", `first file is a gap`, func() error {
 		playlist := MediaPlaylist{Entries: ClipLiveWindow(listEntriesWithGaps(4)), Kind: LivePlaylist, OmitsDates: true}
 		if firstTags, _, _ := strings.Cut(string(playlist.Render()), "#EXTINF"); strings.Contains(firstTags, "#EXT-X-GAP") {
 			return errors.New("the first file is a gap, whose body is empty on the CDN and in fMP4")

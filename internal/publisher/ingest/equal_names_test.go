@@ -164,7 +164,7 @@ func TestKnownIssuesOfRedundantEncoders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				testutil.RequireSuccess(t, issue.check(t, issue.control...))
-				testutil.ExpectFailure(t, issue.bugName, func() error { return issue.check(t, issue.encoders...) })
+				testutil.ExpectFailure(t, issue.bugName, `lacks|ends \S+ after its upload`, func() error { return issue.check(t, issue.encoders...) })
 			})
 		})
 	}

@@ -39,7 +39,7 @@ func TestKnownIssues(t *testing.T) {
 	for name, issue := range knownIssues {
 		runScheduled(t, name, func(t *testing.T, source *encoder) {
 			source.pushUploads(issue.schedule(t))
-			testutil.ExpectFailure(t, name, func() error {
+			testutil.ExpectFailure(t, name, `^track \w+ is`, func() error {
 				if labels := source.formatLabels(issue.track); strings.ReplaceAll(labels, "|", "") != strings.ReplaceAll(issue.expected, "|", "") {
 					return fmt.Errorf("track %s is %q, expected %q", issue.track, labels, issue.expected)
 				}

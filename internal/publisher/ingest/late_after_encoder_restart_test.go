@@ -84,7 +84,7 @@ func TestLateRenditionNearEncoderRestart(t *testing.T) {
 				if isControl {
 					testutil.RequireSuccess(t, err)
 				} else {
-					testutil.ExpectFailure(t, bugName, func() error { return err })
+					testutil.ExpectFailure(t, bugName, `^track high is`, func() error { return err })
 				}
 			})
 		}

@@ -49,7 +49,7 @@ func (e *encoder) checkPackedAudio(expectedLabels string, isKnownIssue bool) {
 	e.t.Helper()
 	e.checkLabels(expectedLabels, "v")
 	if isKnownIssue {
-		testutil.ExpectFailure(e.t, "audio-without-timestamps-is-misaligned", func() error { return e.comparePackedAudio(expectedLabels) })
+		testutil.ExpectFailure(e.t, "audio-without-timestamps-is-misaligned", `^the audio (is|of entry 0 starts)`, func() error { return e.comparePackedAudio(expectedLabels) })
 	} else {
 		testutil.RequireSuccess(e.t, e.comparePackedAudio(expectedLabels))
 	}

@@ -14,7 +14,7 @@ func TestFirstEdgeWithSlowFetchesKeepsItsViewersIfAllFollow(t *testing.T) {
 	region := s.addRegion(3, repeatCapacity(3, 1000)...)
 	s.runFor(3 * time.Second)
 	s.runJoins(region, 300, 4*time.Second)
-	testutil.ExpectFailure(t, "lossy-shields-move-viewers", func() error {
+	testutil.ExpectFailure(t, "lossy-shields-move-viewers", `send its viewers away`, func() error {
 		for _, edge := range region.edges {
 			edge.report.HasSlowFetches = true
 			s.sendReport(edge)
@@ -48,7 +48,7 @@ func TestLastEdgeWithStalledFetchesKeepsItsViewersAfterShieldsRecover(t *testing
 	s.runFor(time.Second)
 	s.sendReport(lastEdge)
 	s.runFor(time.Second)
-	testutil.ExpectFailure(t, "recovered-shields-move-viewers", func() error {
+	testutil.ExpectFailure(t, "recovered-shields-move-viewers", `send its viewers away`, func() error {
 		if lastEdge.lastReply.PeersAhead {
 			return fmt.Errorf("steering tells %s to send its viewers away", lastEdge.report.Name)
 		}
@@ -65,7 +65,7 @@ func TestViewersDoNotPollSteeringAfterTwoReplicaRegionsDie(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.requestCount = 0
 	s.runFor(10 * time.Second)
-	testutil.ExpectFailure(t, "lost-quorum-regions-make-viewers-poll", func() error {
+	testutil.ExpectFailure(t, "lost-quorum-regions-make-viewers-poll", `steering got \d+ requests`, func() error {
 		if s.requestCount > 0 {
 			return fmt.Errorf("steering got %d requests from 20 to 30 s after the loss, expected 0", s.requestCount)
 		}

@@ -16,7 +16,7 @@ func TestShedViewerGetsRetryAfter(t *testing.T) {
 	server.Listener = NewListener(server.Listener, &gate)
 	server.StartTLS()
 	defer server.Close()
-	testutil.ExpectFailure(t, "shed-hls-viewer-gets-no-answer", func() error {
+	testutil.ExpectFailure(t, "shed-hls-viewer-gets-no-answer", `got no response`, func() error {
 		response, err := server.Client().Get(server.URL)
 		if err != nil {
 			return fmt.Errorf("the viewer got no response: %w", err)

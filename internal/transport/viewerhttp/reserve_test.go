@@ -72,7 +72,7 @@ func TestConnectionsThatResumeTogetherStayWithinTheCapacity(t *testing.T) {
 	_, highest := measureWindowUtilizations(1, func(stallDuration time.Duration) int {
 		return int(stalledFraction * windowLength * min(2*stallDuration.Seconds(), 1))
 	})
-	testutil.ExpectFailure(t, "resumed-connections-exceed-capacity", func() error {
+	testutil.ExpectFailure(t, "resumed-connections-exceed-capacity", `utilization is 1\.`, func() error {
 		if utilization := highest + stalledFraction; utilization > 1 {
 			return fmt.Errorf("utilization is %.3f with the stalled bytes, expected at most 1", utilization)
 		}

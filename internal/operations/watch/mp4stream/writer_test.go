@@ -72,5 +72,5 @@ func TestRecordingThatBeginsInAnAudioPauseGainsTheAudio(t *testing.T) {
 }
 
 func TestPipeThatBeginsInAPauseOfSurroundOpus(t *testing.T) {
-	testutil.ExpectFailure(t, "piped-mp4-cannot-gain-audio", func() error { return recordAfterPause(t, io.Discard, "opus", "libopus -ac 6") })
+	testutil.ExpectFailure(t, "piped-mp4-cannot-gain-audio", `codecs have changed`, func() error { return recordAfterPause(t, io.Discard, "opus", "libopus -ac 6") })
 }
