@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -24,9 +25,10 @@ type copyInspector struct {
 	run      *run
 	replicas []int
 	// isInspected is set for a sequence number by its first acknowledgement.
-	isInspected map[sequenceKey]bool
-	segments    []acknowledgedSegment
-	copies      history.Copies
+	isInspected  map[sequenceKey]bool
+	segments     []acknowledgedSegment
+	copies       history.Copies
+	invalidation sync.Once
 }
 
 type sequenceKey struct {
@@ -63,11 +65,21 @@ func (i *copyInspector) inspectAcknowledgement(event publisher.Event) {
 		missing := history.MissingCopy{Channel: channel, Sequence: event.Sequence, Rendition: index, AcknowledgedAt: event.Time.Sub(i.run.start)}
 		i.segments = append(i.segments, acknowledgedSegment{missing, rendition})
 		for _, replica := range i.replicas {
-			if !i.run.cluster.HasSyncedCopy(replica, rendition) {
+			if i.isMissing(i.run.cluster.HasSyncedCopy(replica, rendition)) {
 				i.copies.Missing = append(i.copies.Missing, missing)
 			}
 		}
 	}
+}
+
+// isMissing takes the result of an inspection. One that has failed proves nothing, and makes the run invalid.
+func (i *copyInspector) isMissing(hasCopy bool, err error) bool {
+	if err != nil {
+		i.invalidation.Do(func() {
+			i.run.invalidateRun("durability is unchecked for some segments, because a copy could not be inspected: %v", err)
+		})
+	}
+	return !hasCopy && err == nil
 }
 
 // inspectRecovery waits while running replicas recover segments that have too few copies, and records the findings.
@@ -101,7 +113,7 @@ func (i *copyInspector) inspectRecovery(ctx context.Context) error {
 // countMissingCopies returns 0 once it has found enough copies. canRecover is set if a running replica lacks one.
 func (i *copyInspector) countMissingCopies(segment media.Rendition) (missingCount int, canRecover bool) {
 	for index, replica := range i.replicas {
-		if !i.run.cluster.HasIntactCopy(replica, segment) {
+		if i.isMissing(i.run.cluster.HasIntactCopy(replica, segment)) {
 			missingCount++
 			canRecover = canRecover || i.run.cluster.GetProcessID(replica) != 0
 		} else if index+1-missingCount == sufficientCopyCount {
