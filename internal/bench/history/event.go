@@ -10,6 +10,7 @@ package history
 import (
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -59,6 +60,8 @@ type Profile struct {
 	IsHLS bool `json:"hls,omitempty"`
 	// IsPlatform is set for an HLS player that is built into a television or phone, and clear for one in a browser.
 	IsPlatform bool `json:"platform,omitempty"`
+	// PlatformKind is the model of such a player.
+	PlatformKind scenario.PlatformKind `json:"platform_kind,omitempty"`
 	// JoinFloor is the shortest join time that the viewer's link allows,
 	// without the transfer of the first segment.
 	JoinFloor time.Duration `json:"join_floor"`

@@ -78,6 +78,7 @@ func (f *fileState) validateEvent(event *Event) error {
 	}
 	return errors.Join(edgeErr,
 		validateIndex("event.profile.region", event.Profile.Region, len(f.plan.Regions)),
+		validateIndex("event.profile.platform_kind", int(event.Profile.PlatformKind), len(scenario.PlatformKindNames)),
 		validateIndex("event.profile.link", event.Profile.Link, len(f.plan.Links)),
 		validateIndex("event.profile.channel", event.Profile.Channel, len(f.plan.Channels)))
 }

@@ -31,7 +31,7 @@ type audioState struct {
 	received map[uint64][]byte
 }
 
-// selectAudio follows the audio group of the loading level. A change of track aborts the download, unlike a change of level.
+// selectAudio follows the audio group of the loading level. In hls.js, a change of track aborts the download, unlike a change of level.
 func (p *player) selectAudio() {
 	tracks, audio := p.levels.loading.audioTracks, &p.audio
 	if len(tracks) == 0 {
@@ -39,8 +39,11 @@ func (p *player) selectAudio() {
 	}
 	track := tracks[max(0, slices.IndexFunc(tracks, func(track *audioTrack) bool { return track.language == p.AudioLanguage }))]
 	if audio.track == nil || *audio.track.url != *track.url {
-		audio.download.abort()
-		audio.track, audio.playlist, audio.download, audio.playlistErrorCount, audio.segmentErrorCount = track, nil, nil, 0, 0
+		if !p.isMedia3() {
+			audio.download.abort()
+			audio.download = nil
+		}
+		audio.track, audio.playlist, audio.playlistErrorCount, audio.segmentErrorCount = track, nil, 0, 0
 		p.loadAudioPlaylist(track.url)
 	}
 }

@@ -2,8 +2,11 @@ package hlsplayer
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 // level is one variant on one pathway.
@@ -63,6 +66,8 @@ func (p *player) handlePlaylistError(result *response) {
 	isRetried, isBelowLimit, delay := p.getRetry(result, &playlistPolicy, p.levels.playlistErrorCount)
 	p.levels.playlistErrorCount++
 	switch {
+	case p.isMedia3() && result.status == http.StatusServiceUnavailable && result.url.Query().Has("_HLS_msn"):
+		p.loadPlaylist(p.levels.loading.url)
 	case !isRetried && p.switchAfterError(p.levels.loadIndex):
 	case isBelowLimit:
 		p.scheduleLoad(&p.levels.playlistLoader, delay, func() { p.loadPlaylist(p.levels.loading.url) })
@@ -72,7 +77,11 @@ func (p *player) handlePlaylistError(result *response) {
 }
 
 // switchAfterError moves to the next lower level without an error, wrapping around, or else to another pathway.
+// Without Content Steering, Media3 tries the other pathways first.
 func (p *player) switchAfterError(failedIndex int) (isResolved bool) {
+	if p.PlatformKind == scenario.PlatformUnsteered && p.penalizePathway() {
+		return true
+	}
 	levels := &p.levels
 	levels.list[failedIndex].loadErrorCount++
 	for distance := len(levels.list) - 1; distance > 0; distance-- {

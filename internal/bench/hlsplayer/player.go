@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 const (
@@ -71,8 +73,10 @@ type Config struct {
 	// AudioLanguage selects among separate audio tracks.
 	AudioLanguage string
 	// IsPlatform selects a built-in player's header fields, start position and treatment of refusals, which
-	// are those of Media3, and ignores Link headers. Its adaptation and timeouts remain those of hls.js.
+	// are those of Media3, and ignores Link headers. Its bandwidth estimate remains that of hls.js.
 	IsPlatform bool
+	// PlatformKind selects a built-in player's first pathway, timeouts and retries.
+	PlatformKind scenario.PlatformKind
 }
 
 // player is one hls.js instance. Only the goroutine of run uses it.
@@ -162,6 +166,9 @@ func (p *player) handleManifest(response *response) {
 	err := response.err
 	if err == nil {
 		p.manifest, err = parseMultivariantPlaylist(response.url, response.body.String())
+	}
+	if err == nil && p.isMedia3() {
+		err = p.applyMedia3Parser()
 	}
 	if err != nil {
 		p.fatalErr = fmt.Errorf("load the multivariant playlist: %w", err)

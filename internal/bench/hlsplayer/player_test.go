@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 const (
@@ -35,6 +37,9 @@ type testNetwork struct {
 	// audioLanguage gives the channel the tracks en and es, if it is not empty.
 	audioLanguage string
 	isPlatform    bool
+	platformKind  scenario.PlatformKind
+	// editBody may replace the body of a response.
+	editBody func(response *http.Response, body string) io.Reader
 
 	events []observedEvent
 }
@@ -58,7 +63,7 @@ func (n *testNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 		return response, nil
 	}
 	body := n.renderBody(request)
-	response.Body = io.NopCloser(&pacedReader{strings.NewReader(body), n.bandwidth})
+	response.Body = io.NopCloser(&pacedReader{n.editBody(response, body), n.bandwidth})
 	return response, nil
 }
 
@@ -115,11 +120,12 @@ func playFor(t *testing.T, duration time.Duration, configure, check func(n *test
 		n := &testNetwork{
 			start: time.Now(), bandwidth: 20e6, intercept: func(*http.Request) (int, error) { return 0, nil },
 			priority: func() string { return `"PATHWAY-PRIORITY": ["a", "b"]` },
+			editBody: func(_ *http.Response, body string) io.Reader { return strings.NewReader(body) },
 		}
 		configure(n)
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
-		Play(ctx, Config{JoinURLs: []string{"https://s1/x/index.m3u8", "https://s2/x/index.m3u8"}, Transport: n, AudioLanguage: n.audioLanguage, IsPlatform: n.isPlatform, HandleEvent: func(event Event) {
+		Play(ctx, Config{JoinURLs: []string{"https://s1/x/index.m3u8", "https://s2/x/index.m3u8"}, Transport: n, AudioLanguage: n.audioLanguage, IsPlatform: n.isPlatform, PlatformKind: n.platformKind, HandleEvent: func(event Event) {
 			event.Data = nil
 			n.events = append(n.events, observedEvent{event, n.getTime()})
 		}})

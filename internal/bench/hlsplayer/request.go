@@ -86,6 +86,9 @@ type response struct {
 // getRetry returns the limit and the delay of policy for a failed response that retryCount retries preceded.
 // hls.js retries neither a status from 400 to 499 nor a failed connection. Media3 retries 429, and not 503.
 func (p *player) getRetry(r *response, policy *loadPolicy, retryCount int) (isRetried, isBelowLimit bool, delay time.Duration) {
+	if p.isMedia3() && policy == &steeringPolicy {
+		return false, false, 0
+	}
 	if errors.Is(r.err, errTimeout) {
 		return retryCount < policy.timeoutRetryCount, retryCount < policy.timeoutRetryCount, 0
 	}
@@ -105,7 +108,11 @@ func (p *player) fetch(ctx context.Context, address string, policy *loadPolicy, 
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reportConnection() }})
 	go func() {
 		result := &response{request: r, body: bodyBuffers.Get().(*bytes.Buffer)}
-		result.err = p.receiveResponse(ctx, address, policy, result)
+		if p.isMedia3() && (policy == &playlistPolicy || policy == &segmentPolicy) {
+			result.err = p.receiveWithMedia3Retries(ctx, address, policy, result)
+		} else {
+			result.err = p.receiveResponse(ctx, address, policy, result)
+		}
 		p.post(func() {
 			if !errors.Is(context.Cause(ctx), context.Canceled) {
 				p.reportRefusal(result)
@@ -146,9 +153,18 @@ func (r *request) abort() {
 	}
 }
 
+// receiveResponse makes one attempt. It requests only what follows the bytes that result.body already has.
 func (p *player) receiveResponse(ctx context.Context, address string, policy *loadPolicy, result *response) error {
-	timer := time.AfterFunc(policy.firstByteTimeout, func() { result.cancel(errTimeout) })
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(policy.firstByteTimeout, func() { cancel(errTimeout) })
 	defer timer.Stop()
+	recordProgress := func(length int) {
+		if result.loadedLength.Add(int64(length)); p.isMedia3() {
+			timer.Reset(media3ReadTimeout)
+		}
+	}
+	recordProgress(0)
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return err
@@ -156,7 +172,11 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 	if httpRequest.Header = browserHeader; p.IsPlatform {
 		httpRequest.Header = platformHeader
 	}
-	if byteRange, hasRange := ctx.Value(rangeKey{}).(string); hasRange {
+	byteRange, _ := ctx.Value(rangeKey{}).(string)
+	if result.body.Len() > 0 {
+		byteRange = fmt.Sprintf("bytes=%d-", result.body.Len())
+	}
+	if byteRange != "" {
 		httpRequest.Header = httpRequest.Header.Clone()
 		httpRequest.Header.Set("Range", byteRange)
 	}
@@ -165,9 +185,13 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 		defer httpResponse.Body.Close()
 		result.firstByteDelay.Store(max(1, int64(time.Since(result.startTime))))
 		timer.Reset(policy.timeout - time.Since(result.startTime))
+		recordProgress(0)
+		if httpResponse.StatusCode == http.StatusOK {
+			result.body.Reset()
+		}
 		p.followPreconnectLinks(httpResponse.Header)
 		result.body.Grow(int(min(max(0, httpResponse.ContentLength), maxBodyLength)) + bytes.MinRead)
-		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), result.request})
+		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), recordProgress})
 	}
 	switch {
 	case errors.Is(context.Cause(ctx), errTimeout):
@@ -202,12 +226,12 @@ func (p *player) reportRefusal(result *response) {
 }
 
 type progressReader struct {
-	source  io.Reader
-	request *request
+	source         io.Reader
+	recordProgress func(length int)
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
-	r.request.loadedLength.Add(int64(length))
+	r.recordProgress(length)
 	return length, err
 }

@@ -85,7 +85,7 @@ func (p *player) findBestLevel() int {
 // checkSlowDownload abandons a segment that will not arrive before the buffer is empty, if a lower level would arrive sooner.
 func (p *player) checkSlowDownload() {
 	stream, estimator := &p.stream, &p.selection.bandwidth
-	if stream.request == nil || !stream.isMonitored || !stream.hasStarted || stream.levelIndex == 0 {
+	if stream.request == nil || !stream.isMonitored || !stream.hasStarted || stream.levelIndex == 0 || p.isMedia3() {
 		return
 	}
 	elapsed, duration := time.Since(stream.request.startTime).Seconds(), stream.segment.duration.Seconds()

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
 const (
@@ -18,9 +20,10 @@ const (
 
 // steeringState is the player's side of Content Steering.
 type steeringState struct {
-	pathway  string
-	priority []string
-	ttl      time.Duration
+	// pathway serves the requests. selectedPathway is reported, and differs only before Media3's first change.
+	pathway, selectedPathway string
+	priority                 []string
+	ttl                      time.Duration
 	// penaltyTimes holds when each pathway failed.
 	penaltyTimes map[string]time.Time
 }
@@ -54,6 +57,13 @@ func (p *player) startSteering() {
 	if !slices.Contains(p.steering.priority, p.steering.pathway) {
 		p.steering.pathway = p.steering.priority[0]
 	}
+	// Media3 reports PATHWAY-ID, but loads from the pathway of the first variant.
+	if p.steering.selectedPathway = p.steering.pathway; p.isMedia3() {
+		p.steering.pathway = p.steering.priority[0]
+	}
+	if p.PlatformKind == scenario.PlatformUnsteered {
+		p.steering.selectedPathway = p.steering.pathway
+	}
 	p.levels.list = p.listLevels(p.steering.pathway)
 }
 
@@ -64,9 +74,12 @@ func (p *player) listLevels(pathway string) []*level {
 }
 
 func (p *player) loadSteeringManifest(address *url.URL) {
-	requested := setQueryParameter(address, "_HLS_pathway", p.steering.pathway)
+	requested := setQueryParameter(address, "_HLS_pathway", p.steering.selectedPathway)
 	requested = setQueryParameter(requested, "_HLS_throughput", strconv.Itoa(int(p.selection.bandwidth.getEstimate())))
 	p.fetchWithRetries(requested.String(), &steeringPolicy, 0, func(result *response) {
+		if p.isMedia3() && result.status == http.StatusTooManyRequests {
+			p.callAfter(cmp.Or(p.retryAfter, defaultSteeringTTL), func() { p.loadSteeringManifest(address) })
+		}
 		if result.status == http.StatusGone || result.status == http.StatusTooManyRequests {
 			return
 		}
@@ -144,7 +157,8 @@ func (p *player) choosePathway() {
 		if p.isPenalized(pathway) || len(levels) == 0 {
 			continue
 		}
-		if pathway != p.steering.pathway {
+		isChanged := pathway != p.steering.selectedPathway && pathway != p.steering.pathway
+		if p.steering.selectedPathway = pathway; isChanged {
 			index := min(p.chooseLevel(), len(levels)-1)
 			p.steering.pathway, p.levels.list = pathway, levels
 			p.forceLevel(index)

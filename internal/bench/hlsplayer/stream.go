@@ -65,9 +65,12 @@ func (s *streamState) abortDownload() {
 	s.request = nil
 }
 
-// applyPlaylist sets the start position, and seeks if a frozen playhead has left the playlist.
+// applyPlaylist sets the start position, and seeks if a frozen playhead has left the playlist. Media3 never abandons a download.
 func (p *player) applyPlaylist(playlist *mediaPlaylist) {
 	stream := &p.stream
+	if p.isMedia3() && stream.request != nil {
+		return
+	}
 	if stream.levelIndex != p.levels.loadIndex {
 		stream.abortDownload()
 	}

@@ -57,10 +57,14 @@ func (v *visit) isHLS(plan *scenario.Scenario) bool {
 	return random.DrawFraction() < plan.Links[v.link].HLSShare
 }
 
-// isPlatform reports whether the viewer is the built-in HLS player of a television or phone.
-func (v *visit) isPlatform(plan *scenario.Scenario) bool {
+// getPlatformKind reports whether the viewer is the built-in HLS player of a television or phone, and of which kind.
+func (v *visit) getPlatformKind(plan *scenario.Scenario) (kind scenario.PlatformKind, isPlatform bool) {
 	random := netem.NewRandom(v.linkSeed, playerStream)
-	return random.DrawFraction() < plan.Links[v.link].HLSShare*plan.HLSPlatformShare
+	fraction, share := random.DrawFraction(), plan.Links[v.link].HLSShare*plan.HLSPlatformShare
+	if fraction >= share {
+		return 0, false
+	}
+	return plan.ChoosePlatformKind(fraction / share), true
 }
 
 // isBrowser reports whether a viewer that is no stock HLS player uses WebTransport.

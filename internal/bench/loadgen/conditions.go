@@ -22,8 +22,9 @@ func describeLink(event *history.Event, link *netem.Link, channel *scenario.Chan
 }
 
 func (v *visit) buildProfile(plan *scenario.Scenario, link *netem.Link) history.Profile {
+	platformKind, isPlatform := v.getPlatformKind(plan)
 	return history.Profile{
-		Region: int(v.region), Link: int(v.link), Channel: int(v.channel), IsReplay: v.replayOffset > 0, IsHLS: v.isHLS(plan), IsPlatform: v.isPlatform(plan),
-		JoinFloor: 2 * (link.GetRTT() + link.GetJitter()), Goodput: link.GetGoodput(),
+		Region: int(v.region), Link: int(v.link), Channel: int(v.channel), IsReplay: v.replayOffset > 0, IsHLS: v.isHLS(plan),
+		IsPlatform: isPlatform, PlatformKind: platformKind, JoinFloor: 2 * (link.GetRTT() + link.GetJitter()), Goodput: link.GetGoodput(),
 	}
 }

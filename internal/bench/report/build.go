@@ -63,7 +63,7 @@ func newBuilder(plan *scenario.Scenario, result *Result, servers *Servers) *buil
 	for range plan.Regions {
 		b.regions = append(b.regions, newNetwork(plan))
 	}
-	for range playerNames {
+	for range playerCount {
 		b.players = append(b.players, newNetwork(plan))
 	}
 	for key, network := range result.Networks {
@@ -128,13 +128,13 @@ func (b *builder) buildWindow(index int, interval scenario.Window) *Window {
 	for region, network := range b.regions {
 		window.Regions[b.plan.Regions[region].Name] = b.buildViewerMetrics(network, index, interval)
 	}
-	hls := newNetwork(b.plan)
-	for player, network := range b.players {
-		if window.Players[playerNames[player]] = b.buildViewerMetrics(network, index, interval); player > 0 {
-			hls.merge(network)
+	for name, networks := range listPlayerGroups(b.players) {
+		group := newNetwork(b.plan)
+		for _, network := range networks {
+			group.merge(network)
 		}
+		window.Players[name] = b.buildViewerMetrics(group, index, interval)
 	}
-	window.Players[allHLSPlayers] = b.buildViewerMetrics(hls, index, interval)
 	for edge := 0; edge < b.plan.EdgeCount && index < len(b.result.EdgeJoinCounts); edge++ {
 		window.EdgeJoinCounts[b.plan.Nodes[edge].Name] = b.result.EdgeJoinCounts[index][edge]
 	}

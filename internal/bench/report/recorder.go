@@ -246,11 +246,32 @@ func (r *Recorder) countViewerOnce(viewer *Viewer, previous *time.Duration, firs
 	*previous = last
 }
 
-// playerNames is indexed by the player index of a network key.
-var playerNames = [...]string{"native", "hls_browser", "hls_platform"}
+// The player indexes of a network key. Each scenario.PlatformKind is added to firstPlatformIndex.
+const (
+	nativeIndex = iota
+	browserIndex
+	firstPlatformIndex
+	playerCount = firstPlatformIndex + len(scenario.PlatformKindNames)
+)
 
-// allHLSPlayers is the group of every player index but 0.
-const allHLSPlayers = "hls"
+// The keys of Window.Players. Each kind of built-in player also has platformPlayers, an underscore and its name.
+const (
+	nativePlayers   = "native"
+	allHLSPlayers   = "hls"
+	browserPlayers  = "hls_browser"
+	platformPlayers = "hls_platform"
+)
+
+// listPlayerGroups maps each key of Window.Players to its elements of players, which is indexed by player index.
+func listPlayerGroups(players []*Network) map[string][]*Network {
+	groups := map[string][]*Network{
+		nativePlayers: {players[nativeIndex]}, allHLSPlayers: players[browserIndex:], browserPlayers: {players[browserIndex]}, platformPlayers: players[firstPlatformIndex:],
+	}
+	for kind, name := range scenario.PlatformKindNames {
+		groups[platformPlayers+"_"+name] = []*Network{players[firstPlatformIndex+kind]}
+	}
+	return groups
+}
 
 // getNetworkKey returns (player index x region count + region index) x link class count + link class index.
 func getNetworkKey(plan *scenario.Scenario, profile *history.Profile) int {
@@ -259,7 +280,7 @@ func getNetworkKey(plan *scenario.Scenario, profile *history.Profile) int {
 		group += len(plan.Regions)
 	}
 	if profile.IsPlatform {
-		group += len(plan.Regions)
+		group += (1 + int(profile.PlatformKind)) * len(plan.Regions)
 	}
 	return group*len(plan.Links) + profile.Link
 }

@@ -101,10 +101,10 @@ func (r *Report) buildSummaryRows() [][]string {
 			rows = appendGroupRows(rows, window.Links)
 		}
 		hasViewers := func(group *ViewerMetrics) bool { return group != nil && group.JoinCount+group.PeakViewerCount > 0 }
-		if players := window.Players; hasViewers(players[playerNames[2]]) {
+		if players := window.Players; hasViewers(players[platformPlayers]) {
 			rows = appendGroupRows(rows, players)
 		} else if hasViewers(players[allHLSPlayers]) {
-			rows = appendGroupRows(rows, map[string]*ViewerMetrics{playerNames[0]: players[playerNames[0]], allHLSPlayers: players[allHLSPlayers]})
+			rows = appendGroupRows(rows, map[string]*ViewerMetrics{nativePlayers: players[nativePlayers], allHLSPlayers: players[allHLSPlayers]})
 		}
 	}
 	return rows

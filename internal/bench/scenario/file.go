@@ -30,6 +30,7 @@ type scenarioFile struct {
 
 	ClientNetworkCount *int        `yaml:"client_network_count"`
 	HLSPlatformShare   probability `yaml:"hls_platform_share"`
+	HLSPlatformKinds   []string    `yaml:"hls_platform_kinds"`
 }
 
 // SetDefaults implements strictyaml.Defaulter.

@@ -37,6 +37,8 @@ type Scenario struct {
 	ClientNetworkCount int `json:",omitzero"`
 	// HLSPlatformShare is the fraction of the HLS viewers that are the built-in player of a television or phone.
 	HLSPlatformShare float64 `json:",omitzero"`
+	// HLSPlatformKinds divide that fraction evenly. It is empty for all kinds.
+	HLSPlatformKinds []PlatformKind `json:",omitzero"`
 	// Faults is in order of At.
 	Faults []Fault
 	// Windows is in order of Start, and does not include the whole run.
