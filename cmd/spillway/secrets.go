@@ -2,9 +2,13 @@ package main
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 )
 
@@ -27,10 +31,11 @@ func newExportCommand(configFile *configFlag) *cobra.Command {
 		Use:   "export DIRECTORY SELECTOR...",
 		Short: "Copy the secrets that some nodes or roles need",
 		Long: "Copy to DIRECTORY only the secrets that the selected nodes need.\n\n" + selectorHelp +
-			"\nIt may also be one of the roles publisher, admin and monitor.",
+			"\nIt may also be one of the roles publisher, admin and monitor.\n" +
+			"The edge certificate is valid only for the selected edges. With the selector edge, it is valid for any.",
 		Example: "  spillway secrets export machine-1/secrets 192.0.2.1\n  spillway secrets export encoder/secrets publisher",
 		Args:    cobra.MinimumNArgs(2),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			deployment, err := configFile.loadConfig()
 			if err != nil {
 				return err
@@ -39,9 +44,27 @@ func newExportCommand(configFile *configFlag) *cobra.Command {
 			if err != nil {
 				return newUsageError("%s: %w", configFile.path, err)
 			}
-			return secrets.Directory(deployment.SecretsDirectory).Export(secrets.Directory(arguments[0]), roles)
+			source, edgeNames := secrets.Directory(deployment.SecretsDirectory), selectEdgeNames(deployment, arguments[1:])
+			if len(edgeNames) > 0 && !source.HasAuthority() {
+				command.PrintErrf("%s lacks authority.key, so edge.crt is copied without a restriction to the selected edges.\n", source)
+				edgeNames = nil
+			}
+			return source.Export(secrets.Directory(arguments[0]), roles, edgeNames...)
 		},
 	}
+}
+
+// selectEdgeNames returns the edges that match selectors, or nil if a selector is their role.
+func selectEdgeNames(deployment *config.Config, selectors []string) (edgeNames []string) {
+	if slices.ContainsFunc(selectors, func(selector string) bool { return strings.EqualFold(selector, string(pki.RoleEdge)) }) {
+		return nil
+	}
+	for _, entry := range config.FilterNodes(deployment.ListNodes(), selectors) {
+		if entry.Role == pki.RoleEdge {
+			edgeNames = append(edgeNames, entry.Name)
+		}
+	}
+	return edgeNames
 }
 
 func newRenewCommand(configFile *configFlag) *cobra.Command {

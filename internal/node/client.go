@@ -83,7 +83,7 @@ func newClient(network Network, getState func() *state) *http.Client {
 	return &http.Client{Transport: stallTransport{httpcall.NewPoolTransport(transport)}}
 }
 
-// dialTLS requires the server to hold the certificate of the role that is configured for address.
+// dialTLS requires the server to hold the certificate of the role and node that are configured for address.
 func dialTLS(ctx context.Context, network Network, current *state, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -91,11 +91,14 @@ func dialTLS(ctx context.Context, network Network, current *state, address strin
 	if err != nil {
 		return nil, err
 	}
-	serverName := pki.AnyNodeServerName
+	tlsConfig := current.identity.NewClientConfig(pki.AnyNodeServerName)
 	if peer, isConfigured := current.config.FindNodeByAddress(address); isConfigured {
-		serverName = peer.Role.GetServerName()
+		tlsConfig.ServerName = peer.Role.GetServerName()
+		tlsConfig.VerifyConnection = func(handshake tls.ConnectionState) error {
+			return pki.CheckNodeName(handshake.PeerCertificates[0], peer.Name)
+		}
 	}
-	tlsConnection := tls.Client(connection, current.identity.NewClientConfig(serverName))
+	tlsConnection := tls.Client(connection, tlsConfig)
 	if err := tlsConnection.HandshakeContext(ctx); err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -63,6 +64,14 @@ func GetPeerRole(request *http.Request) pki.Role {
 		return ""
 	}
 	return pki.GetRole(request.TLS.VerifiedChains[0][0])
+}
+
+// CheckPeerName returns an error unless the caller's verified certificate lets it act as the node nodeName.
+func CheckPeerName(request *http.Request, nodeName string) error {
+	if GetPeerRole(request) == "" {
+		return errors.New("the request has no role certificate")
+	}
+	return pki.CheckNodeName(request.TLS.VerifiedChains[0][0], nodeName)
 }
 
 func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {

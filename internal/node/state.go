@@ -62,7 +62,7 @@ func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	loaded := &state{config: deployment, node: entry}
 	directory := secrets.Directory(deployment.SecretsDirectory)
 	var identityErr, viewerErr, ticketErr, tokenErr error
-	loaded.identity, identityErr = directory.ReadIdentity(entry.Role)
+	loaded.identity, identityErr = directory.ReadNodeIdentity(entry.Role, entry.Name)
 	if entry.ViewerAddress != "" {
 		loaded.viewerCertificate, viewerErr = directory.ReadViewerCertificate()
 		loaded.ticketKeys, ticketErr = directory.ReadTicketKeys()

@@ -27,6 +27,10 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	var reply loadreport.Reply
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, loadreport.MaxSize)).Decode(&report)
 	if err == nil {
+		if err := node.CheckPeerName(request, report.Name); err != nil {
+			http.Error(writer, "load report: "+err.Error(), http.StatusForbidden)
+			return
+		}
 		report.RoundTrip, _ = time.ParseDuration(request.Header.Get(loadreport.RoundTripHeader)) // The header is optional.
 		s.updatePlacerWithHeartbeat(func(now time.Duration) { reply, err = s.placer.HandleReport(now, &report) })
 	}

@@ -67,13 +67,17 @@ func IsIssuedBySpillway(certificate *x509.Certificate) bool {
 
 // IssueRole returns a client certificate for role. A node role's is also a server certificate.
 func (a *Authority) IssueRole(role Role, now time.Time) (KeyPair, error) {
+	return generateKeyPair(newRoleTemplate(role, now), &a.signer)
+}
+
+func newRoleTemplate(role Role, now time.Time) *x509.Certificate {
 	template := newLeafTemplate("Spillway "+string(role), x509.ExtKeyUsageClientAuth, now)
 	template.Subject.OrganizationalUnit = []string{string(role)}
 	if role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{role.GetServerName(), AnyNodeServerName}
 	}
-	return generateKeyPair(template, &a.signer)
+	return template
 }
 
 // IssueViewerServer returns a certificate for the HTTPS listeners that viewers use. It has no role.

@@ -1,5 +1,5 @@
 // Package pki issues and verifies the certificates with which nodes, publishers and operators
-// authenticate. A certificate carries exactly one role.
+// authenticate. A certificate carries exactly one role, and may be restricted to some nodes of that role.
 package pki
 
 import (

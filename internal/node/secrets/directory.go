@@ -105,6 +105,37 @@ func (d Directory) ReadIdentity(role pki.Role) (*pki.Identity, error) {
 	return identity, nil
 }
 
+// ReadNodeIdentity is ReadIdentity for the node nodeName. An edge whose directory has the authority, as on a single
+// machine, gets the restricted certificate that Export would give it.
+func (d Directory) ReadNodeIdentity(role pki.Role, nodeName string) (*pki.Identity, error) {
+	identity, err := d.ReadIdentity(role)
+	if err != nil {
+		return nil, err
+	}
+	if err := pki.CheckNodeName(identity.Certificate.Leaf, nodeName); err != nil {
+		return nil, fmt.Errorf("%s: %w; run `spillway secrets export` for this machine again", d.getPath(string(role)+certificateExtension), err)
+	}
+	if role == pki.RoleEdge {
+		if keyPair, err := d.issueEdgeCertificate([]string{nodeName}); err == nil {
+			return pki.ParseIdentity(role, keyPair, identity.Authorities)
+		}
+	}
+	return identity, nil
+}
+
+// issueEdgeCertificate returns a key pair like the directory's own for edges, which only the edges of edgeNames may use.
+func (d Directory) issueEdgeCertificate(edgeNames []string) (pki.KeyPair, error) {
+	authority, err := d.ReadAuthority()
+	if err != nil {
+		return pki.KeyPair{}, err
+	}
+	identity, err := d.ReadIdentity(pki.RoleEdge)
+	if err != nil {
+		return pki.KeyPair{}, err
+	}
+	return authority.RestrictToNodes(identity.Certificate.Leaf, edgeNames)
+}
+
 // ReadViewerCertificate returns the certificate of the HTTPS listeners that viewers use.
 func (d Directory) ReadViewerCertificate() (*tls.Certificate, error) {
 	keyPair, err := d.readKeyPair(viewerName)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
 )
@@ -20,14 +21,31 @@ func listRoleFiles(role pki.Role) []string {
 	return fileNames
 }
 
+// HasAuthority reports whether the directory contains the authority's private key.
+func (d Directory) HasAuthority() bool {
+	_, err := os.Stat(d.getPath(authorityName + privateKeyExtension))
+	return err == nil
+}
+
 // Export copies to destination only the files that roles need. It never copies the authority's private key.
-func (d Directory) Export(destination Directory, roles []pki.Role) error {
+// With edgeNames, which require HasAuthority, the edge credential is a new one that only those edges may use.
+func (d Directory) Export(destination Directory, roles []pki.Role, edgeNames ...string) error {
 	var fileNames []string
 	for _, role := range roles {
 		fileNames = append(fileNames, listRoleFiles(role)...)
 	}
 	if err := os.MkdirAll(string(destination), 0o700); err != nil {
 		return err
+	}
+	if len(edgeNames) > 0 {
+		keyPair, err := d.issueEdgeCertificate(edgeNames)
+		if err != nil {
+			return err
+		}
+		if err := destination.writeKeyPair(string(pki.RoleEdge), keyPair); err != nil {
+			return err
+		}
+		fileNames = slices.DeleteFunc(fileNames, func(fileName string) bool { return strings.HasPrefix(fileName, string(pki.RoleEdge)+".") })
 	}
 	slices.Sort(fileNames)
 	for _, fileName := range slices.Compact(fileNames) {

@@ -1,7 +1,6 @@
 package steering_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,13 +17,10 @@ func TestEdgeCannotReportTheLoadOfAnother(t *testing.T) {
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 2})
 	target := deployment.Start("steering-1", steering.Run).WaitUntilReady()
 	report := fmt.Sprintf(`{"name":"edge-1","address":%q,"capacity":1,"max_viewers":1}`, target.GetRegion().Edges[0].ViewerAddress)
-	response, err := deployment.NewEnvironment("edge-2").HTTPClient.Post("https://"+target.GetNode().Address+loadreport.Path, "application/json", strings.NewReader(report))
-	testutil.RequireSuccess(t, err)
-	defer response.Body.Close()
-	testutil.ExpectFailure(t, "edge-reports-for-another", `accepted a report`, func() error {
-		if response.StatusCode == http.StatusOK {
-			return errors.New("steering accepted a report for edge-1 with the certificate of edge-2")
+	for sender, expectedStatus := range map[string]int{"edge-1": http.StatusOK, "edge-2": http.StatusForbidden} {
+		request := testutil.RequireValue(http.NewRequest(http.MethodPost, "https://"+target.GetNode().Address+loadreport.Path, strings.NewReader(report)))
+		if status, body := testutil.SendRequest(deployment.NewEnvironment(sender).HTTPClient, request); status != expectedStatus {
+			t.Errorf("the report of %s for edge-1 got status %d and %q, expected status %d", sender, status, body, expectedStatus)
 		}
-		return nil
-	})
+	}
 }
