@@ -23,6 +23,7 @@ const transportBoth Transport = "both"
 // fields are guarded by the stream's mutex.
 //
 // While UDP seems to be blocked both transports are used, and the one that brings the first symbol is kept.
+// The tunnel can win that race at the end of any outage, so a stream on the tunnel keeps probing UDP.
 type network struct {
 	stream *Stream
 	logger *slog.Logger
@@ -30,6 +31,9 @@ type network struct {
 	socket     atomic.Pointer[socket]
 	openSocket func() (socket, error)
 	evidence   udpEvidence
+	probes     probeSchedule
+	// isProbing sends feedback over UDP although the tunnel is in use.
+	isProbing  bool
 	httpClient *http.Client
 	peers      *peerTable
 	tunnels    map[netip.AddrPort]*tunnelWriter
@@ -82,13 +86,14 @@ func (n *network) handleUDP(at time.Time, from netip.AddrPort, datagram []byte, 
 
 func (n *network) sendDatagram(server *peer, datagram []byte) {
 	to, now := server.address, time.Now()
+	if n.isProbing {
+		if header, _ := wire.ParseHeader(datagram); header.Type == wire.TypeFeedback {
+			n.sendUDP(server, datagram)
+		}
+		return
+	}
 	if n.active != TransportHTTPS {
-		if !server.route.IsValid() {
-			n.findRoute(server)
-		}
-		if current, err := n.getSocket(); err == nil {
-			current.sendDatagram(server.route, datagram)
-		}
+		n.sendUDP(server, datagram)
 		n.evidence.recordSend(now, server.isEdge)
 		n.tryUDP(now)
 		if n.active == TransportUDP || !n.evidence.isBlocked(now, server.isEdge) {
@@ -100,6 +105,31 @@ func (n *network) sendDatagram(server *peer, datagram []byte) {
 	}
 	if writer := n.tunnels[to]; writer != nil {
 		writer.enqueueDatagram(datagram)
+	}
+}
+
+func (n *network) sendUDP(server *peer, datagram []byte) {
+	if !server.route.IsValid() {
+		n.findRoute(server)
+	}
+	if current, err := n.getSocket(); err == nil {
+		current.sendDatagram(server.route, datagram)
+	}
+}
+
+// canReturnToUDP reports whether the stream is on the tunnel only because UDP was silent.
+func (n *network) canReturnToUDP() bool {
+	return n.configured == TransportAuto && n.active == TransportHTTPS && !n.evidence.dropsSymbols
+}
+
+// probeUDP calls sendFeedback twice if a probe is due. The edge answers the first
+// feedback over UDP, and the second returns the session to the tunnel at once.
+func (n *network) probeUDP(now time.Time, sendFeedback func()) {
+	if n.canReturnToUDP() && n.probes.takeProbe(now) {
+		n.isProbing = true
+		sendFeedback()
+		n.isProbing = false
+		sendFeedback()
 	}
 }
 
@@ -132,14 +162,20 @@ func (n *network) handleNetworkChange() {
 	for _, server := range n.peers.peers {
 		server.route, server.redialDelay = netip.AddrPort{}, 0
 	}
-	n.viewerPath, n.evidence.hasEdgeAnswered = "", false
+	n.viewerPath, n.probes = "", probeSchedule{}
+	n.evidence.hasEdgeAnswered, n.evidence.dropsSymbols = false, false
 	n.tryUDP(time.Now())
 }
 
 // selectTransport ends a race on its first symbol, and reports whether the application must be told.
 func (n *network) selectTransport(transport Transport, from netip.AddrPort, datagram []byte) bool {
 	if id := n.peers.ids[from]; id != 0 && transport == TransportUDP {
-		n.evidence.recordAnswer(n.peers.getPeer(id).isEdge)
+		isEdge := n.peers.getPeer(id).isEdge
+		n.evidence.recordAnswer(isEdge)
+		if isEdge && n.canReturnToUDP() && n.probes.hasProbed() {
+			n.evidence.isTunnelPreferred, n.probes.returnTime = false, time.Now()
+			n.setTransport(TransportUDP)
+		}
 	}
 	if n.configured != TransportAuto || n.active != transport && n.active != transportBoth {
 		return false
@@ -147,8 +183,12 @@ func (n *network) selectTransport(transport Transport, from netip.AddrPort, data
 	if header, err := wire.ParseHeader(datagram); err != nil || !header.Type.IsSymbol() {
 		return false
 	}
+	if n.evidence.isTunnelPreferred = transport == TransportHTTPS; transport == TransportUDP {
+		n.evidence.dropsSymbols = false
+	} else if n.active == transportBoth {
+		n.probes.recordFallback(time.Now())
+	}
 	n.setTransport(transport)
-	n.evidence.dropsSymbols = transport == TransportHTTPS
 	isChanged := transport != n.reported
 	n.reported = transport
 	return isChanged

@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -91,5 +93,50 @@ func TestTranslatedAddressUsesTheDiscoveredPrefix(t *testing.T) {
 		if actual := embedAddress(prefix, netip.MustParseAddr("198.51.100.7")); actual != netip.MustParseAddr(expected) {
 			t.Errorf("after discovering %s: got %s, expected %s", discovered, actual, expected)
 		}
+	}
+}
+
+func TestStreamReturnsFromTheTunnelOnceUDPWorks(t *testing.T) {
+	viewer := startCluster(t).openViewer(dropAll)
+	for _, expected := range []Transport{TransportHTTPS, TransportUDP} {
+		if change := readUntil[TransportChange](viewer); change.Transport != expected {
+			t.Fatalf("the transport changed to %s, expected %s", change.Transport, expected)
+		}
+		viewer.readSegments(6)
+		viewer.socket.setFilter(passAll)
+	}
+	expectEventCount[Skip](viewer, 0)
+}
+
+func TestProbeWithoutAnswerKeepsTheSessionOnTheTunnel(t *testing.T) {
+	viewer := startCluster(t).openViewer(dropAll)
+	readUntil[TransportChange](viewer)
+	var probeCount atomic.Int32
+	viewer.socket.setFilter(func(_ netip.AddrPort, datagram []byte) bool {
+		header, _ := wire.ParseHeader(datagram)
+		return header.Type == wire.TypeFeedback && probeCount.Add(1) > 0
+	})
+	for probeCount.Load() < 2 {
+		viewer.readSegments(1)
+	}
+	viewer.readSegments(4)
+	expectEventCount[TransportChange](viewer, 1)
+	expectEventCount[Skip](viewer, 0)
+}
+
+func TestUnstableUDPIsProbedLessOften(t *testing.T) {
+	t.Parallel()
+	var schedule probeSchedule
+	now := time.Now()
+	for _, step := range []struct{ udpDuration, expectedDelay time.Duration }{
+		{0, time.Second}, {5 * time.Second, 15 * time.Second}, {5 * time.Second, time.Minute}, {5 * time.Second, 4 * time.Minute}, {time.Minute, time.Second},
+	} {
+		now = now.Add(step.udpDuration)
+		schedule.recordFallback(now)
+		now = now.Add(step.expectedDelay)
+		if schedule.takeProbe(now.Add(-time.Millisecond)) || schedule.hasProbed() || !schedule.takeProbe(now) {
+			t.Fatalf("after %v on UDP, the first probe is not due after exactly %v", step.udpDuration, step.expectedDelay)
+		}
+		schedule.returnTime = now
 	}
 }

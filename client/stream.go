@@ -183,6 +183,7 @@ func (s *Stream) handleDatagram(at time.Time, transport Transport, from netip.Ad
 			s.pushEvent(TransportChange{Transport: transport})
 		}
 		s.viewer.HandleDatagram(now, s.network.peers.ids[from], datagram)
+		s.network.probeUDP(at, func() { s.viewer.ChangePath(now, true) })
 	})
 }
 

@@ -34,7 +34,7 @@ Steering answers tunnelled joins directly, because it needs the viewer's real ad
 
 The viewer cannot tell blocked UDP from dead servers: the loss of a region also gives a second without an answer. Changing to
 HTTPS on silence would leave all of that region's viewers on the costlier transport. So silence starts a race, in which every
-datagram goes both ways and the transport that brings the first symbol is kept. UDP wins whenever it works, because the tunnel needs
+datagram goes both ways and the transport that brings the first symbol is kept. UDP wins at a join, because the tunnel needs
 three more round trips. A control message cannot decide the race, because those also pass on a path that drops large datagrams.
 
 Dropped large datagrams and repeated digest failures are evidence against UDP itself, and change the transport without a race.
@@ -50,3 +50,21 @@ Dropping only large datagrams is the slower case: control messages still arrive,
 Under [overload](overload.md), that rule made every viewer of a slow edge open tunnels, to the edge and to steering, and a race that brought no symbol never ended.
 An answer from any server shows that UDP passes, so only the silence of steering now starts the race at once, and any answer ends it. We kept a late race for silent edges,
 because a firewall that blocks only their ports would otherwise be an outage. The price is that such a viewer waits 2 s at a join, and 10 s in playback. We did not measure this change by itself.
+
+## The end of an outage
+
+We had assumed that UDP wins every race in which it works. But during an outage the tunnel completes its handshake in advance, or has
+datagrams queued that TCP delivers before the next UDP retry. After a region with the origin was cut off for 20 s, 29 to 38 of its 100 native
+viewers were on the tunnel, and stayed there.
+
+| Option | Result |
+|---|---|
+| Give UDP a head start | Not built. No delay covers a tunnel that is already open, or a firewall that blocks UDP for a minute. |
+| Repeat the race | Not built. Where only incoming UDP is blocked, the edge would send the media into the block for the length of the race. |
+| A new probe message | Not built. Released edges would not answer it. |
+| One Feedback over UDP, and the next over the tunnel at once | Chosen. The edge answers the first over UDP, and follows the second back. |
+
+A path that drops only large datagrams would answer the probe, and each return would cost 1.5 s of media, so such a stream sends none.
+
+The same outage left each viewer with 35 sockets, of which 25 then connected to steering. net/http continues a dial after its request has
+ended, for the next request's sake, and a tunnel has none. `Dial` now cancels it.

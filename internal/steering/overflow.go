@@ -40,6 +40,7 @@ func (s *server) probeCDN(ctx context.Context) {
 			}
 			if hasFailed = err != nil; hasFailed {
 				cdn = nil
+				client.CloseIdleConnections() // This cancels the dial, which net/http continues after its request has ended.
 			}
 		}
 		s.workingCDN.Store(cdn)

@@ -62,6 +62,7 @@ func Dial(ctx context.Context, client *http.Client, hostPort string) (*Conn, err
 	request.Header.Set("Upgrade", Protocol)
 	response, err := client.Do(request)
 	if err != nil {
+		client.CloseIdleConnections() // This cancels the dial, which net/http continues after its request has ended.
 		return nil, fmt.Errorf("open tunnel: %w", err)
 	}
 	stream, isWritable := response.Body.(io.ReadWriteCloser)

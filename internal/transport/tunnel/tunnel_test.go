@@ -4,11 +4,16 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func dialTestServer(t *testing.T, handler http.Handler) (*Conn, error) {
@@ -88,4 +93,19 @@ func FuzzReceive(f *testing.F) {
 			t.Errorf("the datagrams of %x encode to %x", input, output.Bytes())
 		}
 	})
+}
+
+func TestCancelledDialClosesItsConnection(t *testing.T) {
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _, _ = Dial(ctx, NewClient(nil), listener.Addr().String()) }()
+	connection := testutil.RequireValue(listener.Accept())
+	defer connection.Close()
+	cancel()
+	testutil.RequireSuccess(t, connection.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := io.Copy(io.Discard, connection); os.IsTimeout(err) {
+		t.Error("the client still waits for the TLS handshake of a cancelled dial")
+	}
 }
