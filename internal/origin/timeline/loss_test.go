@@ -194,7 +194,7 @@ func TestRestoreWithoutAnyWitnessReusesNoSequenceNumber(t *testing.T) {
 	restored := state.Clone()
 	lost := applyUpload(state, newEntry(1, 2, "b"), upload.ChannelStatus{}).Result
 	testutil.ExpectFailure(t, "number-reused-without-witness", `names two segments`, func() error {
-		if applyUpload(restored, newEntry(1, 2, "c"), upload.ChannelStatus{}).Result == lost {
+		if reflect.DeepEqual(applyUpload(restored, newEntry(1, 2, "c"), upload.ChannelStatus{}).Result, lost) {
 			return errors.New("sequence 2 of one timeline names two segments")
 		}
 		return nil

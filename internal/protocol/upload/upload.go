@@ -76,8 +76,10 @@ const (
 	// Saved means that two replicas hold the entry and its segments on disk.
 	Saved Outcome = "saved"
 	// Conflict means that the sequence number holds other bytes, has expired, or is not the next one.
+	// A candidate never has this outcome.
 	Conflict Outcome = "conflict"
-	// ChannelBusy means that another publisher has extended the channel recently.
+	// ChannelBusy means that another publisher has extended the channel recently. For a candidate it
+	// means that the channel is at its limit of sessions or of held candidates. The publisher repeats the upload later.
 	ChannelBusy Outcome = "channel_busy"
 	// TooManyChannels means that the origin has reached its limit of channels.
 	TooManyChannels Outcome = "too_many_channels"
@@ -88,6 +90,8 @@ type Result struct {
 	SavedCount int `json:"saved_count"`
 	// Outcome is that of the entry at index SavedCount, or Saved if there is none.
 	Outcome Outcome `json:"outcome"`
+	// Decisions has an element for each saved candidate.
+	Decisions []Decision `json:"decisions,omitempty"`
 	ChannelStatus
 }
 

@@ -27,8 +27,13 @@ func (e *Entry) Validate() error {
 	if err := media.ValidateChannelName(e.Channel); err != nil {
 		return err
 	}
+	if e.IsCandidate() {
+		if err := e.validateCandidate(); err != nil || e.Candidate.Kind == KindIdle {
+			return nameField("candidate", err)
+		}
+	}
 	switch {
-	case e.Sequence == 0 || e.Sequence > MaxSequence:
+	case e.Sequence == 0 && !e.IsCandidate() || e.Sequence > MaxSequence:
 		return fmt.Errorf("sequence must be in [1, %d], got %d", uint64(MaxSequence), e.Sequence)
 	case e.Duration <= 0 || e.Duration > MaxDuration:
 		return fmt.Errorf("duration must be in (0s, %s], got %s", MaxDuration, e.Duration)
@@ -66,6 +71,7 @@ func (e *Entry) Validate() error {
 func (e *Entry) validateLength() error {
 	spooled := *e
 	spooled.Sequence, spooled.Discontinuity, spooled.IsLate, spooled.Known, spooled.Source = 1, false, false, ChannelStatus{}, Source{}
+	spooled.Candidate = Candidate{}
 	document, err := json.Marshal(&spooled)
 	if err != nil {
 		return err
