@@ -1,15 +1,19 @@
-// Package cases runs the scripts in testdata. Each shows one of the README's known issues on real processes, and is
-// expected to fail. It exits with 1 if its bug shows, with 0 if not, and with 2 if its set-up fails; --control omits the trigger.
+// Package cases runs the scripts in testdata, each of which reproduces one bug on real processes. A script exits with 1
+// if its bug shows, with 0 if not, and with 2 if its set-up fails; --control omits the trigger.
+//
+// The script of an open bug has a file NAME.symptom beside it. Its first line is a regular expression for the last line
+// of the script's output. A second line, "intermittent", means that the bug depends on a race. Every other script must pass.
 package cases
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,13 +25,13 @@ import (
 const (
 	repositoryRoot = "../.."
 	scriptTimeout  = 6 * time.Minute
-	// maxAttemptCount allows for a fault whose timing misses its window.
+	// maxAttemptCount allows for a fault whose timing misses its window. A bug that has shown gets no second attempt.
 	maxAttemptCount = 3
 
 	exitBugAbsent, exitBugShown = 0, 1
 )
 
-var isEnabled = flag.Bool("known-issues", false, "run the scripts of the known issues, which need root and the programs that .ci/run installs")
+var isEnabled = flag.Bool("scripts", false, "run the scripts, which need root and the programs that .ci/run installs")
 
 // listScripts maps the name of each bug to the absolute path of its script.
 func listScripts(t *testing.T) map[string]string {
@@ -44,13 +48,13 @@ func listScripts(t *testing.T) map[string]string {
 	return pathsByName
 }
 
-func runScript(t *testing.T, path string, environment []string) (exitCode int, output string) {
+func runScript(t *testing.T, path string, environment []string, arguments ...string) (exitCode int, output string) {
 	// A pipe would stay open in a process that the script has left behind.
 	logFile := testutil.RequireValue(os.Create(filepath.Join(t.TempDir(), "output")))
 	defer logFile.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, path)
+	command := exec.CommandContext(ctx, path, arguments...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = repositoryRoot, environment, logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
@@ -60,34 +64,86 @@ func runScript(t *testing.T, path string, environment []string) (exitCode int, o
 	return command.ProcessState.ExitCode(), strings.TrimSpace(string(testutil.RequireValue(os.ReadFile(logFile.Name()))))
 }
 
-func TestKnownIssues(t *testing.T) {
+// readSymptom returns an empty symptom for the script of a fixed bug.
+func readSymptom(t *testing.T, scriptPath string) (symptom string, isIntermittent bool) {
+	text, err := os.ReadFile(strings.TrimSuffix(scriptPath, ".py") + ".symptom")
+	if !errors.Is(err, fs.ErrNotExist) {
+		testutil.RequireSuccess(t, err)
+	}
+	symptom, rest, _ := strings.Cut(string(text), "\n")
+	return strings.TrimSpace(symptom), strings.TrimSpace(rest) == "intermittent"
+}
+
+// buildEnvironment builds the release executable, and returns the environment of a script.
+func buildEnvironment(t *testing.T) []string {
 	if !*isEnabled {
-		t.Skip("the scripts run only with -known-issues")
+		t.Skip("the scripts run only with -scripts")
 	}
 	executablePath := filepath.Join(t.TempDir(), "spillway")
 	if output, err := exec.Command("go", "build", "-C", repositoryRoot, "-tags", "release", "-o", executablePath, "./cmd/spillway").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
-	environment := append(os.Environ(), "SPILLWAY_BINARY="+executablePath, "PYTHONDONTWRITEBYTECODE=1",
+	return append(os.Environ(), "SPILLWAY_BINARY="+executablePath, "PYTHONDONTWRITEBYTECODE=1",
 		"PLAYER_MODULES="+testutil.RequireValue(filepath.Abs(repositoryRoot+"/node_modules")))
-	// These bugs depend on a race, so three runs without them do not show that they are fixed.
-	intermittentNames := strings.Fields(string(testutil.RequireValue(os.ReadFile("testdata/intermittent.txt"))))
+}
+
+// reproduceBug returns the last line of the script's output as an error if the bug shows. It ends the test if the set-up keeps failing.
+func reproduceBug(t *testing.T, path string, environment []string, arguments ...string) error {
+	for range maxAttemptCount {
+		exitCode, output := runScript(t, path, environment, arguments...)
+		if exitCode == exitBugAbsent {
+			return nil
+		}
+		if t.Logf("the script exited with %d:\n%s", exitCode, output); exitCode == exitBugShown {
+			return errors.New(output[strings.LastIndexByte(output, '\n')+1:])
+		}
+	}
+	t.Fatalf("the set-up failed %d times", maxAttemptCount)
+	return nil
+}
+
+func TestFixedBugs(t *testing.T) {
+	environment := buildEnvironment(t)
 	for name, path := range listScripts(t) {
+		if symptom, _ := readSymptom(t, path); symptom == "" {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				testutil.RequireSuccess(t, reproduceBug(t, path, environment))
+			})
+		}
+	}
+}
+
+func TestKnownIssues(t *testing.T) {
+	environment := buildEnvironment(t)
+	for name, path := range listScripts(t) {
+		symptom, isIntermittent := readSymptom(t, path)
+		if symptom == "" {
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testutil.ExpectFailure(t, name, `.`, func() error {
-				for range maxAttemptCount {
-					exitCode, output := runScript(t, path, environment)
-					if exitCode == exitBugShown {
-						return errors.New(output[strings.LastIndexByte(output, '\n')+1:])
-					}
-					t.Logf("%s exited with %d:\n%s", name, exitCode, output)
-					if exitCode == exitBugAbsent && slices.Contains(intermittentNames, name) {
+			testutil.ExpectFailure(t, name, symptom, func() (err error) {
+				for attempt := 0; attempt < maxAttemptCount && err == nil; attempt++ {
+					if err = reproduceBug(t, path, environment); err == nil && isIntermittent {
 						t.Skip("the intermittent bug did not show")
 					}
 				}
-				return nil
+				return err
 			})
 		})
+	}
+}
+
+func TestControlsOfKnownIssues(t *testing.T) {
+	environment := buildEnvironment(t)
+	for name, path := range listScripts(t) {
+		symptom, _ := readSymptom(t, path)
+		if symptom != "" && bytes.Contains(bytes.ToLower(testutil.RequireValue(os.ReadFile(path))), []byte("control")) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				testutil.RequireSuccess(t, reproduceBug(t, path, environment, "--control"))
+			})
+		}
 	}
 }
