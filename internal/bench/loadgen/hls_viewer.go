@@ -3,12 +3,14 @@ package loadgen
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/history"
@@ -109,7 +111,13 @@ func (v *hlsViewer) dial(ctx context.Context, host string) (net.Conn, error) {
 	if server == nil {
 		return nil, fmt.Errorf("%s is not a node of the scenario", host)
 	}
-	return v.shard.forwarder.Dial(ctx, v.addressIndex, server.address)
+	connection, err := v.shard.forwarder.Dial(ctx, v.addressIndex, server.address)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		v.shard.mutex.Lock()
+		defer v.shard.mutex.Unlock()
+		v.shard.observer.recorder.GetResult().Health.UnopenedSocketCount++
+	}
+	return connection, err
 }
 
 func (v *hlsViewer) findServer(host string) *server {

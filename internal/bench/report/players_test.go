@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/bench/history/historytest"
+	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 )
 
@@ -20,5 +21,17 @@ func TestEachKindOfBuiltInPlayerIsReported(t *testing.T) {
 		"hls": 3, "hls_browser": 0, "hls_platform": 3, "hls_platform_specification": 0, "hls_platform_media3": 1, "hls_platform_unsteered": 2,
 	} {
 		expectNear(t, name+" join_count", &players[name].JoinCount, expected)
+	}
+}
+
+func TestRunWithoutFileDescriptorsForItsPlayersIsInvalid(t *testing.T) {
+	script := historytest.NewScript(t)
+	script.Start(0, 1).Leave(0)
+	result := recordViewers(script, script.Viewers)
+	for _, count := range []int64{0, 1} {
+		result.Health.UnopenedSocketCount = count
+		if built := report.Build(script.Scenario, result, report.Servers{}); built.Valid != (count == 0) {
+			t.Errorf("with %d unopened sockets, valid is %t", count, built.Valid)
+		}
 	}
 }

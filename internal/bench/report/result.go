@@ -105,6 +105,8 @@ type Health struct {
 	DatagramCount        int64   `json:"datagram_count"`
 	DroppedDatagramCount int64   `json:"dropped_datagram_count"`
 	CPUSeconds           float64 `json:"cpu_seconds"`
+	// UnopenedSocketCount counts the viewers' connections for which the generator had no file descriptor.
+	UnopenedSocketCount int64 `json:"unopened_socket_count,omitempty"`
 	// UnexpectedSegmentDuration is that of a delivered segment which lacked the scenario's segment_duration, or 0.
 	UnexpectedSegmentDuration time.Duration `json:"unexpected_segment_duration,omitempty"`
 	// FirstError is the first reason for which a viewer stopped by itself.
@@ -209,6 +211,7 @@ func (h *Health) merge(other *Health) {
 	h.HasTunedTCP = h.HasTunedTCP || other.HasTunedTCP
 	h.DatagramCount += other.DatagramCount
 	h.DroppedDatagramCount += other.DroppedDatagramCount
+	h.UnopenedSocketCount += other.UnopenedSocketCount
 	h.CPUSeconds += other.CPUSeconds
 	h.UnexpectedSegmentDuration = max(h.UnexpectedSegmentDuration, other.UnexpectedSegmentDuration)
 	if h.FirstError == "" {

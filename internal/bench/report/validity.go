@@ -29,6 +29,9 @@ func (h *Health) listInvalidReasons(generatorName string) (reasons []string) {
 	if dropRatio := h.getDropRatio(); dropRatio > maxDropRatio {
 		reasons = append(reasons, fmt.Sprintf("%s's sockets dropped %.2f%% of datagrams, above %g%%", generatorName, 100*dropRatio, 100*maxDropRatio))
 	}
+	if h.UnopenedSocketCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("%s had no file descriptor for %d connections; raise the hard limit of ulimit -n", generatorName, h.UnopenedSocketCount))
+	}
 	return reasons
 }
 
