@@ -16,6 +16,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/media3test"
 )
 
 // scriptedStream delivers the events that a test sends, or an error.
@@ -77,7 +78,13 @@ func (f *fixture) fetchFile(name string) (*http.Response, string) {
 	request.Close = true
 	response := testutil.RequireValue(http.DefaultClient.Do(request))
 	defer response.Body.Close()
-	return response, string(testutil.RequireValue(io.ReadAll(response.Body)))
+	body := string(testutil.RequireValue(io.ReadAll(response.Body)))
+	if strings.Contains(body, "#EXT-X-STREAM-INF") {
+		if err := media3test.CheckMultivariant(body); err != nil {
+			f.t.Errorf("GET %s: %v", name, err)
+		}
+	}
+	return response, body
 }
 
 func (f *fixture) expectFile(name string, expectedStatus int, expectedText string) {

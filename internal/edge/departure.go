@@ -113,6 +113,7 @@ func (s *server) serveDrainChange(writer http.ResponseWriter, deadline time.Time
 func (s *server) drainBeforeExit(ctx context.Context) {
 	deadline := time.Now().Add(s.shared.Settings.Load().DrainTimeout)
 	s.setDrainDeadline(deadline, true)
+	s.https.handler.AnnounceExit(deadline)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	ticker := time.NewTicker(drainPollInterval)

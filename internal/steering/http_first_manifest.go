@@ -15,7 +15,9 @@ func (s *server) serveFirstManifest(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, (*s.edgeHosts.Load())[listed[len(listed)-1]], func() bool { return s.isEdgeReady(request.Context(), listed[0]) })
+	hlsformat.ServeFirstManifest(writer, request, listed, (*s.edgeHosts.Load())[listed[len(listed)-1]], s.env.GetCDN() != nil, func() bool {
+		return s.isEdgeReady(request.Context(), listed[0])
+	})
 }
 
 // isEdgeReady reports whether the edge with id is of this region, and passes a probe within hlsformat.FirstManifestTimeout.

@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/media3test"
 )
 
 var ticketPattern = regexp.MustCompile(`https://[^/]+/hls/([^/]+)/`)
@@ -65,7 +66,11 @@ func (f *hlsFixture) sendJoinWithClaims(method, file string, claims auth.Claims)
 	request := testutil.RequireValue(http.NewRequest(method, strings.Replace(joinURL, hlsformat.MultivariantFileName, file, 1), nil))
 	request.Header.Set("Authorization", "Bearer "+mintToken(auth.AudienceBackend))
 	request.Header.Set("Origin", f.origin)
-	return testutil.SendRequest(viewerClient, request)
+	status, body := testutil.SendRequest(viewerClient, request)
+	if status == http.StatusOK && method == http.MethodGet {
+		testutil.RequireSuccess(f.t, media3test.CheckMultivariant(body))
+	}
+	return status, body
 }
 
 func (f *hlsFixture) fetchTicket(method, file string) string {
@@ -145,9 +150,8 @@ func TestHLSJoinListsAThirdEdgeOfItsOwnRegion(t *testing.T) {
 	}
 }
 
-func TestFirstManifestOfShakaPlayerNeedsOnlyItsPrimary(t *testing.T) {
+func TestFirstManifestNeedsNoReserve(t *testing.T) {
 	f := startHLSFixtureWithEdges(t, 2)
-	f.origin = "https://page.test"
 	edges := []*nodetest.Node{f.edge, startReportingEdge(f.deployment, "edge-2", 0)}
 	waitForStatus(t, f.deployment, f.target, "two reports", func(status *steering.Status) bool {
 		return min(status.Edges[0].MeanDemand, status.Edges[1].MeanDemand) > 0
@@ -165,12 +169,16 @@ func TestFirstManifestOfShakaPlayerNeedsOnlyItsPrimary(t *testing.T) {
 		_, manifest := fetchManifest("")
 		return strings.Contains(manifest, `["`+match[2]) && strings.Contains(manifest, "/steering.json?retries=1")
 	})
-	otherPlayerStatus, _ := fetchManifest("?_HLS_pathway=" + match[2])
 	for _, edge := range edges {
 		edge.Stop()
 	}
-	if status, _ := fetchManifest(""); status != http.StatusFound || otherPlayerStatus != http.StatusFound {
-		t.Errorf("status %d without a primary and %d for another player, expected redirects", status, otherPlayerStatus)
+	if status, _ := fetchManifest(""); status != http.StatusFound {
+		t.Errorf("Shaka Player gets status %d without a primary, expected a redirect", status)
+	}
+	for _, pathway := range []string{match[2], hlsformat.StartPathwayID} {
+		if status, manifest := fetchManifest("?_HLS_pathway=" + pathway); !strings.Contains(manifest, `"TTL":1,`) || !strings.Contains(manifest, `["`+pathway) || strings.Contains(manifest, "retries") {
+			t.Errorf("pathway %s: status %d and %s, expected a TTL of 1 s and that pathway first", pathway, status, manifest)
+		}
 	}
 }
 

@@ -93,13 +93,14 @@ type Options struct {
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.
 type Handler struct {
-	options   Options
-	mux       *http.ServeMux
-	store     *store
-	sessions  sessionTable
-	peers     peerTable
-	redirects redirectTable
-	metrics   *metrics
+	options      Options
+	mux          *http.ServeMux
+	store        *store
+	sessions     sessionTable
+	peers        peerTable
+	redirects    redirectTable
+	pendingMoves pendingMoveTable
+	metrics      *metrics
 	// pacer limits HLS viewers together to their part of the capacity. They ask for
 	// a segment at nearly the same instant, and would otherwise silence the UDP viewers.
 	pacer *pacing.Pacer
@@ -120,6 +121,8 @@ type Handler struct {
 	// RecordSteeringVersion sets these two.
 	hasLegacySteering atomic.Bool
 	legacyReplyTime   atomic.Pointer[time.Time]
+	// exitDrain is set by AnnounceExit.
+	exitDrain atomic.Pointer[exitDrain]
 	// resetTime is the time of the last ResetTimeline, or nil.
 	resetTime atomic.Pointer[time.Time]
 }
@@ -248,6 +251,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	r.session.followTargetDuration(r.getNewestEntry().TargetDuration)
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")
+	}
+	if h.needsExitNotice(request, r.getNewestEntry().TargetDuration) {
+		return errLeaving
 	}
 	if loss, isKnown := r.session.getLoss(); isKnown {
 		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))

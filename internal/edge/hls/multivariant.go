@@ -87,7 +87,7 @@ func (h *Handler) serveFirstManifest(writer http.ResponseWriter, request *http.R
 	}
 	viewerhttp.SetOwner(request, ticket.Subject)
 	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), func() bool {
+	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.getWorkingCDN() != nil, func() bool {
 		ctx, cancel := context.WithTimeout(request.Context(), hlsformat.FirstManifestTimeout)
 		defer cancel()
 		return h.peers.waitForStatus(ctx, listed[0], time.Time{}).Reason == wire.ReasonJoin && ctx.Err() == nil

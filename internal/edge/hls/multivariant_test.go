@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/media3test"
 )
 
 func TestPlacedURLIsPlacedAgainWhenLateOrAFallback(t *testing.T) {
@@ -27,6 +28,7 @@ func TestPlacedURLIsPlacedAgainWhenLateOrAFallback(t *testing.T) {
 		expectPrimary := func(edge *testEdge, expected wire.Candidate) {
 			t.Helper()
 			playlist := edge.getText(placed.Ticket, target)
+			testutil.RequireSuccess(t, media3test.CheckMultivariant(playlist))
 			match := regexp.MustCompile(`\nhttps://([^/]+)/hls/([^/]+)/0/`).FindStringSubmatch(playlist)
 			ticket := testutil.RequireValue(edge.openTicket(match[2]))
 			if match[1] != expected.HTTPSHost || ticket.Candidates[0] != expected.ID || ticket.Subject != "alice" || !strings.Contains(playlist, "/1/live") || strings.Contains(playlist, "/2/live") {

@@ -102,7 +102,7 @@ func (m *Multivariant) OfferFirstManifest(host string, getEdgeHost func(wire.Edg
 func (m *Multivariant) SetHeaders(header http.Header) {
 	header.Set("Content-Type", PlaylistContentType)
 	if len(m.Edges) > 0 {
-		header.Set("Link", "<https://"+m.Edges[0].HTTPSHost+">; rel=preconnect; crossorigin")
+		setPreconnectLink(header, m.Edges[0].HTTPSHost)
 	}
 }
 
@@ -179,7 +179,7 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 		route.BackupHost = m.Edges[PathwayCount-1].HTTPSHost
 	}
 	manifestURL := route.formatManifestURL(m.Edges[len(m.Edges)-1].HTTPSHost, SteeringFileName)
-	if m.player.CanChangeInit && m.firstManifestHost != "" {
+	if m.firstManifestHost != "" {
 		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
 	}
 	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)
@@ -191,7 +191,8 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
-				return route.formatPlaylistURL(primary.HTTPSHost, directory)
+				// Media3 drops a variant whose URL another has, and then rejects the incomplete pathway.
+				return appendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), "pathway="+StartPathwayID)
 			case m.StartPosition != 0:
 				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
 			default:

@@ -8,8 +8,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// singlePathwayAgents matches libavformat, mpv, VLC and GStreamer.
-var singlePathwayAgents = regexp.MustCompile(`^(Lavf|(lib)?mpv)|VLC/|GStreamer`)
+// singlePathwayAgents matches libavformat, mpv, Kodi, VLC and GStreamer.
+var singlePathwayAgents = regexp.MustCompile(`^(Lavf|(lib)?mpv|Kodi/)|VLC/|GStreamer`)
 
 // Player is what the header of a request shows of its player's abilities (journal/stock-players.md).
 type Player struct {

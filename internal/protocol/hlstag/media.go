@@ -13,9 +13,9 @@ import (
 // MediaTypes holds the TYPE of each media.TrackKind, which is also the attribute by which a variant names a group.
 var MediaTypes = [...]string{media.TrackAudio: "AUDIO", media.TrackSubtitles: "SUBTITLES", media.TrackCaptions: "CLOSED-CAPTIONS"}
 
-// AppendMediaTag appends the EXT-X-MEDIA tag of track, without its URI and newline.
+// AppendMediaTag appends the EXT-X-MEDIA tag of track, without its URI and newline. Media3 cannot parse an empty NAME.
 func AppendMediaTag(text []byte, track *media.Track, group string) []byte {
-	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", MediaTypes[track.Kind], QuoteString(group), QuoteString(track.Name))
+	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=%s,GROUP-ID=%s,NAME=%s", MediaTypes[track.Kind], QuoteString(group), QuoteString(cmp.Or(track.Name, track.Language, track.Kind.String())))
 	text = append(text, ",LANGUAGE="+QuoteString(cmp.Or(track.Language, "und"))...)
 	if track.IsDefault {
 		text = append(text, ",DEFAULT=YES"...)
