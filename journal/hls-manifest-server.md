@@ -36,3 +36,24 @@ A viewer whose manifest's edge is down still has its backup and its own timeouts
   joins, and a player that claims its pathway for one target duration without being listed is moved.
 - Shaka Player stopped at a silent region. It fixes a request's list of URLs when it sends it, and tries two, for 10 s each. Its manifest now ranks the reserve second.
   For hls.js that order would send all viewers of a killed edge to another region, so it applies only to a player whose first request has no `_HLS_pathway`.
+
+## The first manifest
+
+Until a manifest has given them a `TTL`, hls.js and Media3 repeat a failed request after 300 s. The first one came from the reserve, so when that edge was down for 1 s of a surge,
+35 to 57 of 300 players never polled again, and froze at a later fault.
+
+| Option | Verdict |
+|---|---|
+| Probe the reserve before the redirect | Not built. It leaves a race, and misses a fault of the viewer's own path. |
+| A `data:` URI | Not built. Media3 appends its query parameters to it, and the first request is how Shaka Player is recognized. |
+| The join's node holds the request until the handover | Not built. The same fault then depends on that node for 2 s. |
+| **The join's node answers at once** | It uses the connection that has just delivered the playlist. A player learns of a primary that was dead at its join 1 s later than before. |
+
+## A region's death at 80% load
+
+A reserve answered all held manifests with itself, from a status that did not yet show any of those moves. It refused the excess, whose primary and backup were dead too,
+so up to 13 of 160 players ran out of pathways although 180 slots were free elsewhere.
+
+An edge now counts the moves that it has ordered in the last 2 s, as it did for redirects, and leaves the rest to steering.
+Choosing reserves by free slots was not built. A reserve is fixed at the join, when regions that fill together are still empty: by calculation, the nearest region would
+still be the reserve of 84% of the audience while it has room for 25%, and each edge would poll several regions.

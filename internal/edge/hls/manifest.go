@@ -24,6 +24,9 @@ const (
 	refusedTTL = 3 * time.Second
 	// overflowTTL is for a player on the CDN, which stays there while the CDN works. video.js changes its pathway only when it gets a manifest.
 	overflowTTL = 3 * time.Second
+	// directMoveFraction of an edge's room may be filled without asking steering. The rest is for
+	// the viewers that steering or other edges send meanwhile, and for players that change their pathway by themselves.
+	directMoveFraction = 0.25
 )
 
 // manifestRequest is one viewer's request for its steering manifest.
@@ -56,6 +59,15 @@ func (r *manifestRequest) getTargetDuration() time.Duration {
 		return manifestHoldDuration
 	}
 	return r.newest.TargetDuration
+}
+
+// newPendingMove returns a move of the viewer that begins now.
+func (r *manifestRequest) newPendingMove() pendingMove {
+	move := pendingMove{session: r.ticket.Session, startTime: time.Now()}
+	if r.newest != nil {
+		move.floor = getWireRate(r.newest, 0)
+	}
+	return move
 }
 
 // getHandoverDelay is 0 off the start pathway, and otherwise ends a whole number of target durations after the join. A player reloads when its pathway
@@ -245,7 +257,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 			// The whole region may be silent.
 			backup, status, steeringEdge = r.self, h.GetStatus(), r.self.ID
 		}
-		if status.Reason == wire.ReasonJoin && !status.IsFull && backup.ID != r.route.Primary.ID {
+		if status.Reason == wire.ReasonJoin && backup.ID != r.route.Primary.ID && h.pendingMoves.reserveRoom(backup.ID, &status, r.newPendingMove(), directMoveFraction) {
 			return backup, true
 		}
 		if !r.hasCDN {

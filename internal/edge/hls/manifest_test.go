@@ -339,3 +339,29 @@ func TestRefusedPlayerPollsAFullEdgeRarely(t *testing.T) {
 		}
 	})
 }
+
+func TestReserveTakesNoMoreViewersOfALostRegionThanFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reserveID, freeSlotCount, viewerCount = wire.EdgeID(7), 20, 80
+		reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, reserveID)
+		reserve.placement = []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
+		for range testMaxViewers - freeSlotCount {
+			reserve.options.Ledger.Open(admission.Request{})
+		}
+		reserve.failedEdge.Store(uint64(backupID))
+		pathways := make(chan string)
+		for index := range viewerCount {
+			ticket := auth.Ticket{Session: wire.SessionID(index), Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}
+			go func() {
+				pathways <- reserve.getManifest(hlsformat.SealTicket(reserve.cipher, &ticket, time.Now().Add(time.Hour)), "").Priority[1]
+			}()
+		}
+		moveCounts := map[string]int{}
+		for range viewerCount {
+			moveCounts[<-pathways]++
+		}
+		if count := moveCounts[hlsformat.FormatPathwayID(reserveID)]; count == 0 || count > freeSlotCount || count+moveCounts[hlsformat.FormatPathwayID(8)] != viewerCount {
+			t.Errorf("moves by pathway: %v, expected 1 to %d to the reserve, and the others to steering's choice", moveCounts, freeSlotCount)
+		}
+	})
+}

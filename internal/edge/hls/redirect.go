@@ -23,8 +23,6 @@ const (
 	moveCountParameter = "moves"
 	// startedParameter tells the new edge that a replay's player has chosen its first segment.
 	startedParameter = "started"
-	// moveReportDelay covers a player's connection to its new edge, and the next poll of that edge.
-	moveReportDelay = 2 * time.Second
 	// segmentSearchInterval after a search has timed out, no segment that this edge can serve waits for another.
 	segmentSearchInterval = 5 * time.Second
 )
@@ -55,26 +53,20 @@ func (t *redirectTable) findRedirect(id wire.SessionID) (redirect, bool) {
 	return redirect{}, false
 }
 
-// addRedirect returns false if the edge of value has no room for it beside the recent moves, which its status may not show yet.
-// It stores nothing in a table with maxCount current elements.
-func (t *redirectTable) addRedirect(id wire.SessionID, value redirect, status *Status, maxCount int) bool {
+// addRedirect stores nothing in a table with maxCount current elements.
+func (t *redirectTable) addRedirect(id wire.SessionID, value redirect, maxCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	moveCount, wireRate := 1, value.wireRate
-	for otherID, other := range t.redirects {
-		if !value.moveTime.Before(other.expiryTime) {
-			delete(t.redirects, otherID)
-		} else if otherID != id && other.edge.ID == value.edge.ID && value.moveTime.Sub(other.moveTime) < moveReportDelay {
-			moveCount, wireRate = moveCount+1, wireRate+other.wireRate
-		}
-	}
-	if status.IsFull || status.FreeSlotCount > 0 && (moveCount > status.FreeSlotCount || wireRate > status.FreeFloor) {
-		return false
-	}
+	t.deleteExpired()
 	if _, isKnown := t.redirects[id]; isKnown || len(t.redirects) < maxCount {
 		t.redirects[id] = value
 	}
-	return true
+}
+
+// deleteExpired requires t.mutex.
+func (t *redirectTable) deleteExpired() {
+	now := time.Now()
+	maps.DeleteFunc(t.redirects, func(_ wire.SessionID, value redirect) bool { return !now.Before(value.expiryTime) })
 }
 
 func (t *redirectTable) extendRedirect(id wire.SessionID, expiryTime time.Time) {
@@ -90,8 +82,7 @@ func (t *redirectTable) extendRedirect(id wire.SessionID, expiryTime time.Time) 
 func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(t.redirects, func(_ wire.SessionID, value redirect) bool { return !now.Before(value.expiryTime) })
+	t.deleteExpired()
 	return maps.Clone(t.redirects)
 }
 
@@ -146,7 +137,8 @@ func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool 
 		next.edge, next.moveTime = edge, time.Now()
 		next.firstMoveTime = cmp.Or(next.firstMoveTime, next.moveTime)
 		// A refusal would stop the player.
-		if r.Context().Err() == nil && h.redirects.addRedirect(r.ticket.Session, next, &status.Status, h.options.Ledger.GetLoad().MaxViewers) {
+		if r.Context().Err() == nil && h.pendingMoves.reserveRoom(edge.ID, &status.Status, pendingMove{r.ticket.Session, next.moveTime, next.wireRate}, 1) {
+			h.redirects.addRedirect(r.ticket.Session, next, h.options.Ledger.GetLoad().MaxViewers)
 			h.metrics.moves.WithLabelValues(wire.ReasonLeave.String()).Inc()
 			*target = next
 			return true
