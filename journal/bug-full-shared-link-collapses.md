@@ -8,4 +8,6 @@
 - **Second fix.** Feedback on over 1.4 times what the edge now sends neither deepens nor confirms a cut, unless most viewers show congestion. Of 40 seeds, 9 had a stall ratio above 0.01 before, and none after.
 - **Failed attempt.** Omitting losses that are reported over 500 ms late made more than half of the seeds fail.
 - **Cost.** Those viewers probe a third as often, and so notice the death of that edge later.
-- **Tests.** `TestProbesDoNotSustainABacklog`, `TestLossFromBeforeACutDoesNotDeepenIt`, `TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition`.
+- **The first rule was too wide.** One large segment makes such a queue on any busy edge. With 2,400 viewers on three edges near their capacity, at a twentieth of the bytes, the failover p99 rose to 4,348 ms, and 163 viewers stalled.
+  The flag now also requires that the answers would take over 5% of the capacity. They take up to 100% behind the link above, and under 1% there. The same run then had 2,843 ms and no stall.
+- **Tests.** `TestProbesDoNotSustainABacklog`, `TestBacklogOfALargeSegmentDoesNotDelayFailover`, `TestLossFromBeforeACutDoesNotDeepenIt`, `TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition`.

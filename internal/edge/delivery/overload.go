@@ -3,6 +3,8 @@ package delivery
 import (
 	"math"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 )
 
 // Everything that waiting viewers send takes time from the media that they wait for. See journal/cpu-headroom.md.
@@ -17,6 +19,10 @@ const (
 	maxAnswerCredit          = 256 * answerCost
 	// Probes of one viewer within minProbeInterval have waited in a queue together, and share one answer.
 	minProbeInterval = 10 * time.Millisecond
+	// answerRate, in bit/s, is one Status of about 100 IP bytes per overdueProbeInterval.
+	answerRate = 8 * 100 * float64(time.Second/overdueProbeInterval)
+	// The answers to waiting viewers may take maxAnswerFraction of the capacity, which is a part of what the grants leave free.
+	maxAnswerFraction = 0.05
 )
 
 // getExpiryTime returns when s ends for silence. Neither a pause nor a socket that drops feedback is the viewer's silence.
@@ -33,14 +39,20 @@ func (e *Engine) isOverloaded(now time.Duration) bool {
 	return e.shared.IsBehind.Load() || len(e.sessions) > maxBurstsPerAdvance && now < e.shared.Clock.GetListeningEndTime(now)
 }
 
-// waitsBehindBacklog reports whether s is one of many that wait for the edge's capacity behind overdue transfers.
-// The answers to their probes would take that capacity, and so keep the backlog from clearing.
+// waitsBehindBacklog reports whether s waits for the edge's capacity behind overdue transfers, among so many that the answers
+// to their probes would keep the backlog from clearing. In any other backlog viewers keep probing, and so notice the edge's death in time.
 func (e *Engine) waitsBehindBacklog(now time.Duration, s *session) bool {
 	if s.readyQueue == nil || len(e.ready) <= maxBurstsPerAdvance || e.starvation.isStarved() {
 		return false
 	}
 	first := e.ready[0].session
-	return first.isConfirmed && first.priority < now && e.shared.Pacer.GetSendTime() > now-wakeTolerance
+	if !first.isConfirmed || first.priority >= now || e.shared.Pacer.GetSendTime() <= now-wakeTolerance {
+		return false
+	}
+	// All engines share the pacer, so the same fraction of their sessions waits.
+	load := e.shared.Ledger.GetLoad()
+	waitingCount := len(e.ready) * load.TransportViewerCounts[admission.TransportUDP] / len(e.sessions)
+	return float64(waitingCount)*answerRate > maxAnswerFraction*load.Capacity
 }
 
 // getInputDelay keeps an engine from repeating what a viewer has confirmed in feedback that is still unread.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/netem"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
@@ -133,4 +134,39 @@ func TestEdgeThatIsBehindKeepsASessionWhoseFeedbackItDrops(t *testing.T) {
 	requireAtLeast(t, "sessions after 9 s without feedback", len(s.engine.sessions), 1)
 	s.runUntil(17 * time.Second)
 	requireAtMost(t, "sessions after 12 s", len(s.engine.sessions), 0)
+}
+
+// measureDeathDetection returns the longest time until a viewer asks steering, if a busy edge dies at delay after the save of a large segment.
+func measureDeathDetection(t *testing.T, delay time.Duration) (longest time.Duration) {
+	const viewerCount, bitrate = 300, 150e3
+	s := newSimulation(t, 1.25*viewerCount*bitrate, viewerCount, bitrate)
+	viewers := s.addViewers(viewerCount, 8*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(15 * time.Second)
+	s.channel.editEntry = func(entry *media.Entry) {
+		content := make([]byte, 2*entry.Renditions[0].Length)
+		entry.Renditions[0].Length, entry.Renditions[0].Digest = len(content), media.ComputeDigest(content)
+		s.channel.contents[entry.Renditions[0].Digest], s.channel.editEntry = content, nil
+	}
+	s.runUntil(16*time.Second + delay)
+	deathTime, hasAskedSteering := s.now, map[*testViewer]bool{}
+	for _, viewer := range viewers {
+		viewer.filterDownstream = func([]byte) bool { return false }
+		viewer.filterUpstream = func(datagram []byte) bool {
+			if header, _ := wire.ParseHeader(datagram); header.Type != wire.TypeFeedback && !hasAskedSteering[viewer] {
+				hasAskedSteering[viewer], longest = true, s.now-deathTime
+			}
+			return false
+		}
+	}
+	s.runUntil(21*time.Second + delay)
+	requireAtLeast(t, "viewers that have asked steering", len(hasAskedSteering), viewerCount)
+	return longest
+}
+
+func TestBacklogOfALargeSegmentDoesNotDelayFailover(t *testing.T) {
+	t.Parallel()
+	// The next transfer is due within a segment duration, and four missed probes take under 750 ms more.
+	for _, delay := range []time.Duration{2 * time.Second, 3 * time.Second} {
+		requireAtMost(t, "time until the last viewer asks steering", measureDeathDetection(t, delay), testSegmentDuration+750*time.Millisecond)
+	}
 }
