@@ -145,10 +145,10 @@ func (e *Entry) IsRemainder() bool {
 	return e.Duration == RemainderDuration && !e.IsEnd && !slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return !rendition.IsGap() })
 }
 
-// HasGap reports whether any rendition or track lacks its segment.
+// HasGap reports whether any rendition or track lacks its segment or has filler, which a late segment can replace.
 func (e *Entry) HasGap() bool {
-	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.IsGap() }) ||
-		slices.ContainsFunc(e.Tracks, func(track Track) bool { return track.IsGap() && !track.IsEmbedded && !track.IsDeferred })
+	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return !rendition.HasMedia() }) ||
+		slices.ContainsFunc(e.Tracks, func(track Track) bool { return !track.HasMedia() && !track.IsEmbedded && !track.IsDeferred })
 }
 
 // Rendition describes one quality level of an Entry and its segment. It contains
@@ -180,13 +180,15 @@ type Rendition struct {
 	// InitKeys holds those of the initialization section, if it is encrypted with AES-128.
 	InitKeys string `json:"init_keys,omitempty"`
 	// FirstTimestamp is the decode time of the segment's first sample, in TimeScale units per second.
-	// TimeScale is 0 if the timestamp is not known, as under AES-128.
+	// In MPEG-TS it has 33 bits. TimeScale is 0 if the timestamp is not known, as under AES-128.
 	FirstTimestamp int64  `json:"first_timestamp,omitempty"`
 	TimeScale      uint32 `json:"time_scale,omitempty"`
 	// IsFiller means that the publisher has generated the whole segment in place of missing media.
 	IsFiller bool `json:"filler,omitempty"`
-	// Late marks a segment saved after its Entry. Live playlists keep it as a gap.
+	// Late marks a segment saved after its Entry. Live playlists keep it as a gap, or as ReplacedFiller.
 	Late bool `json:"late,omitempty"`
+	// ReplacedFiller is nil unless a late segment has replaced filler. The origin sets it, and retains both segments.
+	ReplacedFiller *ReplacedFiller `json:"replaced_filler,omitempty"`
 }
 
 // IsGap reports whether the rendition has no segment.

@@ -32,6 +32,9 @@ func appendUpdateFrame(buffer []byte, update Update, now time.Time, sendOffset t
 			buffer = appendAge(appendAge(buffer, now, record.SavedTime), record.SavedTime, record.DueTime)
 			buffer = appendEntry(buffer, record.Entry)
 		}
+		for _, record := range update.Records {
+			buffer = appendExtension(buffer, record.Entry)
+		}
 		return buffer
 	})
 }
@@ -51,14 +54,20 @@ func parseUpdate(payload []byte, getSendTime func(sendOffset time.Duration) time
 		dueTime := savedTime.Add(-readDuration(&reader))
 		update.Records = append(update.Records, Record{SavedTime: savedTime, DueTime: dueTime, Entry: readEntry(&reader)})
 	}
+	for _, record := range update.Records {
+		readExtension(&reader, record.Entry)
+	}
 	return update, reader.Err()
 }
 
-func appendEntriesFrame(buffer []byte, entries []*media.Entry) []byte {
-	return appendFrame(buffer, func(buffer []byte) []byte {
+func encodeEntriesFrame(entries []*media.Entry) []byte {
+	return appendFrame(nil, func(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
 		for _, entry := range entries {
 			buffer = appendEntry(buffer, entry)
+		}
+		for _, entry := range entries {
+			buffer = appendExtension(buffer, entry)
 		}
 		return buffer
 	})
@@ -69,6 +78,9 @@ func parseEntries(payload []byte) ([]*media.Entry, error) {
 	var entries []*media.Entry
 	for count := reader.ReadUvarint(MaxListCount); count > 0 && reader.Err() == nil; count-- {
 		entries = append(entries, readEntry(&reader))
+	}
+	for _, entry := range entries {
+		readExtension(&reader, entry)
 	}
 	return entries, reader.Err()
 }

@@ -17,6 +17,9 @@ var sampleEntry = &media.Entry{
 			Bitrate: 400_000, Codecs: "avc1.42c015,mp4a.40.2", Width: 426, Height: 240, FrameRate: 29.97, AudioGroup: "stereo",
 			Attributes: "VIDEO-RANGE=PQ", Length: 100_000, Digest: media.Digest{1, 2}, InitLength: 800, Late: true, Layout: 9,
 			Keys: "#EXT-X-KEY:METHOD=AES-128,IV=0x2\n", InitKeys: "#EXT-X-KEY:METHOD=AES-128,IV=0x1\n",
+			FirstTimestamp: 1 << 40, TimeScale: 90_000, IsFiller: true, ReplacedFiller: &media.ReplacedFiller{
+				Rendition: media.Rendition{Length: 9, Digest: media.Digest{4}, FirstTimestamp: 5, TimeScale: 6, IsFiller: true}, Files: []media.File{{Length: 9, IsFiller: true}},
+			},
 		},
 		{Bitrate: 8_000_000},
 	},
@@ -25,7 +28,7 @@ var sampleEntry = &media.Entry{
 		Tracks: []media.Track{{
 			Kind: media.TrackSubtitles, Group: "text", Name: "Español", Language: "es", IsDefault: true, IsEmbedded: true,
 			Container: media.ContainerWebVTT, Rendition: media.Rendition{Bitrate: 1, Length: 7, Digest: media.Digest{3}},
-			Files: []media.File{{Length: 7, StartOffset: -time.Second, Duration: time.Second, Keys: "#EXT-X-KEY:METHOD=SAMPLE-AES\n"}}, IsDeferred: true, SequenceOffset: -3,
+			Files: []media.File{{Length: 7, StartOffset: -time.Second, Duration: time.Second, Keys: "#EXT-X-KEY:METHOD=SAMPLE-AES\n", IsFiller: true}}, IsDeferred: true, SequenceOffset: -3,
 		}},
 	},
 }
@@ -38,12 +41,22 @@ func TestEntriesRoundTripEveryField(t *testing.T) {
 			}
 		}
 	}
-	payload, err := readFrame(bytes.NewReader(appendEntriesFrame(nil, []*media.Entry{sampleEntry})))
+	payload, err := readFrame(bytes.NewReader(encodeEntriesFrame([]*media.Entry{sampleEntry})))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if entries, err := parseEntries(payload); err != nil || !reflect.DeepEqual(entries, []*media.Entry{sampleEntry}) {
 		t.Errorf("parseEntries returned %+v and %v, expected %+v", entries, err, sampleEntry)
+	}
+}
+
+func TestFrameWithoutExtensionsIsAPrefixAndIsAccepted(t *testing.T) {
+	released := appendEntry([]byte{1}, sampleEntry)
+	if !bytes.HasPrefix(encodeEntriesFrame([]*media.Entry{sampleEntry})[frameHeaderLength:], released) {
+		t.Error("a frame does not begin with the bytes that nodes before 0.6.0 read")
+	}
+	if entries, err := parseEntries(released); err != nil || entries[0].Renditions[0].Digest != sampleEntry.Renditions[0].Digest || entries[0].Renditions[0].IsFiller {
+		t.Errorf("parseEntries returned %+v and %v, expected the entry without filler marks", entries, err)
 	}
 }
 
@@ -90,7 +103,7 @@ func FuzzParseUpdate(f *testing.F) {
 			return
 		}
 		for _, entry := range NewWindow().Apply(update) {
-			entries, err := parseEntries(appendEntriesFrame(nil, []*media.Entry{entry})[frameHeaderLength:])
+			entries, err := parseEntries(encodeEntriesFrame([]*media.Entry{entry})[frameHeaderLength:])
 			if err != nil || !reflect.DeepEqual(entries[0], entry) {
 				t.Errorf("entry %+v came back as %+v and %v", entry, entries, err)
 			}

@@ -118,10 +118,15 @@ func appendProgram(buffer []byte, program *media.Program) []byte {
 		track := &program.Tracks[index]
 		buffer = appendUvarints(buffer, uint64(track.Kind), encodeFlag(track.IsDefault), encodeFlag(track.IsEmbedded), uint64(track.Container))
 		buffer = appendRendition(appendStrings(buffer, track.Group, track.Name, track.Language), &track.Rendition)
-		buffer = appendUvarints(buffer, encodeFlag(track.IsDeferred), uint64(track.SequenceOffset), uint64(len(track.Files)))
-		for _, file := range track.Files {
-			buffer = appendStrings(appendUvarints(buffer, uint64(file.Length), uint64(file.StartOffset), uint64(file.Duration)), file.Keys)
-		}
+		buffer = appendFiles(appendUvarints(buffer, encodeFlag(track.IsDeferred), uint64(track.SequenceOffset)), track.Files)
+	}
+	return buffer
+}
+
+func appendFiles(buffer []byte, files []media.File) []byte {
+	buffer = appendUvarints(buffer, uint64(len(files)))
+	for _, file := range files {
+		buffer = appendStrings(appendUvarints(buffer, uint64(file.Length), uint64(file.StartOffset), uint64(file.Duration)), file.Keys)
 	}
 	return buffer
 }

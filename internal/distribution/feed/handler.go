@@ -143,7 +143,7 @@ func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*
 		return
 	}
 	// A client that fails to receive the answer asks again.
-	_ = writeFrame(writer, appendEntriesFrame(nil, entries))
+	_ = writeFrame(writer, encodeEntriesFrame(entries))
 }
 
 func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request) {

@@ -65,7 +65,7 @@ func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *
 		if previous != nil && index < len(previous.Renditions) && previous.Renditions[index].Bitrate == rendition.Bitrate {
 			mean = previous.meanByteRates[index]
 		}
-		if !rendition.IsGap() {
+		if rendition.HasMedia() {
 			mean += (float64(segment.lengths[index]) - mean*entry.Duration.Seconds()) / memory.Seconds()
 		}
 		segment.meanByteRates[index] = mean
@@ -79,8 +79,9 @@ func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *
 // getLength returns the bytes of a rendition with its default audio.
 func (s *Segment) getLength(rendition int) int { return s.lengths[rendition] }
 
+// hasRendition is false for filler, which a native viewer reports as a skip.
 func (s *Segment) hasRendition(index int) bool {
-	return index >= 0 && index < len(s.Renditions) && !s.Renditions[index].IsGap()
+	return index >= 0 && index < len(s.Renditions) && s.Renditions[index].HasMedia()
 }
 
 func getNewest(recent []*Segment) *Segment { return recent[len(recent)-1] }

@@ -155,6 +155,28 @@ func TestGapsAreSkippedOrServedInAnotherRendition(t *testing.T) {
 	}
 }
 
+func TestFillerIsSkippedOrServedInAnotherRendition(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 10e9, 10, smallLadder...)
+	const partialFiller, fullFiller = 15, 17
+	s.channel.editEntry = func(entry *media.Entry) {
+		for index := range entry.Renditions {
+			entry.Renditions[index].IsFiller = entry.Sequence == fullFiller || entry.Sequence == partialFiller && index > 0
+		}
+	}
+	viewer := s.addViewer(0, newFixedLink(20e6, 0.05))
+	s.runUntil(20 * time.Second)
+	requireContiguous(t, viewer)
+	if skips := viewer.listEvents(playout.EventSkip); len(skips) != 1 || skips[0].Sequence != fullFiller || skips[0].SkipReason != playout.SkipGap {
+		t.Errorf("got skips %+v, expected one gap at sequence %d", skips, fullFiller)
+	}
+	for _, event := range viewer.listEvents(playout.EventSegment) {
+		if event.Sequence == partialFiller && event.Bitrate != smallLadder[0] {
+			t.Errorf("got filler of %d bit/s, expected the media of the lowest rendition", event.Bitrate)
+		}
+	}
+}
+
 func TestLateStreamIsReported(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 10e9, 10, smallLadder...)

@@ -190,7 +190,7 @@ func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64
 
 // findTimelyRendition returns the highest rendition up to highest that can be sent within available, or else the lowest.
 func (s *session) findTimelyRendition(segment *Segment, highest int, available time.Duration) int {
-	for highest > 0 && (segment.Renditions[highest].IsGap() || !s.canDecode(segment, highest) || s.estimateSendDuration(segment.getLength(highest)) > available) {
+	for highest > 0 && (!segment.hasRendition(highest) || !s.canDecode(segment, highest) || s.estimateSendDuration(segment.getLength(highest)) > available) {
 		highest--
 	}
 	return findAvailableRendition(segment, highest)
@@ -265,7 +265,7 @@ func (s *session) isFetchLate(now time.Duration) bool {
 // findAvailableRendition returns the first rendition from lowest upwards that is not a gap.
 func findAvailableRendition(segment *Segment, lowest int) int {
 	for index := lowest; index < len(segment.Renditions); index++ {
-		if !segment.Renditions[index].IsGap() {
+		if segment.hasRendition(index) {
 			return index
 		}
 	}

@@ -102,10 +102,13 @@ func (h *Header) computeBundleLength(version byte, headerLength int) int {
 	return length
 }
 
-// MeasureDefault returns the length that Build gives a rendition with its default tracks, or 0 for a gap. It is close to that of any selection.
+// MeasureDefault returns the length that Build gives a rendition with its default tracks, or 0 for a gap or filler. It is close to that of any selection.
 func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 	key, rendition := NewKey(entry, renditionIndex, interleavedSuffix), &entry.Renditions[renditionIndex]
-	if key.version == 0 || rendition.IsGap() {
+	if !rendition.HasMedia() {
+		return 0
+	}
+	if key.version == 0 {
 		return rendition.Length
 	}
 	header, _ := newHeader(entry, renditionIndex, key.tracks)
@@ -113,10 +116,16 @@ func MeasureDefault(entry *media.Entry, renditionIndex int) int {
 	return header.computeBundleLength(key.version, prefixLength+len(document))
 }
 
+// clearServerFields removes what no viewer reads from the description of a segment.
+func clearServerFields(segment *media.Rendition) {
+	segment.Digest, segment.FirstTimestamp, segment.TimeScale, segment.ReplacedFiller = media.Digest{}, 0, 0, nil
+}
+
 // newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
 func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
 	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
-	header.Rendition.Digest, header.Rendition.Layout = media.Digest{}, 0
+	header.Rendition.Layout = 0
+	clearServerFields(&header.Rendition)
 	freeLength := media.MaxBundleLength - MaxHeaderLength - header.Rendition.Length
 	for index, track := range entry.Tracks {
 		if track.Kind == media.TrackAudio && track.Group != header.Rendition.AudioGroup {
@@ -127,7 +136,7 @@ func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (heade
 		} else {
 			indexes, track.Length, track.InitLength, track.Keys, track.InitKeys = append(indexes, -1), 0, 0, "", ""
 		}
-		track.Digest = (media.Digest{})
+		clearServerFields(&track.Rendition)
 		if !selected.HasTrack(index) {
 			track.Files = nil
 		}

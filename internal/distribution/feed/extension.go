@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"math"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// A frame ends in one extension for each of its entries, with the timestamps and the filler marks.
+// Nodes before 0.6.0 ignore these bytes and send none, so both versions share the feed during a rolling upgrade.
+
+func appendExtension(buffer []byte, entry *media.Entry) []byte {
+	for index := range entry.CountSegments() {
+		segment := entry.GetSegment(index)
+		buffer = appendUvarints(appendSegmentExtension(buffer, segment, getFiles(entry, index)), encodeFlag(segment.ReplacedFiller != nil))
+		if filler := segment.ReplacedFiller; filler != nil {
+			buffer = appendSegmentExtension(appendFiles(appendRendition(buffer, &filler.Rendition), filler.Files), &filler.Rendition, filler.Files)
+		}
+	}
+	return buffer
+}
+
+func readExtension(reader *wire.Reader, entry *media.Entry) {
+	if reader.GetRemainingLength() == 0 {
+		return
+	}
+	for index := range entry.CountSegments() {
+		segment := entry.GetSegment(index)
+		if readSegmentExtension(reader, segment, getFiles(entry, index)); readFlag(reader) {
+			segment.ReplacedFiller = &media.ReplacedFiller{Rendition: readRendition(reader), Files: readFiles(reader)}
+			readSegmentExtension(reader, &segment.ReplacedFiller.Rendition, segment.ReplacedFiller.Files)
+		}
+	}
+}
+
+func getFiles(entry *media.Entry, segmentIndex int) []media.File {
+	if segmentIndex < len(entry.Renditions) {
+		return nil
+	}
+	return entry.Tracks[segmentIndex-len(entry.Renditions)].Files
+}
+
+func appendSegmentExtension(buffer []byte, segment *media.Rendition, files []media.File) []byte {
+	buffer = appendUvarints(buffer, uint64(segment.FirstTimestamp), uint64(segment.TimeScale), encodeFlag(segment.IsFiller))
+	for _, file := range files {
+		buffer = appendUvarints(buffer, encodeFlag(file.IsFiller))
+	}
+	return buffer
+}
+
+func readSegmentExtension(reader *wire.Reader, segment *media.Rendition, files []media.File) {
+	segment.FirstTimestamp, segment.TimeScale = int64(reader.ReadUvarint(math.MaxUint64)), uint32(reader.ReadUvarint(math.MaxUint32))
+	segment.IsFiller = readFlag(reader)
+	for index := range files {
+		files[index].IsFiller = readFlag(reader)
+	}
+}
