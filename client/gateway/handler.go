@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -51,7 +52,7 @@ func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{secret}/"+multivariantName, g.newFileHandler(g.readMultivariant))
 	mux.Handle("GET /{secret}/{playback}/{name}", g.newFileHandler(g.readPlaybackFile))
-	return mux
+	return httpcall.AllowCrossOrigin(mux) // A player in a web view has another origin.
 }
 
 // newFileHandler checks the secret, calls readFile with the mutex held, and sends its result.
@@ -70,9 +71,6 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 			body, failure = readFile(request.WithContext(ctx))
 		}
 		g.mutex.Unlock()
-		// A player in a web view has another origin.
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Cache-Control", "no-store")
 		if failure == nil {
 			writer.Header().Set("Content-Type", contentTypes[path.Ext(request.URL.Path)])
 			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(body))

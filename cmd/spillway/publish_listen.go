@@ -4,15 +4,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/publisher/ingest"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // listenFlags describe the server that receives an encoder's HLS push.
@@ -58,7 +63,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 		if options.Token, err = ingest.LoadOrCreateToken(tokenPath); err != nil {
 			return newUsageError("--token-file: %w", err)
 		}
-		listener, err := f.openListener(ctx)
+		listener, err := f.openListener(ctx, options.Logger)
 		if err != nil {
 			return err
 		}
@@ -67,18 +72,20 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 	})
 }
 
-func (f *listenFlags) openListener(ctx context.Context) (net.Listener, error) {
-	var certificates []tls.Certificate
+func (f *listenFlags) openListener(ctx context.Context, logger *slog.Logger) (listener net.Listener, err error) {
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
 	if f.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
-		if err != nil {
+		if tlsConfig.GetCertificate, err = tlsserver.FollowFiles(f.certificatePath, f.keyPath, logger); err != nil {
 			return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
 		}
-		certificates = append(certificates, certificate)
 	}
-	listener, err := dualstack.ListenTCP(ctx, &net.ListenConfig{}, f.address)
-	if err != nil || certificates == nil {
+	if listener, err = dualstack.ListenTCP(ctx, &net.ListenConfig{}, f.address); err != nil || f.certificatePath == "" {
 		return listener, err
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: certificates, MinVersion: tls.VersionTLS12}), nil
+	logLimiter := rate.Sometimes{Interval: time.Second}
+	return tlsserver.ReportFailures(tls.NewListener(listener, tlsConfig), func(client net.Addr, err error) {
+		if !errors.Is(err, io.EOF) { // A TCP health check sends nothing.
+			logLimiter.Do(func() { logger.Warn("TLS handshake failed", "client", client.String(), "error", err) })
+		}
+	}), nil
 }

@@ -16,7 +16,7 @@ func newTuneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "tune [SELECTOR...]",
 		Short: "Set up this machine's kernel for fast HLS joins",
-		Long: "Raise the initial congestion window of this machine's routes, and send the first packets from its viewer ports twice.\n" +
+		Long: "Raise the initial congestion window of this machine's routes, send the first packets from its viewer ports twice, and enable MTU probing.\n" +
 			"It needs root, and lasts until the network is configured again. The package's service runs it before the nodes start.\n\n" + selectorHelp,
 	}
 	configFile := addConfigFlag(command)

@@ -143,6 +143,7 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	if err != nil {
 		return fmt.Errorf("ticket keys: %w", err)
 	}
+	s.env.WarnOfFileLimit(countConnections(s.env.GetNode().MaxViewers))
 	s.shared.Tickets.Store(tickets)
 	s.shared.Settings.Store(&deployment.Edge)
 	return nil

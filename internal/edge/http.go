@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
@@ -90,8 +91,21 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
-		GetMaxConnectionCount: func() int { return connectionsPerViewer*s.env.GetNode().MaxViewers + spareConnectionCount },
+		GetMaxConnectionCount: func() int {
+			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
+		},
 	})
+}
+
+// countConnections returns the HTTPS connections that an edge with maxViewers needs.
+func countConnections(maxViewers int) int {
+	return connectionsPerViewer*maxViewers + spareConnectionCount
+}
+
+// limitViewersByConnections lowers maxViewers so that the HLS viewers fit maxConnectionCount. It evicts nobody, and UDP viewers need no connection.
+func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admission.Load) int {
+	maxHLSCount := (maxConnectionCount - min(spareConnectionCount, maxConnectionCount/4)) / connectionsPerViewer
+	return min(maxViewers, load.ViewerCount+max(maxHLSCount-load.TransportViewerCounts[admission.TransportHLS], 0))
 }
 
 // waitAtGate returns false after it has refused a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.

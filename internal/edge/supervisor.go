@@ -124,7 +124,9 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	s.processor.Update(sample)
 	s.shared.SetUtilization(s.processor.GetUtilization())
 	s.shared.IsBehind.Store(s.processor.IsBehind())
-	load, limits := ledger.GetLoad(), admission.Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
+	load := ledger.GetLoad()
+	maxViewers = limitViewersByConnections(maxViewers, s.env.FileBudget.ViewerConnections, &load)
+	limits := admission.Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
 	if s.shared.Settings.Load().CPUBudget {
 		limits = s.processor.LimitLoad(load, capacity, maxViewers)
 	}

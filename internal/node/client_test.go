@@ -7,10 +7,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -40,4 +43,18 @@ func TestResponseBodyFailsOnlyAfterStallTimeoutWithoutData(t *testing.T) {
 			t.Errorf("got body %q and error %v after %v", body, err, elapsed)
 		}
 	})
+}
+
+func TestNewConnectionNeedsNoResolverOnceTheNameHasResolved(t *testing.T) {
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	bound := netip.MustParseAddrPort(listener.Addr().String())
+	address := net.JoinHostPort(testutil.FormatDualStackName(bound.Addr(), netip.IPv6Loopback()), strconv.Itoa(int(bound.Port())))
+	defer testutil.IsResolverFailing.Store(false)
+	for _, isFailing := range []bool{false, true} {
+		testutil.IsResolverFailing.Store(isFailing)
+		connection, err := SystemNetwork{}.DialContext(t.Context(), "tcp", address)
+		testutil.RequireSuccess(t, err)
+		_ = connection.Close()
+	}
 }

@@ -40,6 +40,8 @@ type Status struct {
 	// NotReadyReason is empty if IsReady.
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	StartTime      time.Time `json:"start_time"`
+	// Warning names a fault of the node's certificates that affects only some clients.
+	Warning string `json:"warning,omitempty"`
 	// Details depends on the role. See Environment.SetStatusSource.
 	Details json.RawMessage `json:"details,omitempty"`
 }
@@ -77,8 +79,10 @@ func CheckPeerName(request *http.Request, nodeName string) error {
 func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
 	// A gzip writer costs about 1 MiB per process to compress a response of a few KiB.
 	metricsHandler := promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{DisableCompression: true})
-	e.Handle("GET "+HealthPath, http.HandlerFunc(serveHealth), pki.ListRoles()...)
-	e.Handle("GET "+ReadinessPath, http.HandlerFunc(e.serveReadiness), pki.ListRoles()...)
+	for _, method := range []string{"GET ", "OPTIONS "} { // HAProxy's health check sends OPTIONS by default.
+		e.Handle(method+HealthPath, http.HandlerFunc(serveHealth), pki.ListRoles()...)
+		e.Handle(method+ReadinessPath, http.HandlerFunc(e.serveReadiness), pki.ListRoles()...)
+	}
 	e.Handle("GET "+MetricsPath, metricsHandler, pki.RoleAdmin, pki.RoleMonitor)
 	e.Handle("GET "+StatusPath, http.HandlerFunc(e.serveStatus), pki.RoleAdmin, pki.RoleMonitor)
 	e.Handle("POST "+ReloadPath, http.HandlerFunc(e.serveReload), pki.RoleAdmin)
@@ -112,7 +116,7 @@ func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.R
 func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
-		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime,
+		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, Warning: e.state.Load().getWarning(),
 	}
 	if err := e.CheckReadiness(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()

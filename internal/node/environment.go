@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
@@ -49,6 +50,7 @@ type Environment struct {
 	// NodeGate admits new work from other nodes, and ViewerGate from viewers, whose queue therefore never delays a node.
 	NodeGate, ViewerGate overload.Gate
 	Network              Network
+	FileBudget           FileBudget
 
 	options   Options
 	startTime time.Time
@@ -80,6 +82,7 @@ func NewEnvironment(options Options) (*Environment, error) {
 		Metrics: registry, Network: getNetworkOrDefault(options.Network),
 		options: options, startTime: time.Now(), mux: http.NewServeMux(),
 	}
+	env.FileBudget = newFileBudget(process.GetFileLimit(), initial.node.ViewerAddress != "")
 	env.state.Store(initial)
 	env.logLevel.Set(initial.config.LogLevel)
 	env.Logger = telemetry.NewLogger(options.LogOutput, &env.logLevel).With("node", env.Name)
@@ -108,8 +111,10 @@ func (e *Environment) GetTicketKeys() secrets.Keys { return e.state.Load().ticke
 // It follows reloads of the certificate.
 func (e *Environment) NewViewerTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return e.state.Load().viewerCertificate, nil },
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return e.state.Load().selectViewerCertificate(hello), nil
+		},
 	}
 }
 
@@ -149,5 +154,6 @@ func (e *Environment) Reload() error {
 	}
 	e.metrics.lastReloadFailed.Set(0)
 	e.Logger.Info("reloaded the configuration and the secrets")
+	e.logWarning()
 	return nil
 }

@@ -30,12 +30,12 @@ func newProcessMetrics(env *Environment) *processMetrics {
 		return 0
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "spillway_node_certificate_expiry_timestamp_seconds", Help: "Unix time at which the role certificate expires.",
-	}, func() float64 { return float64(env.state.Load().identity.Certificate.Leaf.NotAfter.Unix()) })
-	if env.state.Load().viewerCertificate != nil { // A reload cannot change that.
+		Name: "spillway_node_certificate_expiry_timestamp_seconds", Help: "Unix time at which the role certificate or its authority expires.",
+	}, func() float64 { return float64(env.state.Load().identity.ExpiryTime.Unix()) })
+	if len(env.state.Load().viewerCertificates) > 0 { // A reload cannot change that.
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "spillway_node_viewer_certificate_expiry_timestamp_seconds", Help: "Unix time at which viewer.crt expires.",
-		}, func() float64 { return float64(env.state.Load().viewerCertificate.Leaf.NotAfter.Unix()) })
+			Name: "spillway_node_viewer_certificate_expiry_timestamp_seconds", Help: "Unix time at which a viewer certificate or one of its issuers expires.",
+		}, func() float64 { return float64(env.state.Load().getViewerExpiryTime().Unix()) })
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spillway_node_overload_refusals_total", Help: "New connections, and a shield's transfers, that were refused for lack of CPU time.",

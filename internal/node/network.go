@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
@@ -31,10 +33,22 @@ const congestionControl = "bbr"
 // keepAlive closes an idle connection to a dead machine after 25 s, so that few requests are sent into one.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: 5 * time.Second, Count: 2}
 
+// nodeHosts keeps nodes reachable while DNS is down. TLS still verifies who has a remembered address.
+var nodeHosts dualstack.HostCache
+
 // DialContext implements Network.
 func (SystemNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: setSocketOptions}
-	return dialer.DialContext(ctx, network, address)
+	return nodeHosts.Dial(ctx, &net.Dialer{KeepAliveConfig: keepAlive, Control: setSocketOptions}, network, address)
+}
+
+// resolvePeers looks up the nodes that a failover in region can need, so that their first connection does not depend on the resolver.
+// It omits other regions' edges, whose number is too large.
+func resolvePeers(deployment *config.Config, region string) {
+	for _, peer := range deployment.ListNodes() {
+		if peer.Role != pki.RoleEdge || peer.Region == region {
+			_, _ = nodeHosts.ResolveHost(context.Background(), peer.GetHost()) // A dial reports the error.
+		}
+	}
 }
 
 // Listen implements Network.

@@ -213,3 +213,14 @@ func BenchmarkSegmentTransfer(b *testing.B) {
 		measure(b, server.Client(), server.URL)
 	})
 }
+
+func TestHealthCheckWithOPTIONSGetsTheReadiness(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, layout)
+	target, monitor := deployment.StartHandlers("origin-1", registerNothing), deployment.NewClient(pki.RoleMonitor)
+	for isReady, expected := range map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable} {
+		target.SetReady(isReady)
+		if status, _ := sendRequest(monitor, http.MethodOptions, target, node.ReadinessPath); status != expected {
+			t.Errorf("got status %d, expected %d", status, expected)
+		}
+	}
+}

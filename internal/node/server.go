@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/system/process"
@@ -66,6 +67,9 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	} else {
 		e.metrics.hasBBR.Set(1)
 	}
+	e.logWarning()
+	go resolvePeers(e.GetConfig(), e.Region)
+	e.OnReload(func(deployment *config.Config) { go resolvePeers(deployment, e.Region) })
 	runCtx, cancelRun := context.WithCancel(ctx)
 	defer cancelRun()
 	e.Handle("POST "+StopPath, e.newStopHandler(cancelRun), pki.RoleAdmin)
@@ -74,7 +78,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		limited := connlimit.NewFairListener(observedListener{overload.NewListener(listener, &e.NodeGate), e}, func() int { return maxConnections })
+		limited := connlimit.NewFairListener(observedListener{overload.NewListener(listener, &e.NodeGate), e}, func() int { return e.FileBudget.NodeConnections })
 		serveResult <- server.Serve(tlsbatch.NewListener(limited, e.newServerTLSConfig()))
 	}()
 

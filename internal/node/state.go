@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
@@ -21,13 +19,13 @@ const ownLookupTimeout = 2 * time.Second
 
 // state is everything that a reload replaces. It is immutable.
 type state struct {
-	config            *config.Config
-	node              config.Node
-	identity          *pki.Identity
-	viewerCertificate *tls.Certificate
-	tokenKeys         secrets.Keys
-	ticketKeys        secrets.Keys
-	cdn               *overflow.CDN
+	config             *config.Config
+	node               config.Node
+	identity           *pki.Identity
+	viewerCertificates []secrets.ViewerCertificate
+	tokenKeys          secrets.Keys
+	ticketKeys         secrets.Keys
+	cdn                *overflow.CDN
 }
 
 // GetCDN returns the overflow CDN of an edge or steering node, or nil.
@@ -64,7 +62,7 @@ func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	var identityErr, viewerErr, ticketErr, tokenErr error
 	loaded.identity, identityErr = directory.ReadNodeIdentity(entry.Role, entry.Name)
 	if entry.ViewerAddress != "" {
-		loaded.viewerCertificate, viewerErr = directory.ReadViewerCertificate()
+		loaded.viewerCertificates, viewerErr = directory.ReadViewerCertificates()
 		loaded.ticketKeys, ticketErr = directory.ReadTicketKeys()
 	}
 	if entry.Role == pki.RoleSteering {
@@ -77,23 +75,6 @@ func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 		loaded.cdn.PullKey, pullErr = directory.ReadCDNKey(secrets.CDNPullKeyFileName)
 	}
 	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr, signingErr, pullErr)
-}
-
-// checkViewerCertificate returns the reason for which every HTTPS client would refuse the node, or nil.
-func (s *state) checkViewerCertificate(now time.Time) error {
-	if s.viewerCertificate == nil {
-		return nil
-	}
-	const remedy = "install another viewer.crt and viewer.key, or run `spillway secrets renew`"
-	host, _, _ := net.SplitHostPort(s.node.ViewerAddress) // The configuration is valid.
-	leaf := s.viewerCertificate.Leaf
-	if err := leaf.VerifyHostname(host); err != nil {
-		return fmt.Errorf("viewer.crt does not cover viewer_address %s (%w); %s", s.node.ViewerAddress, err, remedy)
-	}
-	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-		return fmt.Errorf("viewer.crt is valid only from %s to %s; %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339), remedy)
-	}
-	return nil
 }
 
 // checkRestartable returns an error if the node could not work with next beside the nodes that keep running.

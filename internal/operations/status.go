@@ -92,8 +92,8 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 		uptime, details := "-", status.Error
 		if status.Error == "" {
 			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status)
-			if status.NotReadyReason != "" {
-				details = status.NotReadyReason + "; " + details
+			if fault := cmp.Or(status.NotReadyReason, status.Warning); fault != "" {
+				details = fault + "; " + details
 			}
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", status.Name, status.Role, cmp.Or(status.Region, "-"),

@@ -28,6 +28,7 @@ const (
 
 // serveHTTPViewers serves HLS joins, the player page and tunnelled joins until ctx is cancelled.
 func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) error {
+	s.env.WarnOfFileLimit(maxHTTPConnectionCount)
 	start := newStartServer(s)
 	mux := http.NewServeMux()
 	mux.HandleFunc(hlsformat.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -37,11 +38,12 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.HandleFunc(hlsformat.FirstManifestPattern, s.serveFirstManifest)
 	mux.Handle(hlsformat.MediaPattern, start)
 	mux.HandleFunc("GET "+node.ReadinessPath, s.serveReadiness)
+	mux.HandleFunc("OPTIONS "+node.ReadinessPath, s.serveReadiness) // HAProxy's default method
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	return viewerhttp.Serve(ctx, listener, mux, viewerhttp.Options{
-		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return maxHTTPConnectionCount }, Logger: s.env.Logger,
+		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return min(maxHTTPConnectionCount, s.env.FileBudget.ViewerConnections) }, Logger: s.env.Logger,
 		ReceivesJoins: true, Metrics: s.env.Metrics,
 	})
 }

@@ -17,8 +17,10 @@ func TestViewerPortIsNotReadyWithoutAShield(t *testing.T) {
 	startReportingEdge(deployment, "edge-1", 0)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	defer client.CloseIdleConnections()
-	testutil.WaitUntil(t, "the health check fails", func() bool {
-		status, _ := testutil.SendRequest(client, testutil.RequireValue(http.NewRequest(http.MethodGet, "https://"+target.GetNode().ViewerAddress+"/readyz", nil)))
-		return status == http.StatusServiceUnavailable
-	})
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodOptions} {
+		testutil.WaitUntil(t, "the health check fails with "+method, func() bool {
+			status, _ := testutil.SendRequest(client, testutil.RequireValue(http.NewRequest(method, "https://"+target.GetNode().ViewerAddress+"/readyz", nil)))
+			return status == http.StatusServiceUnavailable
+		})
+	}
 }

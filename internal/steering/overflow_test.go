@@ -3,6 +3,8 @@ package steering
 import (
 	"context"
 	"crypto/tls"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
@@ -38,14 +41,7 @@ func TestProbeFollowsARotationOfTheAuthority(t *testing.T) {
 	}}
 	cdn.StartTLS()
 	t.Cleanup(cdn.Close)
-	for _, name := range []string{secrets.CDNSigningKeyFileName, secrets.CDNPullKeyFileName} {
-		testutil.RequireSuccess(t, os.WriteFile(filepath.Join(string(deployment.Secrets), name), []byte(strings.Repeat("a", 64)), 0o600))
-	}
-	deployment.UpdateConfig(func(c *config.Config) { c.Overflow.Address = cdn.Listener.Addr().String() })
-	s := &server{env: deployment.NewEnvironment("steering-1")}
-	var group sync.WaitGroup
-	group.Go(func() { s.probeCDN(t.Context()) })
-	t.Cleanup(group.Wait)
+	s := startProbes(t, deployment, cdn.Listener)
 	isWorking := func() bool { return s.workingCDN.Load() == s.env.GetCDN() }
 	testutil.WaitUntil(t, "a probe succeeds", isWorking)
 	for _, step := range []secrets.Step{secrets.StepAdd, secrets.StepPromote, secrets.StepRetire} {
@@ -55,4 +51,29 @@ func TestProbeFollowsARotationOfTheAuthority(t *testing.T) {
 	testutil.RequireSuccess(t, deployment.Secrets.RenewCertificates(s.env.GetConfig().ListViewerHosts()))
 	testutil.RequireSuccess(t, s.env.Reload())
 	testutil.WaitUntil(t, "a probe succeeds after the rotation", isWorking)
+}
+
+func TestProbeOfASilentCDNLeavesNoConnection(t *testing.T) {
+	t.Parallel()
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	startProbes(t, nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}), listener)
+	connection := testutil.RequireValue(listener.Accept())
+	defer connection.Close()
+	testutil.RequireSuccess(t, connection.SetReadDeadline(time.Now().Add(30*time.Second)))
+	if _, err := io.Copy(io.Discard, connection); os.IsTimeout(err) {
+		t.Error("steering still waits for the TLS handshake of a failed probe")
+	}
+}
+
+func startProbes(t *testing.T, deployment *nodetest.Deployment, cdn net.Listener) *server {
+	for _, name := range []string{secrets.CDNSigningKeyFileName, secrets.CDNPullKeyFileName} {
+		testutil.RequireSuccess(t, os.WriteFile(filepath.Join(string(deployment.Secrets), name), []byte(strings.Repeat("a", 64)), 0o600))
+	}
+	deployment.UpdateConfig(func(c *config.Config) { c.Overflow.Address = cdn.Addr().String() })
+	s := &server{env: deployment.NewEnvironment("steering-1")}
+	var group sync.WaitGroup
+	group.Go(func() { s.probeCDN(t.Context()) })
+	t.Cleanup(group.Wait)
+	return s
 }

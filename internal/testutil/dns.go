@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/net/dns/dnsmessage"
@@ -29,6 +30,9 @@ func SkipWithoutIPv6(t testing.TB) {
 	}
 	connection.Close()
 }
+
+// IsResolverFailing makes every lookup of InstallTestResolver fail.
+var IsResolverFailing atomic.Bool
 
 // InstallTestResolver makes the process resolve names in memory. Call it from TestMain.
 func InstallTestResolver() {
@@ -53,7 +57,7 @@ func answerQuery(connection net.Conn) {
 	}
 	question := message.Questions[0]
 	message.Response, message.RecursionAvailable, message.Additionals = true, true, nil
-	if labels, isKnown := strings.CutSuffix(question.Name.String(), dualStackSuffix+"."); isKnown {
+	if labels, isKnown := strings.CutSuffix(question.Name.String(), dualStackSuffix+"."); isKnown && !IsResolverFailing.Load() {
 		ipv4, ipv6, _ := strings.Cut(labels[1:], ".a")
 		var body dnsmessage.ResourceBody = &dnsmessage.AResource{A: netip.MustParseAddr(strings.ReplaceAll(ipv4, "-", ".")).As4()}
 		if question.Type == dnsmessage.TypeAAAA {

@@ -52,9 +52,9 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 	case measurement.RTT-p.minRTT <= queueThreshold:
 		// A loss without a queue is on the viewer's radio link, so those bytes passed the uplink too.
 		p.sentCount += (acknowledged + retransmitted) / float64(measurement.PacketLength)
-		p.lostCount += retransmitted / float64(measurement.PacketLength)
+		p.lostCount += (retransmitted - float64(measurement.SpuriousLength)) / float64(measurement.PacketLength)
 		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged + retransmitted, HasVerdict: isBulk}
-	case (isBulk || retransmitted > 0) && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
+	case (isBulk || measurement.RetransmittedLength > measurement.SpuriousLength) && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
 		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
 	default:
 		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged}

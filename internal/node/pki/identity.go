@@ -5,12 +5,16 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 )
 
 // Identity is one role's certificate and the authorities that its holder trusts.
 type Identity struct {
 	Certificate tls.Certificate
 	Authorities *x509.CertPool
+	// ExpiryTime is that of the certificate or its authority, whichever is earlier.
+	ExpiryTime time.Time
 }
 
 // ParseAuthorities parses a PEM bundle of trusted certificates.
@@ -32,10 +36,12 @@ func ParseIdentity(role Role, keyPair KeyPair, authorities *x509.CertPool) (*Ide
 		return nil, fmt.Errorf("expected a certificate for role %q, got role %q", role, actualRole)
 	}
 	options := x509.VerifyOptions{Roots: authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if _, err := certificate.Leaf.Verify(options); err != nil {
+	chains, err := certificate.Leaf.Verify(options)
+	if err != nil {
 		return nil, err
 	}
-	return &Identity{Certificate: certificate, Authorities: authorities}, nil
+	firstToExpire := slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return &Identity{Certificate: certificate, Authorities: authorities, ExpiryTime: firstToExpire.NotAfter}, nil
 }
 
 // NewServerConfig returns a TLS configuration that requires a client certificate of the deployment.

@@ -3,6 +3,8 @@ package secrets
 import (
 	"fmt"
 	"strings"
+
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // The operator writes these files, and gives their contents to the overflow CDN.
@@ -15,7 +17,7 @@ const minCDNKeyLength = 20
 
 // ReadCDNKey returns the text of one of those files, without surrounding white space.
 func (d Directory) ReadCDNKey(fileName string) (string, error) {
-	data, err := readTextFile(d.getPath(fileName))
+	data, err := tlsserver.ReadPEMFile(d.getPath(fileName))
 	key := strings.TrimSpace(string(data))
 	if err == nil && len(key) < minCDNKeyLength {
 		err = fmt.Errorf("%s must have at least %d characters, got %d", d.getPath(fileName), minCDNKeyLength, len(key))

@@ -2,8 +2,6 @@
 package secrets
 
 import (
-	"bytes"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -15,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // Base names of the files in a secrets directory. A key pair is NAME.crt and NAME.key.
@@ -75,7 +74,7 @@ func (d Directory) ReadViewerAuthorities() (*x509.CertPool, error) {
 
 // ReadTrustedAuthorities returns the authorities under which the generated viewer certificate is valid.
 func (d Directory) ReadTrustedAuthorities() (*x509.CertPool, error) {
-	data, err := readTextFile(d.GetTrustPath())
+	data, err := tlsserver.ReadPEMFile(d.GetTrustPath())
 	if err != nil {
 		return nil, err
 	}
@@ -136,19 +135,6 @@ func (d Directory) issueEdgeCertificate(edgeNames []string) (pki.KeyPair, error)
 	return authority.RestrictToNodes(identity.Certificate.Leaf, edgeNames)
 }
 
-// ReadViewerCertificate returns the certificate of the HTTPS listeners that viewers use.
-func (d Directory) ReadViewerCertificate() (*tls.Certificate, error) {
-	keyPair, err := d.readKeyPair(viewerName)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := tls.X509KeyPair(keyPair.CertificatePEM, keyPair.PrivateKeyPEM)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", d.getPath(viewerName+certificateExtension), err)
-	}
-	return &certificate, nil
-}
-
 // ReadTokenKeys returns the keys of playback tokens.
 func (d Directory) ReadTokenKeys() (Keys, error) { return readKeys(d.getPath(tokenKeysFileName)) }
 
@@ -190,8 +176,8 @@ func (d Directory) issueCertificate(name string, issue func(*pki.Authority) (pki
 func (d Directory) getPath(fileName string) string { return filepath.Join(string(d), fileName) }
 
 func (d Directory) readKeyPair(name string) (pki.KeyPair, error) {
-	certificatePEM, certificateErr := readTextFile(d.getPath(name + certificateExtension))
-	privateKeyPEM, keyErr := readTextFile(d.getPath(name + privateKeyExtension))
+	certificatePEM, certificateErr := tlsserver.ReadPEMFile(d.getPath(name + certificateExtension))
+	privateKeyPEM, keyErr := tlsserver.ReadPEMFile(d.getPath(name + privateKeyExtension))
 	return pki.KeyPair{CertificatePEM: certificatePEM, PrivateKeyPEM: privateKeyPEM}, errors.Join(certificateErr, keyErr)
 }
 
@@ -200,12 +186,6 @@ func (d Directory) writeKeyPair(name string, keyPair pki.KeyPair) error {
 		writePrivateFile(d.getPath(name+privateKeyExtension), keyPair.PrivateKeyPEM),
 		writePublicFile(d.getPath(name+certificateExtension), keyPair.CertificatePEM),
 	)
-}
-
-// readTextFile removes a byte-order mark, after which encoding/pem would skip the first block.
-func readTextFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	return bytes.TrimPrefix(data, []byte("\ufeff")), err
 }
 
 // writePrivateFile and writePublicFile keep the mode of a file that they replace.

@@ -10,10 +10,13 @@ import (
 )
 
 // listRoleFiles returns the names of the files that the holder of role reads.
-func listRoleFiles(role pki.Role) []string {
+func (d Directory) listRoleFiles(role pki.Role) []string {
 	fileNames := []string{trustFileName, string(role) + certificateExtension, string(role) + privateKeyExtension}
 	if role == pki.RoleEdge || role == pki.RoleSteering {
-		fileNames = append(fileNames, viewerName+certificateExtension, viewerName+privateKeyExtension, ticketKeysFileName, CDNSigningKeyFileName, CDNPullKeyFileName)
+		fileNames = append(fileNames, ticketKeysFileName, CDNSigningKeyFileName, CDNPullKeyFileName)
+		for _, name := range d.listViewerNames() {
+			fileNames = append(fileNames, name+certificateExtension, name+privateKeyExtension)
+		}
 	}
 	if role == pki.RoleSteering {
 		fileNames = append(fileNames, tokenKeysFileName)
@@ -22,8 +25,10 @@ func listRoleFiles(role pki.Role) []string {
 }
 
 // HasAuthority reports whether the directory contains the authority's private key.
-func (d Directory) HasAuthority() bool {
-	_, err := os.Stat(d.getPath(authorityName + privateKeyExtension))
+func (d Directory) HasAuthority() bool { return d.hasFile(authorityName + privateKeyExtension) }
+
+func (d Directory) hasFile(fileName string) bool {
+	_, err := os.Stat(d.getPath(fileName))
 	return err == nil
 }
 
@@ -32,7 +37,7 @@ func (d Directory) HasAuthority() bool {
 func (d Directory) Export(destination Directory, roles []pki.Role, edgeNames ...string) error {
 	var fileNames []string
 	for _, role := range roles {
-		fileNames = append(fileNames, listRoleFiles(role)...)
+		fileNames = append(fileNames, d.listRoleFiles(role)...)
 	}
 	if err := os.MkdirAll(string(destination), 0o700); err != nil {
 		return err

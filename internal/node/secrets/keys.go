@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 const (
@@ -66,7 +68,7 @@ func parseKeys(text string) (Keys, error) {
 }
 
 func readKeys(path string) (Keys, error) {
-	data, err := readTextFile(path)
+	data, err := tlsserver.ReadPEMFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // Kind names a secret that can be rotated.
@@ -108,7 +109,7 @@ func (d Directory) rotateAuthority(step Step, viewerHosts []string) error {
 }
 
 func (d Directory) addAuthority(current pki.KeyPair) error {
-	trustedPEM, err := readTextFile(d.GetTrustPath())
+	trustedPEM, err := tlsserver.ReadPEMFile(d.GetTrustPath())
 	if err != nil {
 		return err
 	}

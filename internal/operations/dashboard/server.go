@@ -15,12 +15,14 @@ import (
 	"net/url"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/operations/overview"
+	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 )
 
 //go:embed static/*.html static/*.css static/*.js
@@ -28,6 +30,8 @@ var staticFiles embed.FS
 
 const (
 	requestTimeout = 10 * time.Second
+	// maxConnectionCount holds the six connections of each of about 40 browsers.
+	maxConnectionCount = 256
 	// longPollTimeout bounds the wait for the next poll.
 	longPollTimeout = 3 * pollInterval
 )
@@ -51,7 +55,7 @@ func Serve(ctx context.Context, listener net.Listener, configPath string) error 
 		return server.Close()
 	})
 	group.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(connlimit.NewFairListener(listener, func() int { return maxConnectionCount })); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -102,6 +106,11 @@ func (h *pageHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "the Host header must be localhost or a loopback address", http.StatusForbidden)
 		return
 	}
+	if request.Method != http.MethodGet && request.Method != http.MethodHead {
+		writer.Header().Set("Allow", "GET, HEAD")
+		http.Error(writer, "the method must be GET or HEAD", http.StatusMethodNotAllowed)
+		return
+	}
 	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 	writer.Header().Set("Cache-Control", "no-store")
 	if request.URL.Path == "/view.json" {
@@ -150,5 +159,5 @@ func (h *pageHandler) waitForPoll(ctx context.Context, minTime time.Time) bool {
 
 func isLoopbackHost(hostAndPort string) bool {
 	host := (&url.URL{Host: hostAndPort}).Hostname()
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/web"
 )
 
@@ -37,8 +38,8 @@ const (
 
 var contentTypes = map[string]string{".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".wasm": "application/wasm"}
 
-// encodings lists the compressed copies of a file, the smallest first.
-var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
+// encodingSuffixes names the compressed copies of a file.
+var encodingSuffixes = map[string]string{"br": ".br", "gzip": ".gz"}
 
 // HasLibrary reports whether this build embeds hls.js and the WebAssembly viewer.
 func HasLibrary() bool { return web.IsBundled }
@@ -95,13 +96,11 @@ func (s *site) serveResource(writer http.ResponseWriter, request *http.Request) 
 		http.NotFound(writer, request)
 		return
 	}
-	accepted := strings.FieldsFunc(strings.ToLower(request.Header.Get("Accept-Encoding")), func(r rune) bool { return r == ',' || r == ' ' })
-	for _, encoding := range encodings {
-		if compressed := s.files[name+encoding.suffix]; compressed != nil && slices.Contains(accepted, encoding.name) {
-			writer.Header().Set("Content-Encoding", encoding.name)
-			content = compressed
-			break
-		}
+	// Brotli is the smaller.
+	available := slices.DeleteFunc([]string{"br", "gzip"}, func(coding string) bool { return s.files[name+encodingSuffixes[coding]] == nil })
+	if coding := httpcall.SelectEncoding(request.Header, available...); coding != "" {
+		writer.Header().Set("Content-Encoding", coding)
+		content = s.files[name+encodingSuffixes[coding]]
 	}
 	writer.Header().Set("Vary", "Accept-Encoding")
 	cacheControl := resourceCacheControl

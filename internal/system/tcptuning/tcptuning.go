@@ -13,7 +13,7 @@ import (
 // initialWindow is in packets, which BBR paces. A larger one gains nothing, because a new connection's receive window is 64 kB.
 const initialWindow = 32
 
-// TuneHost calls TuneDevice for every device of the network namespace that has a route, except loopback. It needs CAP_NET_ADMIN.
+// TuneHost enables MTU probing, and calls TuneDevice for every device of the network namespace that has a route, except loopback. It needs CAP_NET_ADMIN.
 func TuneHost(ports []uint16) (deviceNames []string, err error) {
 	devices, err := netlink.LinkList()
 	for _, device := range devices {
@@ -23,7 +23,7 @@ func TuneHost(ports []uint16) (deviceNames []string, err error) {
 			deviceNames, err = append(deviceNames, device.Attrs().Name), errors.Join(err, TuneDevice(device, ports))
 		}
 	}
-	return deviceNames, err
+	return deviceNames, errors.Join(err, enableMTUProbing())
 }
 
 // TuneDevice raises the initial window of the routes through device, and duplicates packets from the

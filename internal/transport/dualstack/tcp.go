@@ -14,7 +14,7 @@ func ListenTCP(ctx context.Context, config *net.ListenConfig, address string) (n
 	if err != nil {
 		return nil, err
 	}
-	merged := &mergedListener{results: make(chan acceptResult), closed: make(chan struct{})}
+	merged := &mergedListener{results: make(chan connectionResult), closed: make(chan struct{})}
 	err = bindAll(addresses, func(local netip.AddrPort) (uint16, error) {
 		listener, err := config.Listen(ctx, "tcp", local.String())
 		if err != nil {
@@ -35,14 +35,14 @@ func ListenTCP(ctx context.Context, config *net.ListenConfig, address string) (n
 	return merged, nil
 }
 
-type acceptResult struct {
+type connectionResult struct {
 	connection net.Conn
 	err        error
 }
 
 type mergedListener struct {
 	listeners []net.Listener
-	results   chan acceptResult
+	results   chan connectionResult
 	closed    chan struct{}
 	closeOnce sync.Once
 }
@@ -51,7 +51,7 @@ func (l *mergedListener) forwardConnections(listener net.Listener) {
 	for {
 		connection, err := listener.Accept()
 		select {
-		case l.results <- acceptResult{connection, err}:
+		case l.results <- connectionResult{connection, err}:
 		case <-l.closed:
 			if err == nil {
 				connection.Close()

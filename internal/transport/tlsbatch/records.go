@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // recordLength is the most plaintext that one TLS record holds.
@@ -14,10 +16,10 @@ var recordBuffers = sync.Pool{New: func() any { return new([recordLength]byte) }
 // NewFullRecordListener is NewListener for an HTTP/1.1 server that needs no client certificate. Write then puts a
 // response's header into a full record with the start of its body. A player takes the arrival of the header as the start of
 // the download, so it counts one round trip less of TCP's slow start against its link's rate (journal/hls-join.md).
-func NewFullRecordListener(listener net.Listener, config *tls.Config) net.Listener {
+func NewFullRecordListener(listener net.Listener, config *tls.Config, reportFailure tlsserver.FailureFunc) net.Listener {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
-	return recordListener{NewListener(listener, config)}
+	return recordListener{tlsserver.ReportFailures(NewListener(listener, config), reportFailure)}
 }
 
 type recordListener struct{ net.Listener }
@@ -27,9 +29,9 @@ func (l recordListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	secure := connection.(*tls.Conn)
+	secure := connection.(*tlsserver.Conn)
 	records := &recordConnection{Conn: secure}
-	secure.NetConn().(*batchConnection).records = records
+	secure.GetTLSConn().NetConn().(*batchConnection).records = records
 	return records, nil
 }
 

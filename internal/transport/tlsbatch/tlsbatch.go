@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 // MaxLength is the largest write for which Write does not allocate. With its framing
@@ -43,7 +45,7 @@ type connectionKey struct{}
 // AttachConnection is the ConnContext of a server that listens on the result of NewListener.
 func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
 	if records, ok := connection.(*recordConnection); ok {
-		connection = records.Conn
+		connection = records.Conn.(*tlsserver.Conn).GetTLSConn()
 	}
 	return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
 }

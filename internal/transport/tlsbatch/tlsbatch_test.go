@@ -66,7 +66,7 @@ func TestHeaderSharesAFullRecordWithTheBody(t *testing.T) {
 			writer.Header().Set("Content-Length", strconv.Itoa(bodyLength))
 			testutil.RequireSuccess(t, Write(writer, request, expected))
 		}))
-		server.Listener, server.Config.ConnContext = NewFullRecordListener(server.Listener, certified.TLS), AttachConnection
+		server.Listener, server.Config.ConnContext = NewFullRecordListener(server.Listener, certified.TLS, func(_ net.Addr, err error) { t.Error(err) }), AttachConnection
 		server.Start()
 		defer server.Close()
 		connection := testutil.RequireValue(tls.Dial("tcp", server.Listener.Addr().String(), certified.Client().Transport.(*http.Transport).TLSClientConfig))

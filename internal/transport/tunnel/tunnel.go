@@ -79,8 +79,8 @@ func NewHandler(idleTimeout time.Duration, serve func(*http.Request, *Conn)) htt
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Connection", "Upgrade")
 		writer.Header().Set("Upgrade", Protocol)
-		if !strings.EqualFold(request.Header.Get("Upgrade"), Protocol) {
-			http.Error(writer, "the Upgrade header must be "+Protocol, http.StatusUpgradeRequired)
+		if request.Method != http.MethodGet || request.Proto != "HTTP/1.1" || !strings.EqualFold(request.Header.Get("Upgrade"), Protocol) {
+			http.Error(writer, "the request must be a GET of HTTP/1.1 whose Upgrade header is "+Protocol, http.StatusUpgradeRequired)
 			return
 		}
 		writer.WriteHeader(http.StatusSwitchingProtocols)

@@ -73,6 +73,9 @@ type pathState struct {
 	observer                                PathObserver
 	acknowledgedLength, retransmittedLength uint64
 	deliveredCount                          uint32
+	retransmissions                         retransmissionCounts
+	// hasKernelTimeout is set while the connection has kernelRetransmissionTimeout.
+	hasKernelTimeout bool
 	// progressTime is when the data in flight last made progress, or zero if there is none.
 	progressTime time.Time
 }

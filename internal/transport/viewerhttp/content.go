@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // gzipHeader has the deflate method, and no name, time or operating system (RFC 1952).
@@ -56,7 +58,7 @@ type TextEncoder struct {
 // NewTextEncoder chooses gzip format if request accepts that, and sets the matching fields of header.
 func NewTextEncoder(header http.Header, request *http.Request) TextEncoder {
 	header["Vary"] = []string{"Accept-Encoding"}
-	isGzip := strings.Contains(strings.ToLower(request.Header.Get("Accept-Encoding")), "gzip")
+	isGzip := httpcall.SelectEncoding(request.Header, "gzip") != ""
 	if isGzip {
 		header["Content-Encoding"] = []string{"gzip"}
 	}
@@ -106,7 +108,8 @@ func IsFromScript(request *http.Request) bool {
 }
 
 // HasRange reports whether request may ask for less than the whole body. ffmpeg asks for the whole with a range.
+// A server must ignore another unit, which http.ServeContent would refuse.
 func HasRange(request *http.Request) bool {
 	ranges := request.Header.Get("Range")
-	return ranges != "" && ranges != "bytes=0-"
+	return strings.HasPrefix(ranges, "bytes=") && ranges != "bytes=0-"
 }

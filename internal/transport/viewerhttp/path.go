@@ -1,6 +1,7 @@
 package viewerhttp
 
 import (
+	"math"
 	"net/http"
 	"time"
 
@@ -14,6 +15,8 @@ const minStallDuration = 800 * time.Millisecond
 type PathMeasurement struct {
 	// Lengths are IP bytes, and PacketLength is that of a full packet.
 	AcknowledgedLength, RetransmittedLength, PacketLength int
+	// SpuriousLength is the part of RetransmittedLength that the peer's duplicate reports (DSACK) show to be no loss.
+	SpuriousLength int
 	// RTT is smoothed, and MinRTT the lowest of the last minutes.
 	RTT, MinRTT time.Duration
 	// DeliveryRate is the kernel's latest sample, in bit/s.
@@ -56,6 +59,11 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
 		RetransmittedLength: int(info.Bytes_retrans-path.retransmittedLength) * packetLength / int(info.Snd_mss),
 		PacketLength:        packetLength, DeliveryRate: 8 * float64(info.Delivery_rate),
 		RTT: time.Duration(info.Rtt) * time.Microsecond, MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+	}
+	measurement.SpuriousLength = int(math.Round(float64(measurement.RetransmittedLength) * path.retransmissions.takeSpuriousFraction(info)))
+	if isMostlySpurious := path.retransmissions.isMostlySpurious(); isMostlySpurious != path.hasKernelTimeout {
+		path.hasKernelTimeout = isMostlySpurious
+		c.setRetransmissionTimeout(isMostlySpurious)
 	}
 	measurement.IsStalled = info.Unacked > 0 && now.Sub(path.progressTime) > minStallDuration+2*measurement.RTT
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered

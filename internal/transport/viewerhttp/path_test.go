@@ -10,12 +10,14 @@ import (
 )
 
 type summingObserver struct {
-	acknowledgedLength atomic.Int64
-	latest             atomic.Pointer[PathMeasurement]
+	acknowledgedLength, retransmittedLength, spuriousLength atomic.Int64
+	latest                                                  atomic.Pointer[PathMeasurement]
 }
 
 func (o *summingObserver) ObservePath(measurement PathMeasurement) {
 	o.latest.Store(&measurement)
+	o.spuriousLength.Add(int64(measurement.SpuriousLength))
+	o.retransmittedLength.Add(int64(measurement.RetransmittedLength))
 	o.acknowledgedLength.Add(int64(measurement.AcknowledgedLength))
 }
 

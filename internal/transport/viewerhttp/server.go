@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,12 +14,15 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
 const (
@@ -35,8 +39,9 @@ const (
 	// maxUnsentLength bounds the kernel memory of a viewer that stops reading. Meter.SetUnsentLimit raises it, within sendBufferSize.
 	maxUnsentLength, sendBufferSize = 512 << 10, 2 << 20
 	// minRetransmissionTimeout replaces the kernel's 200 ms, which a lost handshake flight, playlist or
-	// end of a segment would wait in full. It stays above the 40 ms of a delayed acknowledgement.
-	minRetransmissionTimeout = 50 * time.Millisecond
+	// end of a segment would wait in full. It stays above the 40 ms for which Linux delays an acknowledgement.
+	// A peer that waits longer, such as Apple's for 100 ms, gets kernelRetransmissionTimeout again.
+	minRetransmissionTimeout, kernelRetransmissionTimeout = 50 * time.Millisecond, 200 * time.Millisecond
 )
 
 // Options configures Serve.
@@ -99,23 +104,34 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		ReadTimeout:  readTimeout,
 		WriteTimeout: writeTimeout,
 		IdleTimeout:  idleTimeout,
-		// Failed handshakes are routine on a public port.
-		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: tlsbatch.AttachConnection,
+		ErrorLog:     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		BaseContext:  func(net.Listener) context.Context { return ctx },
+		ConnContext:  tlsbatch.AttachConnection,
 	}
 	if options.ReceivesJoins {
 		offerHTTP2(server, tlsConfig)
 	}
 	httplimit.LimitHeaderLength(server, maxHeaderLength)
 	httplimit.LimitFinalWrite(server, writeTimeout)
-	server.Handler = allowCrossOrigin(server.Handler)
+	server.Handler = httpcall.AllowCrossOrigin(server.Handler)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
-	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig, newFailureReporter(options))); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil
+}
+
+// newFailureReporter logs only at the debug level, because failed handshakes are routine on a public port.
+func newFailureReporter(options Options) tlsserver.FailureFunc {
+	failures := promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "spillway_https_handshake_failures_total", Help: "Viewers' connections that ended before their TLS handshake did.",
+	}, []string{"reason"})
+	failures.WithLabelValues(tlsserver.ClassifyFailure(io.EOF)) // The metric exists before the first failure.
+	return func(client net.Addr, err error) {
+		failures.WithLabelValues(tlsserver.ClassifyFailure(err)).Inc()
+		options.Logger.Debug("TLS handshake failed", "client", client.String(), "error", err)
+	}
 }
 
 // offerHTTP2 selects the protocol by its preface, because net/http does not see the TLS inside tlsbatch's connections.

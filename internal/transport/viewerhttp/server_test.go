@@ -3,9 +3,12 @@ package viewerhttp
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -142,4 +147,49 @@ func TestConnectionsUseBBR(t *testing.T) {
 		})
 	})
 	_ = sendRequest(t, client, address).Body.Close()
+}
+
+func TestOnlyAPreflightIsAnsweredBeforeTheHandler(t *testing.T) {
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 2 }}, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	})
+	for field, expected := range map[string]int{"Origin": http.StatusServiceUnavailable, "Access-Control-Request-Method": http.StatusNoContent} {
+		request := testutil.RequireValue(http.NewRequest(http.MethodOptions, "https://"+address, nil))
+		request.Header.Set(field, http.MethodGet)
+		if status, _ := testutil.SendRequest(client, request); status != expected {
+			t.Errorf("OPTIONS with %s got status %d, expected %d", field, status, expected)
+		}
+	}
+}
+
+func TestFailedHandshakesAreCountedByReason(t *testing.T) {
+	for _, receivesJoins := range []bool{false, true} {
+		registry := prometheus.NewRegistry()
+		address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 100 }, Metrics: registry, ReceivesJoins: receivesJoins}, http.NotFound)
+		_ = sendRequest(t, client, address).Body.Close()
+		for _, config := range []*tls.Config{
+			{}, {MinVersion: tls.VersionTLS10, MaxVersion: tls.VersionTLS11}, {NextProtos: []string{"spdy/3.1"}}, {CurvePreferences: []tls.CurveID{tls.CurveP521}},
+			{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_RSA_WITH_AES_128_CBC_SHA}},
+		} {
+			if _, err := tls.Dial("tcp", address, config); err == nil {
+				t.Fatalf("the handshake with %+v succeeded", config)
+			}
+		}
+		_ = testutil.RequireValue(net.Dial("tcp", address)).Close()
+		if status, body := testutil.SendRequest(client, testutil.RequireValue(http.NewRequest(http.MethodGet, "http://"+address, nil))); status != http.StatusBadRequest {
+			t.Errorf("plain HTTP got status %d and %q, expected 400", status, body)
+		}
+		expected := map[string]float64{"certificate": 1, "protocol_version": 1, "application_protocol": 1, "algorithms": 2, "closed": 1, "not_tls": 1}
+		testutil.WaitUntil(t, fmt.Sprint("the counts are ", expected), func() bool {
+			counts := map[string]float64{}
+			for _, family := range testutil.RequireValue(registry.Gather()) {
+				for _, metric := range family.GetMetric() {
+					if family.GetName() == "spillway_https_handshake_failures_total" {
+						counts[metric.GetLabel()[0].GetValue()] = metric.GetCounter().GetValue()
+					}
+				}
+			}
+			return maps.Equal(counts, expected)
+		})
+	}
 }
