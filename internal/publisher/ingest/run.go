@@ -95,6 +95,10 @@ func (r *run) isPredecessorOf(head heldSegment) bool {
 func (r *run) hasCountersOf(body []byte) bool { return maps.Clone(r.counters).Advance(body) }
 
 func (r *run) recordSegment(now time.Time, segment *parsedSegment) {
+	// A restarted encoder can repeat the numbers and bytes of the previous process.
+	if r.clock != segment.clock {
+		r.recentUploads = nil
+	}
 	r.end, r.duration, r.digest, r.arrivalTime = segment.part.getEnd(), segment.part.duration, segment.part.digest, now
 	r.restoredTime = segment.listing.restoredTime
 	r.sequence, r.initPath, r.initSection = segment.listing.sequence, segment.listing.initPath, segment.initSection

@@ -46,7 +46,11 @@ const (
 	shutdownTimeout = time.Second
 )
 
-var emptySegments = regexp.MustCompile(`/(\.?/)+`)
+var (
+	emptySegments = regexp.MustCompile(`/(\.?/)+`)
+	// cmafTrackPath matches the URL of a track in DASH-IF's CMAF ingest and in Smooth Streaming, whose POST lasts as long as the stream.
+	cmafTrackPath = regexp.MustCompile(`(?i)(^|/)Streams\([^/]*\)(/|$)`)
+)
 
 // Sink receives the submissions. *publisher.Publisher implements it.
 type Sink interface {
@@ -179,6 +183,8 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 
 func (s *server) refuseRequest(writer http.ResponseWriter, channel string, statusCode int, err error) {
 	s.reporter.reportError(channel, err)
+	// The server would otherwise wait for the rest of the body before it responds.
+	writer.Header().Set("Connection", "close")
 	http.Error(writer, err.Error(), statusCode)
 }
 
@@ -208,6 +214,9 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 }
 
 func receiveFile(request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
+	if cmafTrackPath.MatchString(path) {
+		return http.StatusBadRequest, errors.New("CMAF ingest is not supported: set the encoder's output to HLS, with one upload for each segment and playlist")
+	}
 	if request.ContentLength > MaxUploadLength {
 		return http.StatusRequestEntityTooLarge, errTooLarge
 	}
