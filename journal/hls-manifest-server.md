@@ -55,5 +55,9 @@ A reserve answered all held manifests with itself, from a status that did not ye
 so up to 13 of 160 players ran out of pathways although 180 slots were free elsewhere.
 
 An edge now counts the moves that it has ordered in the last 2 s, as it did for redirects, and leaves the rest to steering.
+
+**Wrong guess: that is enough.** 2, 2 and 24 players still stopped in three runs. Steering also filled the reserve, and a player that meets a closed port reaches that edge by itself within milliseconds.
+The edge of the last pathway therefore holds its first refusal for 2.5 s, in which the manifest names another. Spare clones in every manifest were not built: each has a URL with the ticket for every rendition, and video.js loses its audio on one.
+
 Choosing reserves by free slots was not built. A reserve is fixed at the join, when regions that fill together are still empty: by calculation, the nearest region would
 still be the reserve of 84% of the audience while it has room for 25%, and each edge would poll several regions.

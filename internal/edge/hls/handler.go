@@ -133,7 +133,7 @@ func NewHandler(options Options) *Handler {
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
-	h.sessions.refusalTimes = map[wire.SessionID]time.Time{}
+	h.sessions.refusalTimes = map[wire.SessionID]refusalPeriod{}
 	h.redirects.redirects = map[wire.SessionID]redirect{}
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
@@ -235,7 +235,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}
-	if r.session, err = h.openSession(request.PathValue("ticket"), file.Playlist == hlsformat.ReplayPlaylist, mustStay); err != nil {
+	if r.session, err = h.openSession(request, file.Playlist == hlsformat.ReplayPlaylist, mustStay); err != nil {
 		return err
 	}
 	if mustStay {
@@ -280,12 +280,12 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	}
 }
 
-// openSession finds or admits the session of ticketText. Any media request can be
+// openSession finds or admits the session of request. Any media request can be
 // the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
-func (h *Handler) openSession(ticketText string, isReplay, mustStay bool) (*session, error) {
+func (h *Handler) openSession(request *http.Request, isReplay, mustStay bool) (*session, error) {
 	now := time.Now()
 	// An open session ends too when its ticket's key is retired.
-	ticket, err := h.openTicket(ticketText)
+	ticket, err := h.openTicket(request.PathValue("ticket"))
 	if err != nil {
 		return nil, err
 	}
@@ -312,6 +312,7 @@ func (h *Handler) openSession(ticketText string, isReplay, mustStay bool) (*sess
 		if now.Sub(ticket.IssuedAt) > maxFirstCandidateTicketAge {
 			h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), &ticket)
 		}
+		h.holdRefusal(request.Context(), &ticket)
 		return nil, errFull
 	}
 	if s == created {

@@ -142,7 +142,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		ttl = handoverDelay - manifestTTL
 	default:
 		h.updatePrimary(r, isFirst)
-		if !isFirst && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
+		if !isFirst && r.moveReason == wire.ReasonJoin && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {
 			ttl = refusedTTL
 		}
 	}

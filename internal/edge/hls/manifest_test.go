@@ -365,3 +365,30 @@ func TestReserveTakesNoMoreViewersOfALostRegionThanFit(t *testing.T) {
 		}
 	})
 }
+
+func TestManifestMovesAPlayerBeforeItsLastPathwayRefusesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
+		backup.placement = []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
+		backup.options.Ledger.SetLimits(ampleCapacity, 1)
+		backup.options.Ledger.Open(admission.Request{})
+		ticket := backup.issueTicket()
+		time.Sleep(2 * maxJoinTicketAge)
+		query, startTime := getReloadQuery(backup.getManifest(ticket, "")), time.Now()
+		refusalDelays := make(chan time.Duration, 2)
+		for range cap(refusalDelays) {
+			go func() {
+				backup.expectStatus(ticket, "0/live.m3u8", http.StatusTooManyRequests)
+				refusalDelays <- time.Since(startTime)
+			}()
+		}
+		time.Sleep(manifestTTL)
+		priority := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.FormatPathwayID(backupID)).Priority
+		if priority[0] != hlsformat.FormatPathwayID(8) || len(refusalDelays) > 0 {
+			t.Errorf("priority %v after %d refusals, expected steering's edge before any", priority, len(refusalDelays))
+		}
+		if delay := max(<-refusalDelays, <-refusalDelays); delay > 3*time.Second {
+			t.Errorf("a player that stays is refused after %s, expected at most 3s", delay)
+		}
+	})
+}

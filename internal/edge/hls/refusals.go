@@ -1,16 +1,27 @@
 package hls
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// refusalLifetime outlasts the Retry-After of a refusal, so that a player which keeps asking stays listed.
-const refusalLifetime = 2*minRetryAfter + overdueMargin
+const (
+	// refusalLifetime outlasts the Retry-After of a refusal, so that a player which keeps asking stays listed.
+	refusalLifetime = 2*minRetryAfter + overdueMargin
+	// refusalHoldDuration lets a refusal reach the edge of the player's manifest, and the next manifest reach the player.
+	refusalHoldDuration = sweepInterval + moveRequestLifetime
+)
+
+// refusalPeriod is when a session was first and last refused.
+type refusalPeriod struct{ firstTime, lastTime time.Time }
 
 // RefuseRequest answers that the edge is full, and closes the connection, so that a retry costs no CPU time.
 func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Request) {
@@ -20,8 +31,24 @@ func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Reques
 
 // recordRefusal remembers that the edge had no slot for the session with id. The caller holds t.mutex.
 func (t *sessionTable) recordRefusal(id wire.SessionID, now time.Time) {
-	if _, isKnown := t.refusalTimes[id]; isKnown || len(t.refusalTimes) < maxMoveCount {
-		t.refusalTimes[id] = now
+	if period, isKnown := t.refusalTimes[id]; isKnown || len(t.refusalTimes) < maxMoveCount {
+		t.refusalTimes[id] = refusalPeriod{cmp.Or(period.firstTime, now), now}
+	}
+}
+
+// getFirstRefusalTime returns the zero time if the session with id is not listed as refused.
+func (t *sessionTable) getFirstRefusalTime(id wire.SessionID) time.Time {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.refusalTimes[id].firstTime
+}
+
+// holdRefusal delays the refusal of a playing viewer on the last pathway of its playlist. Such a player tries all variants within
+// milliseconds and then stops for good, before its manifest can add an edge with room. A change of pathway cancels ctx.
+func (h *Handler) holdRefusal(ctx context.Context, ticket *auth.Ticket) {
+	listed := ticket.Candidates
+	if len(listed) > 1 && listed[len(listed)-1] == h.options.ID && h.getWorkingCDN() == nil && time.Since(ticket.IssuedAt) > maxJoinTicketAge {
+		_ = wait.SleepUntil(ctx, h.sessions.getFirstRefusalTime(ticket.Session).Add(refusalHoldDuration)) // The refusal follows in either case.
 	}
 }
 
@@ -29,6 +56,6 @@ func (t *sessionTable) recordRefusal(id wire.SessionID, now time.Time) {
 func (t *sessionTable) listRefusals(now time.Time) []wire.SessionID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.refusalTimes, func(_ wire.SessionID, refusalTime time.Time) bool { return now.Sub(refusalTime) > refusalLifetime })
+	maps.DeleteFunc(t.refusalTimes, func(_ wire.SessionID, period refusalPeriod) bool { return now.Sub(period.lastTime) > refusalLifetime })
 	return slices.Collect(maps.Keys(t.refusalTimes))
 }

@@ -29,7 +29,7 @@ type sessionTable struct {
 	sessions      map[sessionKey]*session
 	pausedReplays pausedReplayTable
 	// refusalTimes has at most maxMoveCount elements.
-	refusalTimes map[wire.SessionID]time.Time
+	refusalTimes map[wire.SessionID]refusalPeriod
 	// admissions has an element after a session was added or refused.
 	admissions chan struct{}
 }
