@@ -92,3 +92,21 @@ Its link had slowed at the end of the last transfer. The old edge would have lea
 | **A link with over 1% loss that has its best rendition stays** | Such a viewer gains only a round trip. It stays in the other region until its session ends, as 60% of them already did. |
 
 Twelve full-size runs of `peak-failures.yaml`, half of them with a longer outage, then had no violation. In `large-region-loss.yaml`, 7.3% of the watch time in `steady` is remote.
+
+## A move must keep its gain
+
+Large runs had rebalancing violations that were first blamed on saturated machines. Four scenarios of 2,200 to 3,300 viewers, at a twentieth of the bytes, show them on idle ones.
+
+| Scenario | Cause | Violations before | After |
+|---|---|---|---|
+| The audience doubles while two restarted edges are refilled | The new edge checked the whole demand, but reserved only the floor. Its priority only rounded the fair share up, and a first grant started from the lowest rendition. | 28 to 65 | 0 |
+| A region's viewers fail over to those edges | The same | 77 to 130 | 0 |
+| Other viewers leave an overloaded edge first | A request to move was still sent after the viewer had got its top rendition. | 20 | 0 |
+| The home region has room for only some | Steering sent the others to a third region, if their edge was overloaded. | 19 | 0 |
+
+- **The grant.** Admission now reserves the whole demand, and the viewer's former rendition is a lower bound for 10 s. Its grant is taken from the budget before the others share it, so the cap holds.
+  Merely exempting it from the fair share for 5 s had left 4 and 7 violations. Counting it as a floor was not built, because the edge would then refuse a failover for it.
+- **The request** keeps the condition that chose the viewer, and the edge evaluates that again with the next announcement. Requiring a limited viewer there had also stopped all returns.
+- **Steering** compares the viewer's bitrate with the ladder, so no message has changed. An edge asks no viewer whose own link is the limit.
+
+For those 10 s, the other viewers of the new edge get less than the fair share.

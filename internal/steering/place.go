@@ -3,8 +3,10 @@ package steering
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
@@ -27,7 +29,11 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		UsesTLS:     !h.isUDP,
 		HasPlayed:   join.CurrentBitrate > 0,
 	}
-	request.IsChannelUnknown = len(s.relay.ListRecent(join.Channel)) == 0 && !s.relay.GetStatus().IsStale(now)
+	if recent := s.relay.ListRecent(join.Channel); len(recent) > 0 {
+		request.HasHighestRendition = hasHighestRendition(join, recent[len(recent)-1].Renditions)
+	} else {
+		request.IsChannelUnknown = !s.relay.GetStatus().IsStale(now)
+	}
 	home := cmp.Or(s.regions.Load().findHomeRegion(join.RegionHint, address), s.env.Region)
 	if home != s.env.Region {
 		request.HomeRegion = home
@@ -56,4 +62,11 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)
 	}
 	return decision.RetryAfter
+}
+
+// hasHighestRendition reports whether the viewer of join plays, and accepts none of renditions above its current one.
+func hasHighestRendition(join *wire.JoinRequest, renditions []media.Rendition) bool {
+	return join.CurrentBitrate > 0 && !slices.ContainsFunc(renditions, func(rendition media.Rendition) bool {
+		return rendition.Bitrate > join.CurrentBitrate && (join.Bitrate == 0 || rendition.Bitrate <= join.Bitrate)
+	})
 }

@@ -19,6 +19,8 @@ type moveRequest struct {
 	startTime time.Duration
 	// isLeaving lasts while the edge asks for it, and isRebalance for one attempt.
 	isLeaving, isRebalance bool
+	// bitrate is that of the Announcement that has asked for the rebalancing move.
+	bitrate int64
 }
 
 func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
@@ -32,6 +34,17 @@ func (v *Viewer) observeMoveRequest(now time.Duration, status *wire.Status) {
 		}
 	case status.Rebalance && v.phase == phaseStreaming && !move.isLeaving && !move.isRebalance && now >= v.rebalanceTime:
 		move.startTime, move.isRebalance = now+status.TargetDuration, true
+	}
+}
+
+// observeBitrate drops a rebalancing move if the edge raises the rendition before the viewer has left. It asks again if a move still gains something.
+func (v *Viewer) observeBitrate(now time.Duration, announcement *wire.Announcement) {
+	switch move := &v.session.move; {
+	case announcement.Status.Rebalance:
+		move.bitrate = announcement.Bitrate
+	case !move.isRebalance || announcement.Bitrate <= max(move.bitrate, v.playhead.bitrate):
+	case v.attempt == nil || !v.cancelRebalance(now):
+		move.isRebalance = false
 	}
 }
 

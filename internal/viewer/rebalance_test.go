@@ -1,17 +1,22 @@
 package viewer
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
+
+func acceptAll(*admission.Session) bool { return true }
 
 // runWithMoveRequests lets every edge ask all of its sessions to rebalance, once a second.
 func (s *simulation) runWithMoveRequests(duration time.Duration) {
 	for range duration / second {
 		for _, edge := range s.edges {
-			edge.shared.Ledger.RequestMoves(1, func(*admission.Session) bool { return true })
+			edge.shared.Ledger.RequestMoves(1, acceptAll, acceptAll)
 		}
 		s.runFor(second)
 	}
@@ -36,5 +41,25 @@ func TestRebalancingMovesAreRareAndCauseNoStall(t *testing.T) {
 			}
 		}
 		s.finish()
+	}
+}
+
+func TestRebalancingMoveIsDroppedIfTheRenditionRisesMeanwhile(t *testing.T) {
+	t.Parallel()
+	for increase, expectedCount := range map[int64]int{0: 2, 1: 1} {
+		s := newSimulation(t, 1)
+		s.start()
+		s.runFor(10 * second)
+		s.edges[0].shared.Ledger.RequestMoves(1, acceptAll, acceptAll)
+		for endTime := s.now + 4*second; s.viewer.phase != phaseJoining && s.now < endTime; {
+			s.runFor(millisecond)
+		}
+		p, transfers := &s.viewer.playhead, s.viewer.session.transfers
+		oldest := slices.MinFunc(transfers[:], func(a, b transfer) int { return cmp.Compare(a.sequence, b.sequence) })
+		s.viewer.handleAnnouncement(s.now, &wire.Announcement{
+			Transfer: oldest.id + wire.TransferSlotCount, Sequence: p.nextSequence + wire.TransferSlotCount, Bitrate: p.bitrate + increase,
+		})
+		s.runFor(second)
+		s.expectCounts(map[EventKind]int{EventAttached: expectedCount})
 	}
 }

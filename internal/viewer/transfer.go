@@ -137,6 +137,7 @@ func (v *Viewer) handleAnnouncement(now time.Duration, announcement *wire.Announ
 	p.tags.handleAnnouncement(announcement)
 	if isNew {
 		p.passStaleStart(now, announcement)
+		v.observeBitrate(now, announcement)
 	}
 	*t = transfer{sequence: announcement.Sequence, tag: announcement.Tag, id: announcement.Transfer}
 	position := v.getPosition(now)

@@ -31,7 +31,7 @@ const (
 	floorTolerance = 0.1
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
 	raiseHysteresis = 0.03
-	// rebalancedPriorityTime is how long a viewer that moved for a better rendition is the last to step down.
+	// rebalancedPriorityTime is how long a viewer that moved for a better rendition keeps at least its former one, and is the last to step down to that.
 	rebalancedPriorityTime = 10 * time.Second
 	// Renditions give way so that the backlog clears within backlogClearTime.
 	backlogClearTime = 2 * time.Second
@@ -60,6 +60,8 @@ type Request struct {
 	Floor float64
 	// Demand is the rate at which the viewer counts until its first Grant.
 	Demand float64
+	// Rendition is the index of the one that the viewer plays. Only a rebalanced viewer has a claim to it.
+	Rendition uint8
 	// SegmentDuration is set if the viewer has no buffer yet, and so receives several segments at once.
 	SegmentDuration time.Duration
 	Replay          bool
@@ -108,10 +110,11 @@ type Ledger struct {
 	isOvercommitted atomic.Bool
 	// overcommitEndTime is a value of elapsedTime.
 	overcommitEndTime time.Duration
-	// extraDemands holds each viewer's demand above its floor.
-	extraDemands demandHistogram
-	sessions     []*Session
-	subjects     owners.Index[*Session]
+	// extraDemands holds each viewer's demand above its floor. A viewer with a keptRendition counts in keptExtraGrants instead.
+	extraDemands    demandHistogram
+	keptExtraGrants float64
+	sessions        []*Session
+	subjects        owners.Index[*Session]
 	// pausedSubjects holds those sessions of subjects that take no media.
 	pausedSubjects owners.Index[*Session]
 	// moveIndex is the index in sessions at which RequestMoves last stopped.
@@ -228,17 +231,22 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 	s.floor, s.demand, s.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
 
 	budget := grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
+	hasPriority := s.IsRebalanced && l.elapsedTime < s.admissionTime+rebalancedPriorityTime
+	// The other viewers' floors come before a kept rendition, so that it causes no refusal.
+	available := budget - l.load.Floor - l.keptExtraGrants
 	rendition := len(wireRates) - 1
+	for s.keptRendition > 0 && (!hasPriority || int(s.keptRendition) > rendition || wireRates[s.keptRendition] > available) {
+		s.keptRendition--
+	}
 	if l.load.Demand+s.demand > budget {
-		extraBudget := budget - l.load.Floor - s.floor
-		share := s.floor + l.extraDemands.computeFairShare(extraBudget, s.demand-s.floor)
+		share := s.floor + l.extraDemands.computeFairShare(available-s.floor, s.demand-s.floor)
 		// The rank orders viewers for the remainder that raises some of them one step.
 		// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
 		_, rank := math.Modf(float64(s.admissionNumber) * math.Phi)
-		if s.IsRebalanced && l.elapsedTime < s.admissionTime+rebalancedPriorityTime {
+		if hasPriority {
 			rank = 0
 		}
-		rendition = roundShare(share, wireRates, rank, previousRendition)
+		rendition = max(roundShare(share, wireRates, rank, previousRendition), int(s.keptRendition))
 		// Raising must also wait until the viewers above their share have stepped down.
 		for rendition > previousRendition && l.load.Granted+wireRates[rendition] > floorFraction*l.load.Capacity {
 			rendition--
@@ -341,5 +349,9 @@ func (l *Ledger) accountSession(s *Session, sign int) {
 		l.measuredCount += sign
 		l.measuredDemand += factor * math.Round(s.demand)
 	}
-	l.extraDemands.addDemand(demand-floor, sign)
+	if s.keptRendition > 0 {
+		l.keptExtraGrants += factor * (grant - floor)
+	} else {
+		l.extraDemands.addDemand(demand-floor, sign)
+	}
 }

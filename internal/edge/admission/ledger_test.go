@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -196,5 +197,24 @@ func TestDeepCutLowersRenditionsUntilListedHLSSegmentsAreSent(t *testing.T) {
 	playSegment(28e6)
 	if meanGrant := playSegment(28e6); meanGrant < rates[1] {
 		t.Errorf("the mean grant after the backlog is %v, expected at least %v", meanGrant, rates[1])
+	}
+}
+
+func TestRebalancedViewerKeepsItsRenditionUnlessFloorsNeedTheCapacity(t *testing.T) {
+	const capacity = 1e9
+	for surgeFloorFraction, isKept := range map[float64]bool{0.3: true, 0.8: false} {
+		ledger := NewLedger(capacity, 10_000)
+		rebalanced := admitViewers(ledger, 50, Request{Viewer: Viewer{IsRebalanced: true}, Floor: wireRates[0], Demand: wireRates[4], Rendition: 3})
+		// The surge arrives before the first grant of the rebalanced viewers.
+		others := admitViewers(ledger, int(surgeFloorFraction*capacity/wireRates[0]), Request{Floor: wireRates[0], Demand: wireRates[4]})
+		for round := range 3 {
+			for _, s := range slices.Concat(others, rebalanced) {
+				ledger.Grant(s, wireRates)
+			}
+			isLowered := slices.ContainsFunc(rebalanced, func(s *Session) bool { return s.GetRendition() < 3 })
+			if granted := ledger.GetLoad().Granted; isLowered == isKept || granted > floorFraction*capacity {
+				t.Errorf("surgeFloorFraction %v, round %d: lowered %t with %.3g bit/s granted, expected %t within the capacity", surgeFloorFraction, round, isLowered, granted, !isKept)
+			}
+		}
 	}
 }

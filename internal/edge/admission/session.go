@@ -84,6 +84,8 @@ type Session struct {
 	joinFloor                      float64
 	rendition                      uint8
 	isMeasured, isReleased, isIdle bool
+	// keptRendition is the lowest that Grant returns to a viewer that has just been rebalanced, and otherwise 0.
+	keptRendition uint8
 	// admissionTime is a value of the Ledger's elapsedTime.
 	admissionTime   time.Duration
 	admissionNumber uint64
@@ -97,7 +99,8 @@ type Session struct {
 	observedInterval uint32
 	prefixState      *prefixState
 	eviction         atomic.Uint32
-	isMoveRequested  atomic.Bool
+	// moveCondition is the wouldGain of a pending request of RequestMoves, or nil.
+	moveCondition atomic.Pointer[func(*Session) bool]
 }
 
 // GetEviction returns why the Ledger has closed the session, or 0. The transport must
@@ -107,9 +110,15 @@ func (s *Session) GetEviction() wire.RefusalReason { return wire.RefusalReason(s
 // GetDemand returns the wire rate that the viewer's link carries. Only the Ledger's callbacks may call it.
 func (s *Session) GetDemand() float64 { return s.demand }
 
-// TakeMoveRequest reports whether RequestMoves has chosen the session since the previous call.
-func (s *Session) TakeMoveRequest() bool {
-	return s.isMoveRequested.Load() && s.isMoveRequested.Swap(false)
+// TakeMoveRequest reports whether RequestMoves has chosen s since the previous call, and s would still gain from a move.
+func (l *Ledger) TakeMoveRequest(s *Session) bool {
+	if s.moveCondition.Load() == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	wouldGain := s.moveCondition.Swap(nil)
+	return wouldGain != nil && (*wouldGain)(s)
 }
 
 // ExtendSession postpones the end of s to endTime, if that is later.
@@ -158,6 +167,9 @@ func (l *Ledger) Open(request Request) *Session {
 		Viewer: request.Viewer, IsReplay: request.Replay, joinFloor: request.Floor,
 		floor: request.Floor, demand: max(request.Demand, request.Floor), grant: request.Floor,
 		admissionNumber: l.admittedCount, admissionTime: l.elapsedTime, index: len(l.sessions),
+	}
+	if request.IsRebalanced {
+		s.grant, s.rendition, s.keptRendition = s.demand, request.Rendition, request.Rendition
 	}
 	l.accountSession(s, 1)
 	l.accountPrefix(s, 1)
@@ -320,16 +332,16 @@ func (l *Ledger) listInEvictionOrder() []*Session {
 	})
 }
 
-// RequestMoves asks up to count sessions for which accept returns true to find another edge, and returns
+// RequestMoves asks up to count sessions for which wouldGain and then accept return true to find another edge, and returns
 // their number. Successive calls continue where the last one ended, so a viewer that stays is not asked
-// again before all others. accept must not call the Ledger.
-func (l *Ledger) RequestMoves(count int, accept func(*Session) bool) (requestedCount int) {
+// again before all others. Neither function may call the Ledger.
+func (l *Ledger) RequestMoves(count int, wouldGain, accept func(*Session) bool) (requestedCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for visitedCount := 0; visitedCount < len(l.sessions) && requestedCount < count; visitedCount++ {
 		l.moveIndex = (l.moveIndex + 1) % len(l.sessions)
-		if s := l.sessions[l.moveIndex]; !s.isMoveRequested.Load() && accept(s) {
-			s.isMoveRequested.Store(true)
+		if s := l.sessions[l.moveIndex]; s.moveCondition.Load() == nil && wouldGain(s) && accept(s) {
+			s.moveCondition.Store(&wouldGain)
 			requestedCount++
 		}
 	}

@@ -117,9 +117,9 @@ func TestMoveRequestsReachEverySessionOnce(t *testing.T) {
 	sessions := openSessions(ledger, 20, strconv.Itoa)
 	requestCounts := map[*Session]int{}
 	for range 5 {
-		ledger.RequestMoves(2, func(s *Session) bool { return s.Transport == TransportHLS })
+		ledger.RequestMoves(2, func(s *Session) bool { return s.Transport == TransportHLS }, func(*Session) bool { return true })
 		for _, s := range sessions {
-			if s.TakeMoveRequest() {
+			if ledger.TakeMoveRequest(s) {
 				requestCounts[s]++
 			}
 		}

@@ -100,8 +100,8 @@ func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire
 	newest := getNewest(recent)
 	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), &e.attach, newest)
 	request := admission.Request{
-		Viewer: admission.NewViewer(ticket, admission.TransportUDP),
-		Floor:  e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
+		Viewer: admission.NewViewer(ticket, admission.TransportUDP), Rendition: findPlayedRendition(newest, &e.attach),
+		Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
 	}
 	if !e.attach.IsMove {
 		request.SegmentDuration = newest.TargetDuration

@@ -38,7 +38,6 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 		Overloaded:     e.isOverloaded(now) || e.waitsBehindBacklog(now, s),
 		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.GetEnd(), NewestAge: max(now-newest.DueTime, 0),
 		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
-		Rebalance: s.admission.TakeMoveRequest(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}
@@ -117,6 +116,8 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	*announcement = wire.Announcement{
 		Status: e.buildStatus(now, s), Transfer: t.id, Sequence: t.sequence, Duration: s.segmentDuration, Expired: t.segment == nil,
 	}
+	// Only now is it known whether the grant of t has ended the reason for a move.
+	announcement.Status.Rebalance = e.shared.Ledger.TakeMoveRequest(s.admission)
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
 		announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder()

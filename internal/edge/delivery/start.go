@@ -96,14 +96,16 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	if attach.Bitrate == 0 { // The viewer has played nothing.
 		s.tagSequence = s.sendSequence
 	}
-	for index := range newest.Renditions {
-		if newest.Renditions[index].Bitrate <= attach.Bitrate {
-			s.rendition, s.linkRendition = uint8(index), uint8(index)
-		}
-	}
+	s.rendition = findPlayedRendition(newest, attach)
+	s.linkRendition = s.rendition
 	// A newcomer that names a higher rendition, as after a suspension, is served like a viewer that moves.
 	s.isMove = s.isMove || s.rendition > 0
 	return start.seekPosition >= 0
+}
+
+// findPlayedRendition returns the rendition of segment that continues the viewer's playback, or the lowest if it has played nothing.
+func findPlayedRendition(segment *Segment, attach *wire.Attach) uint8 {
+	return uint8(findHighestRendition(segment, max(attach.Bitrate, 1)))
 }
 
 // choosePrior combines what the edge knows of a viewer's network with what the viewer knows of its own link.

@@ -80,7 +80,7 @@ func TestOverloadedEdgeAsksOnlyItsExcessToMove(t *testing.T) {
 		for _, s := range leaving { // A move ends after the next report.
 			ledger.Close(s)
 		}
-		leaving = slices.DeleteFunc(slices.Clone(sessions), func(s *admission.Session) bool { return !s.TakeMoveRequest() })
+		leaving = slices.DeleteFunc(slices.Clone(sessions), func(s *admission.Session) bool { return !ledger.TakeMoveRequest(s) })
 		for _, s := range sessions {
 			ledger.Grant(s, []float64{1e5, 1e7})
 		}
@@ -103,7 +103,7 @@ func TestOnlyViewersOfTheOfferedRegionReturn(t *testing.T) {
 	}
 	var policy departure.Policy
 	count := policy.RequestMoves(startTime, &loadreport.MoveOffer{Returns: []loadreport.ReturnOffer{{Region: recovered, Count: 100}}}, ledger)
-	if count != len(movable) || slices.ContainsFunc(movable, func(s *admission.Session) bool { return !s.TakeMoveRequest() }) {
+	if count != len(movable) || slices.ContainsFunc(movable, func(s *admission.Session) bool { return !ledger.TakeMoveRequest(s) }) {
 		t.Errorf("%d sessions were asked, expected the %d whose hold has ended and whose link is not busy", count, len(movable))
 	}
 }
@@ -112,5 +112,25 @@ func TestRebalancedViewerIsAdmittedOnlyAtItsWholeDemand(t *testing.T) {
 	sessions := openSessions(admission.NewLedger(1e9, 1000), 100, admission.Viewer{IsRebalanced: true})
 	if len(sessions) < 85 || len(sessions) > 86 || slices.ContainsFunc(sessions, (*admission.Session).IsLimited) {
 		t.Errorf("%d viewers are admitted, expected 85 or 86 and none limited", len(sessions))
+	}
+}
+
+func TestOnlyAReturnOutlastsTheOverload(t *testing.T) {
+	const home = wire.RegionID(2)
+	var policy departure.Policy
+	ledger := admission.NewLedger(1e9, 1000)
+	sessions := append(openSessions(ledger, 1, admission.Viewer{HomeRegion: home}), openSessions(ledger, 150, admission.Viewer{})...)
+	offer := &loadreport.MoveOffer{Count: 1000, MaxUtilization: 0.9}
+	policy.RequestMoves(startTime, offer, ledger)
+	offer.Returns = []loadreport.ReturnOffer{{Region: home, Count: 1}}
+	if count := policy.RequestMoves(startTime.Add(loadreport.Interval), offer, ledger); count < 2 {
+		t.Fatalf("%d sessions were asked, expected the returning one and limited ones", count)
+	}
+	ledger.SetLimits(2e9, 1000)
+	for index, s := range sessions {
+		ledger.Grant(s, []float64{1e5, 1e7})
+		if isAsked := ledger.TakeMoveRequest(s); isAsked != (s.HomeRegion == home) {
+			t.Errorf("session %d with home region %d and its whole demand: asked to move %t", index, s.HomeRegion, isAsked)
+		}
 	}
 }

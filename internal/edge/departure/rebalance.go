@@ -80,8 +80,8 @@ func (r *moveRound) requestMoves(maxCount int, minDemand float64, wouldGain func
 		}
 	})
 	maxCount = min(maxCount, max(int(moveFraction*float64(movableCount)), minMoveCount))
-	r.requestedCount += r.ledger.RequestMoves(maxCount, func(s *admission.Session) bool {
-		if r.demand <= minDemand || !isMovable(s) {
+	r.requestedCount += r.ledger.RequestMoves(maxCount, isMovable, func(s *admission.Session) bool {
+		if r.demand <= minDemand {
 			return false
 		}
 		r.demand -= s.GetDemand()

@@ -41,7 +41,8 @@ func formatPathways(ids ...wire.EdgeID) (pathways []string) {
 func TestManifestMovesViewer(t *testing.T) {
 	remote := []wire.Candidate{{ID: 8, HTTPSHost: "far-1.test:443"}, {ID: 9, HTTPSHost: "far-2.test:443"}}
 	requestMove := func(primary, _ *testEdge) {
-		primary.options.Ledger.RequestMoves(1, func(*admission.Session) bool { return true })
+		acceptAll := func(*admission.Session) bool { return true }
+		primary.options.Ledger.RequestMoves(1, acceptAll, acceptAll)
 	}
 	failovers := []string{"silent primary", "stalled path", "eviction with a full backup"}
 	// httptest.NewRequest gives the backup the host example.com.
@@ -369,7 +370,6 @@ func TestReserveTakesNoMoreViewersOfALostRegionThanFit(t *testing.T) {
 func TestManifestMovesAPlayerBeforeItsLastPathwayRefusesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backup := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, backupID)
-		backup.placement = []wire.Candidate{{ID: 8, HTTPSHost: "far.test"}}
 		backup.options.Ledger.SetLimits(ampleCapacity, 1)
 		backup.options.Ledger.Open(admission.Request{})
 		ticket := backup.issueTicket()
@@ -384,8 +384,8 @@ func TestManifestMovesAPlayerBeforeItsLastPathwayRefusesIt(t *testing.T) {
 		}
 		time.Sleep(manifestTTL)
 		priority := backup.getManifest(ticket, query+"&_HLS_pathway="+hlsformat.FormatPathwayID(backupID)).Priority
-		if priority[0] != hlsformat.FormatPathwayID(8) || len(refusalDelays) > 0 {
-			t.Errorf("priority %v after %d refusals, expected steering's edge before any", priority, len(refusalDelays))
+		if priority[0] != hlsformat.FormatPathwayID(primaryID) || len(refusalDelays) > 0 {
+			t.Errorf("priority %v after %d refusals, expected the edge with room before any", priority, len(refusalDelays))
 		}
 		if delay := max(<-refusalDelays, <-refusalDelays); delay > 3*time.Second {
 			t.Errorf("a player that stays is refused after %s, expected at most 3s", delay)

@@ -242,7 +242,7 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 	if s.isIdle {
 		return Move{}, false
 	}
-	if s.admission.TakeMoveRequest() {
+	if s.options.Ledger.TakeMoveRequest(s.admission) {
 		s.moveRequestTime = now
 	}
 	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.

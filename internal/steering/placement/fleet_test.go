@@ -265,3 +265,24 @@ func TestEdgesWithDifferentLimitsFillEvenly(t *testing.T) {
 		}
 	})
 }
+
+func TestViewerWithTheHighestRenditionIsNotMovedForCapacity(t *testing.T) {
+	runOnSeeds(t, func(t *testing.T, seed uint64) {
+		s := newFleet(seed, slices.Repeat([][]int64{repeatCapacity(4, 3000)}, 2)...)
+		s.fillRegion(s.regions[0], 0.7, 5*time.Second)
+		s.runFor(20 * time.Second)
+		for _, hasHighestRendition := range []bool{true, false} {
+			for _, edge := range s.regions[0].edges {
+				for _, viewer := range edge.viewers {
+					viewer.request.HasHighestRendition = hasHighestRendition
+				}
+				edge.report.Capacity = 1000 * megabit
+				edge.ledger.SetLimits(float64(edge.report.Capacity), 1<<30)
+			}
+			s.moves = nil
+			if s.runFor(15 * time.Second); (len(s.moves) == 0) != hasHighestRendition {
+				t.Errorf("HasHighestRendition %t: %d viewers left their overloaded home region", hasHighestRendition, len(s.moves))
+			}
+		}
+	})
+}

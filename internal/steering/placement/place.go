@@ -42,6 +42,8 @@ type Request struct {
 	// CurrentEdge serves a viewer that asks with wire.ReasonRebalance.
 	CurrentEdge wire.EdgeID
 	HasPlayed   bool
+	// HasHighestRendition is set if that viewer plays the best rendition that it accepts, so that more capacity gains it nothing.
+	HasHighestRendition bool
 	// UsesTLS excludes the edges whose certificate is invalid. Place clears it if all local ones are, because some players verify none.
 	UsesTLS bool
 

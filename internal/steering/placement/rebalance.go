@@ -99,12 +99,12 @@ func (c regionChoice) chooseBetterEdges(decision *Decision) {
 	if homePool != source {
 		tryPool(homePool)
 	}
-	isOverloaded := current.baseLoad > c.getReliefUtilization()*current.capacity
-	if isOverloaded || current.isDegraded {
+	isLimited := !c.request.HasHighestRendition && current.baseLoad > c.getReliefUtilization()*current.capacity
+	if isLimited || current.isDegraded {
 		tryPool(c.local)
 	}
 	for _, r := range c.remotes {
-		if isOverloaded && r.isFresh(c.now) {
+		if isLimited && r.isFresh(c.now) {
 			tryPool(r.pool)
 		}
 	}

@@ -39,7 +39,7 @@ func (s *simulation) enableMoves(edge *simulatedEdge) {
 	s.repeatEvent(2*time.Second, func() {
 		for _, viewer := range edge.viewers {
 			viewer.grantRendition()
-			if isAsked := viewer.session.TakeMoveRequest(); edge.isLeaving {
+			if isAsked := edge.ledger.TakeMoveRequest(viewer.session); edge.isLeaving {
 				s.startMove(viewer, wire.ReasonLeave)
 			} else if isAsked {
 				s.startMove(viewer, wire.ReasonRebalance)
