@@ -68,7 +68,10 @@ func Serve(ctx context.Context, socket *udp.Socket, options Options) error {
 	defer connections.Wait()
 	defer transport.Close()
 	// An early listener sends the settings with its first flight. The browser waits for them before its request.
-	listener, err := transport.ListenEarly(http3.ConfigureTLSConfig(options.TLSConfig), &quic.Config{GetConfigForClient: options.configureConnection})
+	listener, err := transport.ListenEarly(http3.ConfigureTLSConfig(options.TLSConfig), &quic.Config{
+		GetConfigForClient: options.configureConnection,
+		Versions:           []quic.Version{quic.Version1}, // The library's key update is wrong for version 2.
+	})
 	if err != nil {
 		return err
 	}
@@ -97,9 +100,13 @@ func (o *Options) configureConnection(client *quic.ClientInfo) (*quic.Config, er
 }
 
 func newTransport(socket *udp.Socket, options *Options) *quic.Transport {
-	limits := newLimits(options.GetMaxConnectionCount)
+	limits, ids := newLimits(options.GetMaxConnectionCount), newConnectionIDGenerator()
 	return &quic.Transport{
-		Conn: newPacketSocket(socket), VerifySourceAddress: func(net.Addr) bool { return limits.needsProof(time.Now()) },
+		Conn: newPacketSocket(socket), ConnectionIDGenerator: ids,
+		VerifySourceAddress: func(net.Addr) bool {
+			ids.reserveIDs(1) // for a Retry
+			return limits.needsProof(time.Now())
+		},
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 			if !options.HasRoom() {
 				return nil, errBusy
@@ -109,13 +116,20 @@ func newTransport(socket *udp.Socket, options *Options) *quic.Transport {
 			if release == nil {
 				return nil, errBusy
 			}
+			ids.reserveIDs(initialIDCount)
+			release = sync.OnceFunc(release)
 			context.AfterFunc(ctx, func() { time.AfterFunc(minHoldDuration-time.Since(startTime), release) })
-			return ctx, nil
+			// The library never cancels ctx if the connection gets no first ID.
+			return context.WithValue(ctx, acceptTimerKey{}, time.AfterFunc(2*handshakeTimeout, release)), nil
 		},
 	}
 }
 
+// acceptTimerKey is the context key of the timer that releases the slot of a connection that is never accepted.
+type acceptTimerKey struct{}
+
 func serveConnection(connection *quic.Conn, options *Options) {
+	connection.Context().Value(acceptTimerKey{}).(*time.Timer).Stop()
 	connection.SetCongestionControl(fixedWindow{})
 	session := &Session{connection: connection, idleTimeout: options.IdleTimeout}
 	session.idleTimer = time.AfterFunc(options.IdleTimeout, func() { _ = session.Close() })
@@ -135,13 +149,36 @@ func serveConnection(connection *quic.Conn, options *Options) {
 		_ = session.Close()
 	}
 	server := http3.Server{Handler: http.HandlerFunc(handleRequest), EnableDatagrams: true, AdditionalSettings: settings, MaxHeaderBytes: maxHeaderLength}
-	_ = server.ServeQUICConn(connection) // Its result only says how the connection ended.
+	requests, err := server.NewRawServerConn(connection)
+	if err != nil {
+		return
+	}
+	go serveControlStreams(connection, requests)
+	for {
+		stream, err := connection.AcceptStream(connection.Context())
+		if err != nil {
+			return
+		}
+		session.waker = &sendWaker{stream: stream}
+		requests.HandleRequestStream(stream)
+	}
+}
+
+func serveControlStreams(connection *quic.Conn, requests *http3.RawServerConn) {
+	for {
+		stream, err := connection.AcceptUniStream(connection.Context())
+		if err != nil {
+			return
+		}
+		go requests.HandleUnidirectionalStream(stream)
+	}
 }
 
 // Session is one browser's session. Send may be called concurrently with everything; Receive by one goroutine.
 type Session struct {
 	connection  *quic.Conn
 	stream      *http3.Stream
+	waker       *sendWaker
 	idleTimer   *time.Timer
 	idleTimeout time.Duration
 	isFirefox   bool
@@ -181,7 +218,7 @@ func (s *Session) Send(datagrams ...[]byte) error {
 }
 
 func (s *Session) sendBurst(datagrams [][]byte) error {
-	s.path.expectPackets(len(datagrams))
+	s.path.expectPackets(len(datagrams), s.waker)
 	for _, datagram := range datagrams {
 		// This is the framing of RFC 9297. The stream's own method would allocate a copy for it.
 		s.payload = append(quicvarint.Append(s.payload[:0], uint64(s.stream.StreamID()/4)), datagram...)

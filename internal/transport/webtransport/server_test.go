@@ -36,7 +36,8 @@ type echoServer struct {
 	sessions chan *webtransport.Session
 }
 
-func startEchoServer(t *testing.T, address netip.Addr, idleTimeout time.Duration, hasRoom bool) *echoServer {
+func startEchoServer(t testing.TB, address netip.Addr, idleTimeout time.Duration, hasRoom bool) *echoServer {
+	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil)
 	certificateSource.Close()
 	socket, err := udp.Listen(netip.AddrPortFrom(address, 0), udp.Options{LocalAddresses: true})

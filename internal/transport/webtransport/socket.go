@@ -60,6 +60,7 @@ type path struct {
 	// expectedCount is the number of packets that will complete the burst in sender, which is nil between bursts.
 	expectedCount int
 	sender        *udp.Sender
+	waker         *sendWaker
 }
 
 func (*path) Network() string { return "udp" }
@@ -75,10 +76,10 @@ func (p *path) String() string {
 
 // expectPackets holds back the connection's packets until it has written count more. An acknowledgement
 // among them ends the burst one packet early, and the probes of a blocked connection end it too.
-func (p *path) expectPackets(count int) {
+func (p *path) expectPackets(count int, waker *sendWaker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.expectedCount += count
+	p.expectedCount, p.waker = p.expectedCount+count, waker
 }
 
 func (s *packetSocket) WriteTo(packet []byte, address net.Addr) (int, error) {
@@ -94,6 +95,8 @@ func (s *packetSocket) WriteTo(packet []byte, address net.Addr) (int, error) {
 		p.sender.Flush()
 		s.senders.Put(p.sender)
 		p.sender = nil
+	} else if p.expectedCount%sendQueueLength == 0 {
+		p.waker.wakeConnection()
 	}
 	return len(packet), nil
 }
