@@ -2,30 +2,47 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-func TestStartingNodeSurvivesSIGHUP(t *testing.T) {
-	// Without a handler here, the node would inherit an ignored SIGHUP from nohup.
+func TestProcessThatStartsAsInTheUnitSurvivesSIGHUP(t *testing.T) {
+	// Without a handler here, the child would inherit an ignored SIGHUP from nohup.
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
 	defer signal.Stop(signals)
-	w := newWorkspace(t)
-	testutil.ExpectFailure(t, "sighup-kills-starting-node", `SIGHUP ended a node`, func() error {
-		for range 50 {
-			command := w.newCommand("edge", "--name", "edge-1")
-			testutil.RequireSuccess(t, command.Start())
-			_ = command.Process.Signal(syscall.SIGHUP) // The node may have exited, because it has no configuration.
-			_ = command.Wait()
-			if command.ProcessState.ExitCode() < 0 {
-				return errors.New("SIGHUP ended a node that had not installed its handler yet")
+	unit := testutil.RequireValue(os.ReadFile("../../packaging/systemd/spillway.service"))
+	wrapper := strings.Fields(string(regexp.MustCompile(`(?m)^ExecStart=(.*)/usr/bin/spillway cluster`).FindSubmatch(unit)[1]))
+	if len(wrapper) == 0 {
+		wrapper = []string{"/usr/bin/env"}
+	}
+	d := initDeployment(t)
+	for _, arguments := range [][]string{{"edge", "--name", "edge-1"}, {"cluster", "edge-1"}} {
+		child := testutil.RequireValue(process.Start(wrapCommand(d.newCommand(arguments...), wrapper...)))
+		defer child.Kill()
+		// A supervisor that ignores the signal itself needs no wrapper, so the signals begin when that has executed the program.
+		for wrapperPath := testutil.RequireValue(filepath.EvalSymlinks(wrapper[0])); ; {
+			if path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", child.GetID())); path != wrapperPath {
+				break
 			}
 		}
-		return nil
-	})
+		testutil.RequireSuccess(t, child.PollUntilSuccess(t.Context(), time.Millisecond, func() error {
+			testutil.RequireSuccess(t, child.Signal(syscall.SIGHUP))
+			if message := d.getStatus("edge-1").Error; message != "" {
+				return errors.New(message)
+			}
+			return nil
+		}))
+		testutil.RequireSuccess(t, child.Stop(time.Minute))
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/signal"
 	"strings"
 	"time"
 
@@ -39,16 +38,21 @@ const (
 // RunProcess runs a node as the main job of this process. SIGHUP reloads it.
 func RunProcess(ctx context.Context, options Options, run RunFunc) error {
 	reloadSignals := make(chan os.Signal, 1)
-	process.NotifyReload(reloadSignals)
-	defer close(reloadSignals)
-	defer signal.Stop(reloadSignals)
+	process.NotifyReload(reloadSignals) // It lasts until the exit, because SIGHUP would otherwise discard the queued log.
 	env, err := NewEnvironment(options)
 	if err != nil {
 		return err
 	}
+	done := make(chan struct{})
+	defer close(done)
 	go func() {
-		for range reloadSignals {
-			_ = env.Reload() // Reload logs its error.
+		for {
+			select {
+			case <-reloadSignals:
+				_ = env.Reload() // Reload logs its error.
+			case <-done:
+				return
+			}
 		}
 	}()
 	return env.Run(ctx, run)
