@@ -20,6 +20,11 @@ func newReloadCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Reloaded nodes: %d.\n", len(session.targets))
+		for _, status := range session.client.CollectStatuses(command.Context(), session.targets) {
+			if status.Warning != "" {
+				command.PrintErrf("Warning from %s: %s.\n", status.Name, status.Warning)
+			}
+		}
 		return nil
 	})
 	return command

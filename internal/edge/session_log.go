@@ -34,7 +34,7 @@ func newSessionLog(logger *slog.Logger, getSettings func() *config.SessionLogSet
 func (l *sessionLog) addRecord(record *audience.Record) {
 	position := float64(xxhash.Sum64String(record.Subject)>>32) / (math.MaxUint32 + 1)
 	if auth.IsAnonymousSubject(record.Subject) {
-		record.Subject, position = "", rand.Float64()
+		position = rand.Float64()
 	}
 	if position >= float64(l.getSettings().Sample) {
 		return

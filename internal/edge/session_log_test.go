@@ -27,8 +27,8 @@ func logRecords(settings config.SessionLogSettings, records ...audience.Record) 
 func TestSessionLogTruncatesAddressesAndKeepsSubjectsAsText(t *testing.T) {
 	output, _ := logRecords(config.NewDefault().Edge.SessionLog,
 		audience.Record{Subject: "fan\n\"7", Address: netip.MustParseAddr("192.0.2.77")},
-		audience.Record{Subject: "fan-8", Address: netip.MustParseAddr("2001:db8:1:2::77")})
-	for _, expected := range []string{`"subject":"fan\n\"7"`, `"network":"192.0.2.0/24"`, `"network":"2001:db8:1::/48"`} {
+		audience.Record{Subject: "token:8", Address: netip.MustParseAddr("2001:db8:1:2::77")})
+	for _, expected := range []string{`"subject":"token:8"`, `"subject":"fan\n\"7"`, `"network":"192.0.2.0/24"`, `"network":"2001:db8:1::/48"`} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the log lacks %s:\n%s", expected, output)
 		}

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,6 +37,9 @@ const (
 
 // ErrStalled is returned by a read of a response body that received no byte for StallTimeout.
 var ErrStalled = fmt.Errorf("the peer sent no data for %v", StallTimeout)
+
+// ErrOverloaded means that a node has closed a connection before its handshake, so the request was not sent.
+var ErrOverloaded = errors.New("the node closed the connection, as it does while overloaded")
 
 // NewClient returns a mutual TLS client with the credential of role, for programs that are not nodes.
 // Request URLs have the form https://ADDRESS/PATH. A nil network means SystemNetwork.
@@ -101,6 +106,9 @@ func dialTLS(ctx context.Context, network Network, current *state, address strin
 	tlsConnection := tls.Client(connection, tlsConfig)
 	if err := tlsConnection.HandshakeContext(ctx); err != nil {
 		connection.Close()
+		if errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, io.EOF) {
+			err = fmt.Errorf("%w: %w", ErrOverloaded, err)
+		}
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
 	return tlsConnection, nil

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -15,12 +16,16 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
 	// requestTimeout covers a handshake and a request between continents.
 	requestTimeout = 3 * time.Second
+	// changeTimeout also covers an overloaded node, and the parsing of the largest configuration.
+	changeTimeout = 15 * time.Second
+	maxRetryDelay = time.Second
 	// maxConcurrentRequests stays below the usual limit of 1,024 open files.
 	maxConcurrentRequests = 256
 	// maxResponseSize holds a steering node's status with several thousand edges.
@@ -77,10 +82,24 @@ func (c *Client) sendToNodes(ctx context.Context, method string, targets []confi
 	})
 }
 
-// sendRequest returns the body of a successful response.
+// sendRequest returns the body of a successful response. An overloaded node cannot tell an operator's
+// connection from others before the handshake, so a refused one is repeated.
 func (c *Client) sendRequest(ctx context.Context, method string, target config.Node, path string) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, fmt.Errorf("no response within %v", requestTimeout))
+	timeout := changeTimeout
+	if method == http.MethodGet {
+		timeout = requestTimeout
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no response within %v", timeout))
 	defer cancel()
+	for delay := pollInterval; ; delay = min(2*delay, maxRetryDelay) {
+		body, err := c.attemptRequest(ctx, method, target, path)
+		if !errors.Is(err, node.ErrOverloaded) || wait.Sleep(ctx, delay/2+rand.N(delay)) != nil {
+			return body, err
+		}
+	}
+}
+
+func (c *Client) attemptRequest(ctx context.Context, method string, target config.Node, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+target.Address+path, nil)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge"
@@ -76,7 +77,12 @@ func summarizeShield(report *relay.Report) string {
 	if report.IsStale {
 		summary += ", timeline is stale"
 	}
-	if len(report.SuspectUpstreams) > 0 {
+	// A shield that starts before the origin suspects all replicas. It then tries them in the usual order.
+	if len(report.SuspectUpstreams) == config.OriginReplicaCount {
+		if report.IsStale {
+			summary += ", reaches no replica"
+		}
+	} else if len(report.SuspectUpstreams) > 0 {
 		summary += ", avoids " + strings.Join(report.SuspectUpstreams, " and ")
 	}
 	return summary

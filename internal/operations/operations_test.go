@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func newAdminClient(t *testing.T, deployment *nodetest.Deployment) *Client {
@@ -121,5 +123,29 @@ func TestRestartTakesTheNodesOfARegionInOrder(t *testing.T) {
 	}
 	if err := <-result; err != nil || !slices.Equal(restartedNames, []string{"shield-1", "shield-2"}) {
 		t.Errorf("restarted %v with error %v", restartedNames, err)
+	}
+}
+
+func TestReloadWaitsForANodeThatRefusesConnections(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{EdgeCount: 1})
+	target, client, targets := deployment.StartHandlers("edge-1", func(*node.Environment) {}), newAdminClient(t, deployment), selectNodes(t, deployment, "edge")
+	target.NodeGate.IsClosed.Store(true)
+	result := make(chan error, 1)
+	go func() { result <- client.Reload(t.Context(), targets) }()
+	testutil.WaitUntil(t, "the node has refused two connections", func() bool { return target.NodeGate.RefusalCount.Load() >= 2 || len(result) > 0 })
+	target.NodeGate.IsClosed.Store(false)
+	testutil.RequireSuccess(t, <-result)
+}
+
+func TestShieldAvoidsAReplicaOnlyForAnother(t *testing.T) {
+	replicas := []string{"origin-1", "origin-2", "origin-3"}
+	for expected, report := range map[string]relay.Report{
+		"fetches 0, avoids origin-1": {SuspectUpstreams: replicas[:1]},
+		"fetches 0":                  {SuspectUpstreams: replicas},
+		"fetches 0, timeline is stale, reaches no replica": {SuspectUpstreams: replicas, IsStale: true},
+	} {
+		if actual := summarizeShield(&report); actual != expected {
+			t.Errorf("got %q, expected %q", actual, expected)
+		}
 	}
 }

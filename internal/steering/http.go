@@ -36,7 +36,14 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	})
 	mux.HandleFunc(hlsformat.PlacementPattern, s.servePlacement)
 	mux.HandleFunc(hlsformat.FirstManifestPattern, s.serveFirstManifest)
-	mux.Handle(hlsformat.MediaPattern, start)
+	mux.HandleFunc(hlsformat.MediaPattern, func(writer http.ResponseWriter, request *http.Request) {
+		// A join URL with another file name matches too, and its token is no invalid ticket.
+		if _, isFile := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); !isFile {
+			http.Error(writer, "no such file; a channel's playlist is "+hlsformat.MultivariantFileName, http.StatusNotFound)
+			return
+		}
+		start.ServeHTTP(writer, request)
+	})
 	mux.HandleFunc("GET "+node.ReadinessPath, s.serveReadiness)
 	mux.HandleFunc("OPTIONS "+node.ReadinessPath, s.serveReadiness) // HAProxy's default method
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))

@@ -24,3 +24,17 @@ func TestViewerPortIsNotReadyWithoutAShield(t *testing.T) {
 		})
 	}
 }
+
+func TestUnknownFileIsNotReportedAsAnInvalidToken(t *testing.T) {
+	t.Parallel()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	target := deployment.Start("steering-1", steering.Run).WaitUntilReady()
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	defer client.CloseIdleConnections()
+	for path, expected := range map[string]int{"final/manifest.f4m": http.StatusNotFound, "final/master.m3u8": http.StatusNotFound, "final/index.m3u8": http.StatusForbidden} {
+		request := testutil.RequireValue(http.NewRequest(http.MethodGet, "https://"+target.GetNode().ViewerAddress+"/hls/token/"+path, nil))
+		if status, body := testutil.SendRequest(client, request); status != expected {
+			t.Errorf("%s got status %d and %q, expected %d", path, status, body, expected)
+		}
+	}
+}

@@ -228,3 +228,12 @@ func TestFiguresThatNoServerKnowsOmitStockPlayers(t *testing.T) {
 		t.Errorf("stock players have the stall ratio %v, expected an unknown one", ratio)
 	}
 }
+
+func TestHandlerAllowsOnlyGETAndHEAD(t *testing.T) {
+	for method, expected := range map[string]int{http.MethodHead: 200, http.MethodPost: 405, http.MethodDelete: 405} {
+		recorder := httptest.NewRecorder()
+		if newPageHandler().ServeHTTP(recorder, httptest.NewRequest(method, "http://LocalHost/", nil)); recorder.Code != expected {
+			t.Errorf("%s: expected status %d, got %d", method, expected, recorder.Code)
+		}
+	}
+}
