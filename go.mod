@@ -4,6 +4,7 @@ go 1.26.8
 
 require (
 	github.com/DataDog/sketches-go v1.4.8
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/abema/go-mp4 v1.7.1
 	github.com/apernet/quic-go v0.63.1-0.20261004180939-a10df75c260c
 	github.com/asticode/go-astits v1.16.0

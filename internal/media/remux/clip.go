@@ -203,11 +203,16 @@ func (c *Clip) ListMissingFrames() (offsets []time.Duration) {
 }
 
 // listFrameDurations returns the durations of the video frames in ascending order.
-func (c *Clip) listFrameDurations() (durations []int64) {
-	if c.HasVideo() {
-		for _, frame := range c.tracks[0].samples {
-			durations = append(durations, frame.duration)
-		}
+func (c *Clip) listFrameDurations() []int64 {
+	if !c.HasVideo() {
+		return nil
+	}
+	return c.tracks[0].listDurations()
+}
+
+func (t *track) listDurations() (durations []int64) {
+	for _, next := range t.samples {
+		durations = append(durations, next.duration)
 	}
 	slices.Sort(durations)
 	return durations

@@ -1,11 +1,5 @@
 package remux
 
-import (
-	"slices"
-
-	"github.com/asticode/go-astits"
-)
-
 // Fields of an MPEG-TS packet header.
 const (
 	unitStartFlag = 0x40
@@ -32,10 +26,7 @@ func (c Counters) Renumber(segment []byte) {
 }
 
 func (c Counters) visitPackets(segment []byte, visit func(packet []byte, expected byte)) {
-	for packet := range slices.Chunk(segment, astits.MpegTsPacketSize) {
-		if len(packet) < astits.MpegTsPacketSize || packet[0] != SyncByte {
-			return
-		}
+	for packet := range listPackets(segment) {
 		pid := getPID(packet)
 		if previous, isKnown := c[pid]; isKnown && pid != nullPID {
 			if packet[3]&payloadFlag != 0 {

@@ -1,6 +1,7 @@
 package remux
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,6 +20,12 @@ const (
 	videoStreamID = 0xe0
 	// opusDescriptorTag is that of the extension descriptor with the channel count.
 	opusDescriptorTag = 0x80
+)
+
+// These NAL units begin each access unit in MPEG-TS.
+var (
+	h264Delimiter = []byte{byte(h264.NALUTypeAccessUnitDelimiter), 0xf0}
+	h265Delimiter = []byte{byte(h265.NALUType_AUD_NUT) << 1, 1, 0x50}
 )
 
 // payloadConverter returns an fMP4 sample in the form that the output needs.
@@ -69,10 +76,10 @@ func (t *track) convertToMPEGTS() (_ *track, err error) {
 	switch codec := t.initTrack.Codec.(type) {
 	case *codecs.H264:
 		stream.StreamType, added.streamID = astits.StreamTypeH264Video, videoStreamID
-		convertPayload = newAnnexBConverter([]byte{byte(h264.NALUTypeAccessUnitDelimiter), 0xf0})
+		convertPayload = newAnnexBConverter(h264Delimiter)
 	case *codecs.H265:
 		stream.StreamType, added.streamID = astits.StreamTypeH265Video, videoStreamID
-		convertPayload = newAnnexBConverter([]byte{byte(h265.NALUType_AUD_NUT) << 1, 1, 0x50})
+		convertPayload = newAnnexBConverter(h265Delimiter)
 	case *codecs.MPEG4Audio:
 		stream.StreamType, added.streamID = astits.StreamTypeAACAudio, audioStreamID
 		convertPayload, err = newADTSConverter(&codec.Config, t.trackBox)
@@ -111,6 +118,16 @@ func splitNALUnits(payload []byte) (units [][]byte, err error) {
 		payload = payload[end:]
 	}
 	return units, nil
+}
+
+// splitAnnexB is splitNALUnits for units with start codes.
+func splitAnnexB(payload []byte) (units [][]byte) {
+	for index, unit := range bytes.Split(payload, startCode) {
+		if unit = bytes.TrimRight(unit, "\x00"); index > 0 && len(unit) > 0 {
+			units = append(units, unit)
+		}
+	}
+	return units
 }
 
 // newAnnexBConverter begins each access unit with delimiter, as MPEG-TS requires.

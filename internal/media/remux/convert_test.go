@@ -149,7 +149,7 @@ func TestMP3ContinuesAtAnySampleRate(t *testing.T) {
 func TestConversionKeepsEveryEventScheme(t *testing.T) {
 	// A splice_null command, with enough stuffing for two transport packets.
 	section := append([]byte("\xfc\x30\xd9\x00\x00\x00\x00\x00\x00\x00\xff\xf0\x00\x00\x00\x00"), make([]byte, 204)...)
-	programMap(section).updateChecksum()
+	updateChecksum(section)
 	// The event is 1/2 s after the start of the segment.
 	const fields = "\x00\x00\x00\x00\x00\x02\x00\x00\x00\x01\x00\x00\x00\x04\x00\x00\x00\x07"
 	boxes := [][]byte{

@@ -2,14 +2,12 @@ package remux
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/abema/go-mp4"
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 var timestampMapLine = regexp.MustCompile(`X-TIMESTAMP-MAP=.*\n`)
@@ -29,26 +27,11 @@ func (t *Text) WithHeader(header []byte, delay, expectedTime time.Duration) *Tex
 
 // DelayFMP4Cues returns a copy of the fragments in body whose WebVTT cues are later by delay. TTML, whose documents state their own times, is unchanged.
 func DelayFMP4Cues(initSection, body []byte, delay time.Duration) ([]byte, error) {
-	codecs, timeScale := readTextFormat(initSection)
-	if codecs != "wvtt" {
+	first := ReadFirstTimestamp(media.ContainerFMP4, initSection, body)
+	if codecs, _ := readTextFormat(initSection); codecs != "wvtt" || first.TimeScale == 0 {
 		return body, nil
 	}
-	delayed := bytes.Clone(body)
-	for _, box := range extractBoxes(body, "moof/traf/tfdt") {
-		if payload, ok := box.Payload.(*mp4.Tfdt); ok {
-			decodeTime := uint64(max(0, int64(payload.GetBaseMediaDecodeTime())+convertToTicks(delay, timeScale)))
-			// The time follows the flags, and has 4 bytes in version 0 and 8 in version 1.
-			switch field := delayed[box.Info.Offset+box.Info.HeaderSize+4:]; {
-			case payload.GetVersion() == 1:
-				binary.BigEndian.PutUint64(field, decodeTime)
-			case payload.GetVersion() == 0 && decodeTime <= math.MaxUint32:
-				binary.BigEndian.PutUint32(field, uint32(decodeTime))
-			default:
-				return nil, fmt.Errorf("decode time %d of a subtitle fragment does not fit a tfdt box of version %d", decodeTime, payload.GetVersion())
-			}
-		}
-	}
-	return delayed, nil
+	return Shift{Offset: max(delay, -first.GetTime(media.ContainerFMP4, 0))}.shiftFragments(initSection, body)
 }
 
 // ReplaceTimestampMap returns a WebVTT header whose cue time 0 is the media time origin.

@@ -82,8 +82,8 @@ func parseInitSection(initSection []byte) ([]*track, error) {
 	return tracks, nil
 }
 
-// parseTrackBox returns nil for a track that is neither audio nor video. Times need no codec, so an unknown one is no error.
-func parseTrackBox(initSection, trak []byte) (*track, error) {
+// parseTrackHeader reads the ID, time scale and kind of a trak box.
+func parseTrackHeader(trak []byte) *track {
 	added := &track{kind: kindData, initTrack: &fmp4.InitTrack{}, trackBox: trak}
 	for _, box := range extractBoxes(trak, "trak/tkhd", "trak/mdia/mdhd", "trak/mdia/hdlr") {
 		switch payload := box.Payload.(type) {
@@ -97,6 +97,12 @@ func parseTrackBox(initSection, trak []byte) (*track, error) {
 			}
 		}
 	}
+	return added
+}
+
+// parseTrackBox returns nil for a track that is neither audio nor video. Times need no codec, so an unknown one is no error.
+func parseTrackBox(initSection, trak []byte) (*track, error) {
+	added := parseTrackHeader(trak)
 	if added.kind == kindData {
 		return nil, nil
 	}

@@ -149,9 +149,8 @@ func appendPacket(t *track, packet *astits.DemuxerData, referenceTime int64) int
 func inspectAccessUnit(t *track, payload []byte) bool {
 	// The parameter sets precede the picture data.
 	const maxHeaderLength = 2048
-	for _, unit := range bytes.Split(payload[:min(len(payload), maxHeaderLength)], []byte{0, 0, 1})[1:] {
-		switch unit = bytes.TrimRight(unit, "\x00"); {
-		case len(unit) == 0:
+	for _, unit := range splitAnnexB(payload[:min(len(payload), maxHeaderLength)]) {
+		switch {
 		case getClearStreamType(t.stream) == astits.StreamTypeH264Video && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS:
 			t.codec = cmp.Or(t.codec, describeCodec(&codecs.H264{SPS: unit}))
 			return true

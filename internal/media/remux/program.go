@@ -28,13 +28,10 @@ type programMap []byte
 
 // findProgramMap returns the section that packet contains, which aliases it, and its offset. The section is nil for any other packet.
 func findProgramMap(packet []byte) (section programMap, offset int) {
-	const adaptationFlag = 0x20
 	if len(packet) < astits.MpegTsPacketSize || packet[1]&unitStartFlag == 0 {
 		return nil, 0
 	}
-	if offset = 4; packet[3]&adaptationFlag != 0 {
-		offset = min(offset+1+int(packet[offset]), len(packet)-1)
-	}
+	offset = len(packet) - max(1, len(getPayload(packet)))
 	if offset += 1 + int(packet[offset]); offset+programHeaderLength > len(packet) || packet[offset] != programMapTableID {
 		return nil, 0
 	}
@@ -74,8 +71,8 @@ func (m programMap) listEntries() (entries [][]byte) {
 	return entries
 }
 
-func (m programMap) updateChecksum() {
-	binary.BigEndian.PutUint32(m[len(m)-checksumLength:], computeChecksum(m[:len(m)-checksumLength]))
+func updateChecksum(section []byte) {
+	binary.BigEndian.PutUint32(section[len(section)-checksumLength:], computeChecksum(section[:len(section)-checksumLength]))
 }
 
 // findProgramDescriptors returns those of the first program map in segment, such as the registration of SCTE-35.
@@ -108,7 +105,7 @@ func addProgramDescriptors(segment []byte, tracks []*track) error {
 		for _, length := range [][]byte{section[1:], section[programHeaderLength-2:]} {
 			binary.BigEndian.PutUint16(length, binary.BigEndian.Uint16(length)+uint16(len(descriptors)))
 		}
-		if section.updateChecksum(); copy(packet[offset:], section) < len(section) {
+		if updateChecksum(section); copy(packet[offset:], section) < len(section) {
 			return fmt.Errorf("the MPEG-TS program map must fit one packet, got %d bytes", len(section))
 		}
 	}

@@ -42,7 +42,7 @@ func (m *StreamMapper) MapPackets(packets []byte) error {
 			for _, entry := range append(entries, section[clockPIDOffset-1:]) {
 				m.replacePID(entry)
 			}
-			section.updateChecksum()
+			updateChecksum(section)
 		} else if len(packet) == astits.MpegTsPacketSize {
 			m.replacePID(packet)
 		}

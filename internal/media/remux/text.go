@@ -56,7 +56,10 @@ func formatWebVTTTime(value time.Duration) string {
 	return fmt.Sprintf("%02d:%02d:%02d.%03d", millis/3_600_000, millis/60_000%60, millis/1000%60, millis%1000)
 }
 
-const webVTTTime = `((?:\d{1,9}:)?\d\d:\d\d\.\d\d\d)`
+const (
+	webVTTTime = `((?:\d{1,9}:)?\d\d:\d\d\.\d\d\d)`
+	ttmlCodecs = "stpp.ttml.im1t"
+)
 
 var (
 	cueTiming       = regexp.MustCompile(webVTTTime + `[ \t]+-->[ \t]+` + webVTTTime)
@@ -129,7 +132,7 @@ func readTextFormat(initSection []byte) (codecs string, timeScale int64) {
 			timeScale = int64(payload.Timescale)
 		}
 	}
-	return map[string]string{"text": "wvtt", "subt": "stpp.ttml.im1t"}[strings.Join(handlers, ",")], timeScale
+	return map[string]string{"text": "wvtt", "subt": ttmlCodecs}[strings.Join(handlers, ",")], timeScale
 }
 
 // ParseFMP4Text reads a segment of WebVTT or TTML in fMP4. The result is nil if initSection describes other media.

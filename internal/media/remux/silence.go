@@ -1,0 +1,90 @@
+package remux
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/Eyevinn/mp4ff/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+// silence is an audio frame without sound.
+type silence struct {
+	payload                 []byte
+	sampleCount, sampleRate int64
+}
+
+// buildSilence returns a frame in the format of the samples of t, which has some.
+func buildSilence(t *track) (silence, error) {
+	last := t.samples[len(t.samples)-1].payload
+	frame, _ := parseAudioFrame(last)
+	result, codec := silence{sampleCount: int64(frame.sampleCount), sampleRate: int64(frame.sampleRate)}, frame.mp4Codec
+	if t.initTrack != nil {
+		result, codec = silence{sampleCount: t.getUsualDuration(), sampleRate: t.timeScale}, t.initTrack.Codec
+	}
+	var err error
+	switch codec := codec.(type) {
+	case *codecs.MPEG4Audio:
+		if result.payload, err = buildSilentAAC(codec.Config.ChannelConfig); err == nil && t.initTrack == nil {
+			addHeader, _ := newADTSConverter(&codec.Config, nil) // Only a channel configuration of 0 can fail.
+			result.payload, err = addHeader(result.payload)
+		}
+	case *codecs.Opus:
+		// This packet is 20 ms of CELT with the silence flag. A mono decoder accepts it too.
+		if result = (silence{[]byte{0xfc, 0xff, 0xfe}, 960, 48_000}); codec.ChannelCount > 2 {
+			err = fmt.Errorf("silent Opus must have at most 2 channels, got %d", codec.ChannelCount)
+		}
+	case *codecs.MPEG1Audio:
+		result.payload, err = buildSilentMPEGAudio(last)
+	case *codecs.AC3:
+		result.payload, err = buildSilentAC3(codec)
+	case *codecs.EAC3:
+		result.payload, err = buildSilentEAC3(codec)
+		result.sampleCount, result.sampleRate = dolbyBlockCount*eac3BlockSamples, int64(codec.SampleRate)
+	default:
+		err = fmt.Errorf("silence must be AAC, MP3, AC-3, E-AC-3 or Opus in fMP4, got %q", t.codec.name)
+	}
+	return result, err
+}
+
+// buildSilentAAC returns a raw_data_block without spectral bands, which is valid at any sample rate and as the core of HE-AAC.
+func buildSilentAAC(channelConfig uint8) ([]byte, error) {
+	const single, pair, lowFrequency, end = 0, 1, 3, 7
+	const globalGain, infoBits, toolFlagBits = 100, 11, 3
+	elements := map[uint8][]uint{
+		1: {single}, 2: {pair}, 3: {single, pair}, 4: {single, pair, single}, 5: {single, pair, pair},
+		6: {single, pair, pair, lowFrequency}, 7: {single, pair, pair, pair, lowFrequency},
+	}[channelConfig]
+	if elements == nil {
+		return nil, fmt.Errorf("the channel configuration of silent AAC must be in [1, 7], got %d", channelConfig)
+	}
+	var output bytes.Buffer
+	var instanceCounts [end]uint
+	w := bits.NewWriter(&output)
+	for _, element := range elements {
+		w.Write(element, 3)
+		w.Write(instanceCounts[element], 4)
+		if instanceCounts[element]++; element != pair {
+			w.Write(globalGain<<(infoBits+toolFlagBits), 8+infoBits+toolFlagBits)
+			continue
+		}
+		w.Write(1<<(infoBits+2), 1+infoBits+2) // common_window, ics_info and ms_mask_present
+		w.Write(globalGain<<toolFlagBits, 8+toolFlagBits)
+		w.Write(globalGain<<toolFlagBits, 8+toolFlagBits)
+	}
+	w.Write(end, 3)
+	w.Flush()
+	return output.Bytes(), nil
+}
+
+// buildSilentMPEGAudio returns the header of the first frame in payload, without CRC and padding, followed by zeros.
+func buildSilentMPEGAudio(payload []byte) ([]byte, error) {
+	const headerLength, noChecksumFlag, paddingFlag = 4, 0x01, 0x02
+	silent := make([]byte, parseMPEGAudioFrame(payload).length)
+	if len(silent) <= headerLength {
+		return nil, errors.New("silent MP3 needs a clear frame header")
+	}
+	copy(silent, []byte{payload[0], payload[1] | noChecksumFlag, payload[2] &^ paddingFlag, payload[3]})
+	return silent[:parseMPEGAudioFrame(silent).length], nil
+}
