@@ -1,0 +1,104 @@
+package continuity
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+const (
+	// maxAudioSkew is the largest regular distance between the boundaries of audio files and of entries.
+	maxAudioSkew = 400 * time.Millisecond
+	// minAudioHole is less than one audio frame at 48 kHz, and more than half of one.
+	minAudioHole = 17 * time.Millisecond
+)
+
+// gapFiller replaces the gaps of one part by filler.
+type gapFiller struct {
+	*part
+	// previous is the stream's last file from the encoder, or nil.
+	previous *source
+	// successor is nil unless the stream's next segment is known.
+	successor *remux.Template
+	// position is that of the entry, whose timestamps are near expectedStart.
+	position, expectedStart time.Duration
+	getTime                 func(position time.Duration) (time.Duration, error)
+}
+
+// fillGaps returns the first reason for a gap that remains, unless that is errNoSource.
+func (f *gapFiller) fillGaps() (firstErr error) {
+	for index := range f.files {
+		next := &f.files[index]
+		if len(next.body) > 0 {
+			f.previous = newSource(f.part, *next, f.position, f.expectedStart)
+			continue
+		}
+		// Silence on the frames of the following file leaves no step before it.
+		original := f.previous
+		if following := f.findMedia(index); following != nil {
+			original = newSource(f.part, *following, f.position, f.expectedStart)
+		}
+		if err := f.fillGap(next, original); err != nil && !errors.Is(err, errNoSource) {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("%s has a gap instead of filler: %w", f.stream, err))
+		}
+	}
+	return firstErr
+}
+
+func (f *gapFiller) fillGap(gap *file, original *source) error {
+	if original == nil {
+		return errNoSource
+	}
+	template, err := original.getTemplate()
+	if err != nil {
+		return err
+	}
+	if template.Container != f.container || len(f.initSection) > 0 && !bytes.Equal(template.InitSection, f.initSection) {
+		return errNoSource
+	}
+	entryStart, err := f.getTime(f.position)
+	if err != nil {
+		return err
+	}
+	filler, err := template.BuildFiller(entryStart+gap.StartOffset, entryStart+gap.getEndOffset(), f.successor)
+	if err != nil {
+		return err
+	}
+	length := len(template.InitSection) + len(filler.Body)
+	for _, other := range f.files {
+		length += len(other.body)
+	}
+	if length > media.MaxSegmentLength {
+		return fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, length)
+	}
+	*gap = file{media.File{StartOffset: filler.Start - entryStart, Duration: filler.End - filler.Start, Keys: original.Keys, IsFiller: true}, filler.Body}
+	f.initSection, f.description.InitKeys, f.description.Layout, f.isChanged = template.InitSection, original.InitKeys, original.Layout, true
+	return nil
+}
+
+// alignAudioGaps makes the gaps of audio, which ingest only estimates, meet the files around them. Players that concatenate
+// audio would keep each remainder as an error in synchronization. e, which has audio, begins at position.
+func (s *stream) alignAudioGaps(audio *part, position time.Duration, e *entry) {
+	if len(audio.files) == 0 {
+		return
+	}
+	first, fillerEnd := &audio.files[0], s.End-position
+	switch hole := first.StartOffset - fillerEnd; {
+	case !s.EndsInFiller || e.Discontinuity || first.isOpaque():
+	case len(first.body) == 0 && hole.Abs() <= maxAudioSkew && first.Duration+hole > 0:
+		first.StartOffset, first.Duration = fillerEnd, first.Duration+hole
+	case len(first.body) > 0 && hole >= minAudioHole && hole <= e.TargetDuration && len(audio.files) < media.MaxFileCount:
+		audio.files = slices.Insert(audio.files, 0, file{File: media.File{StartOffset: fillerEnd, Duration: hole}})
+	}
+	// A gap that ingest has ended with the entry keeps the encoder's distance from it instead, where the next file will begin.
+	start, last := audio.files[0].StartOffset, &audio.files[len(audio.files)-1]
+	if skew := start - start.Round(e.Duration); len(last.body) == 0 && (last.getEndOffset()-e.Duration).Abs() < time.Millisecond && skew.Abs() < min(maxAudioSkew, last.Duration) {
+		last.Duration += skew
+	}
+}

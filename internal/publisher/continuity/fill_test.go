@@ -1,0 +1,106 @@
+package continuity
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/mediatest"
+)
+
+// expectContiguousStreams ignores the step in continuity counters at which the encoder's bytes follow filler.
+func (f *fixture) expectContiguousStreams() {
+	f.t.Helper()
+	for segmentIndex, stream := range []string{"v", "v", "a"} {
+		bodies := f.listFiles(segmentIndex)
+		data, tolerance := slices.Concat(bodies...), 50*time.Microsecond
+		if (remux.Counters{}).Renumber(data); stream == "a" {
+			tolerance = 22 * time.Millisecond
+		}
+		mediatest.ExpectContiguous(f.t, mediatest.DecodeFrames(f.t, stream, "", data), tolerance)
+	}
+}
+
+func TestGapsBecomeMarkedFiller(t *testing.T) {
+	for _, container := range containers {
+		run := encodeRecording(t, container, false, "")
+		for name, missing := range map[string][]int{"rendition": {0}, "tracks": {audioIndex, subtitleIndex}, "all": {0, 1, audioIndex, subtitleIndex}} {
+			t.Run(container.GetName()+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				f := runFixture(t, func(f *fixture) { f.submitLive(1, run[0], withGaps(run[1], missing...), run[2]) })
+				f.expectNoDiscontinuity()
+				f.expectContiguousStreams()
+				f.expectUnchanged(f.saved[2], run[2])
+				for index, original := range newEntry(&run[1]).parts {
+					saved, isMissing := describeSegment(f.saved[1], index), slices.Contains(missing, index)
+					if saved.IsFiller != isMissing || !isMissing && !bytes.Equal(f.saved[1].Segments[index], run[1].Segments[index]) {
+						t.Errorf("%s has the filler mark %t, or other bytes than the encoder's", original.stream, saved.IsFiller)
+					}
+					if expected := original.readFirstTimestamp(); saved.FirstTimestamp != expected.Ticks || (saved.TimeScale == 0) != (index == subtitleIndex) {
+						t.Errorf("%s begins at %d of %d per second, expected %+v", original.stream, saved.FirstTimestamp, saved.TimeScale, expected)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestDowntimeAfterACrashBecomesFiller(t *testing.T) {
+	run := encodeRecording(t, media.ContainerFMP4, false, "")
+	runFixture(t, func(f *fixture) {
+		f.submitLive(1, run[0])
+		statePath := filepath.Join(f.directory, "final.json")
+		state := testutil.RequireValue(os.ReadFile(statePath))
+		f.submitLive(1, run[1])
+		f.sink.Close()
+		testutil.RequireSuccess(t, os.WriteFile(statePath, state, 0o600))
+		f.openSink()
+		downtime := withGaps(run[2])
+		downtime.Discontinuity, downtime.ResumesSource = true, true
+		f.submitLive(1, downtime)
+	}).expectContiguousStreams()
+}
+
+func TestGapRemainsWithoutTimestamps(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, false, "")
+	encrypted, gap := newEntry(&run[1]).Submission, withGaps(run[2])
+	for index := range encrypted.Renditions {
+		encrypted.Renditions[index].Keys = "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.example/1\"\n"
+	}
+	runFixture(t, func(f *fixture) {
+		if saved := f.submitLive(1, run[0], encrypted); saved.Renditions[0].TimeScale != 0 {
+			t.Errorf("ciphertext has the time scale %d", saved.Renditions[0].TimeScale)
+		}
+		f.expectUnchanged(f.submitLive(1, gap), gap)
+		gap.Discontinuity = true
+		f.expectUnchanged(f.submitLive(1, run[0], gap), gap)
+	})
+}
+
+func TestMediaThatDoesNotContinueFillerIsADiscontinuity(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, true, "")
+	runFixture(t, func(f *fixture) {
+		if !f.submitLive(1, run[0], withGaps(run[1]), run[1]).Discontinuity {
+			t.Error("a step back in timestamps is not marked")
+		}
+	})
+}
+
+func TestLateSubmissionGetsFillerOnlyBetweenItsFiles(t *testing.T) {
+	run := encodeRecording(t, media.ContainerFMP4, false, "")
+	late := withGaps(run[1], 0, 1, subtitleIndex)
+	arrived := late.Tracks[0].Files[0]
+	late.Tracks[0].Files = []media.File{arrived, {StartOffset: arrived.StartOffset + arrived.Duration, Duration: time.Second}}
+	f := runFixture(t, func(f *fixture) { testutil.RequireSuccess(t, f.sink.SubmitLate(t.Context(), 1, &late)) })
+	saved := f.late[0]
+	if track := saved.Tracks[0]; track.IsFiller || track.Files[0] != arrived || !track.Files[1].IsFiller || saved.Segments[0] != nil || saved.Segments[subtitleIndex] != nil {
+		t.Errorf("got the audio %+v and %d bytes of video", track, len(saved.Segments[0]))
+	}
+	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "a", "", saved.Segments[audioIndex]), time.Microsecond)
+}

@@ -1,0 +1,192 @@
+package continuity
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// clockTolerance is the largest step in timestamps after filler that needs no discontinuity.
+const clockTolerance = 100 * time.Millisecond
+
+// errNoSource means that a stream has had no media since its start, or the session none since a discontinuity.
+var errNoSource = errors.New("no earlier segment is known")
+
+// session is the state of one encoder process. Its timeline is the sum of its entries' durations, and a time on it is a position.
+type session struct {
+	ID uint64 `json:"id"`
+	// These describe the last entry. Position and ProgramTime are its end, and DecodeTime is its first timestamp, unwrapped.
+	LastIndex   uint64        `json:"last_index"`
+	Ladder      string        `json:"ladder"`
+	Position    time.Duration `json:"position"`
+	ProgramTime time.Time     `json:"program_time"`
+	DecodeTime  time.Duration `json:"decode_time"`
+	// SubmitTime and Duration are those of the last entry with the encoder's media.
+	SubmitTime time.Time     `json:"submit_time"`
+	Duration   time.Duration `json:"duration"`
+	// Streams is nil once the session has ended or has been continued.
+	Streams map[string]*stream `json:"streams,omitempty"`
+	// ClockStream names the rendition whose Source relates positions to timestamps, or is empty.
+	ClockStream  string        `json:"clock_stream,omitempty"`
+	Continuation *continuation `json:"continuation,omitempty"`
+	// isStale means that an earlier process has submitted entries after it stored this state.
+	isStale bool
+}
+
+// stream is the state of one rendition or track.
+type stream struct {
+	// Source is the encoder's newest file, as it was submitted, or nil.
+	Source *source `json:"source,omitempty"`
+	// End is the position at which the last file or gap ends.
+	End          time.Duration `json:"end"`
+	EndsInFiller bool          `json:"ends_in_filler,omitempty"`
+	// counters lacks the packets of uncountedBody.
+	counters      remux.Counters
+	uncountedBody []byte
+}
+
+// addEntry returns submission with continued timestamps and filler. The error names what remains a discontinuity or a gap.
+func (s *session) addEntry(submission *publisher.Submission) (*entry, error) {
+	e := newEntry(submission)
+	var shiftErr error
+	if s.Continuation.isActive() {
+		if err := s.shiftEntry(e); err != nil {
+			e, s.Continuation.LastIndex, shiftErr = newEntry(submission), s.LastIndex, fmt.Errorf("the encoder's own timestamps return: %w", err)
+		}
+	}
+	if s.Continuation != nil && !s.Continuation.isActive() && s.Continuation.LastIndex == s.LastIndex || shiftErr != nil {
+		e.Discontinuity, s.ClockStream = true, ""
+	}
+	s.resumeClock(e)
+	s.updateClock(e)
+	return e, errors.Join(shiftErr, s.completeEntry(e, nil))
+}
+
+// resumeClock forgets what does not apply to e.
+func (s *session) resumeClock(e *entry) {
+	if s.isStale {
+		s.Position, s.isStale = s.Position+e.ProgramTime.Sub(s.ProgramTime), false
+	}
+	if ladder := e.describeLadder(); ladder != s.Ladder || s.Streams == nil {
+		s.Ladder, s.Streams, s.ClockStream = ladder, make(map[string]*stream), ""
+	}
+	for _, p := range e.parts {
+		s.Streams[p.stream] = cmp.Or(s.Streams[p.stream], &stream{})
+		// The first entry after a restart of the publisher is marked although the encoder's clock has run on.
+		if e.Discontinuity && !e.ResumesSource {
+			s.ClockStream, s.Streams[p.stream].EndsInFiller = "", false
+		}
+	}
+}
+
+// updateClock takes the timestamps of the encoder's media in e, and marks a discontinuity if they do not continue the filler before it.
+func (s *session) updateClock(e *entry) {
+	rendition := e.findRendition()
+	if rendition == nil {
+		return
+	}
+	if first := rendition.readFirstTimestamp(); first.TimeScale > 0 {
+		s.DecodeTime = first.GetTime(rendition.container, cmp.Or(s.DecodeTime, unwrappedMidpoint))
+	}
+	current, clock := s.Streams[rendition.stream], newSource(rendition, rendition.files[0], s.Position, s.DecodeTime)
+	if current.EndsInFiller {
+		expected, expectedErr := s.getTime(s.Position)
+		if template, err := clock.getTemplate(); err == nil && expectedErr == nil && (template.Start-expected).Abs() > clockTolerance {
+			e.Discontinuity = true
+		}
+	}
+	current.Source, s.ClockStream = clock, rendition.stream
+}
+
+// getTime returns the presentation time of position.
+func (s *session) getTime(position time.Duration) (time.Duration, error) {
+	if s.ClockStream == "" {
+		return 0, errNoSource
+	}
+	return s.Streams[s.ClockStream].Source.getTime(position)
+}
+
+// getTime returns the presentation time of position, if the timestamps of the file continue until there.
+func (s *source) getTime(position time.Duration) (time.Duration, error) {
+	template, err := s.getTemplate()
+	if err != nil {
+		return 0, err
+	}
+	return template.Start + position - s.Position, nil
+}
+
+// completeEntry replaces the gaps of e by filler, and advances the session past it. successors is as in gapFiller.
+func (s *session) completeEntry(e *entry, successors map[string]*remux.Template) (err error) {
+	isRemainder := e.isRemainder()
+	for _, p := range e.parts {
+		if isRemainder && p.track == nil {
+			continue
+		}
+		current := s.Streams[p.stream]
+		if p.isAudio() && successors == nil {
+			current.alignAudioGaps(p, s.Position, e)
+		}
+		filler := gapFiller{p, current.Source, successors[p.stream], s.Position, s.DecodeTime, s.getTime}
+		err = cmp.Or(err, filler.fillGaps())
+		for index := range p.files {
+			s.recordFile(current, p, &p.files[index])
+		}
+	}
+	if !isRemainder {
+		s.Position += e.Duration
+	}
+	s.ProgramTime = e.ProgramTime.Add(e.Duration)
+	return err
+}
+
+func (s *session) recordFile(current *stream, owner *part, next *file) {
+	if current.End, current.EndsInFiller = s.Position+next.getEndOffset(), next.IsFiller; len(next.body) == 0 {
+		return
+	}
+	if owner.container == media.ContainerMPEGTS {
+		if next.IsFiller || s.Continuation.isActive() {
+			current.renumberPackets(next.body)
+		} else {
+			current.uncountedBody = next.body
+		}
+	}
+	if !next.IsFiller && owner.stream != s.ClockStream {
+		current.Source = newSource(owner, *next, s.Position, s.DecodeTime)
+	}
+}
+
+// renumberPackets makes the continuity counters of body follow those of the previous file. ffmpeg and VLC take a step in them for packet loss.
+func (s *stream) renumberPackets(body []byte) {
+	if s.counters == nil {
+		s.counters = remux.Counters{}
+	}
+	s.counters.Advance(s.uncountedBody)
+	s.counters.Renumber(body)
+	s.uncountedBody = nil
+}
+
+// addLateSegments gives the late segments of the entry with index the timestamps of that entry, and fills the gaps between their files.
+func (s *session) addLateSegments(index uint64, submission *publisher.Submission) (_ *entry, err error) {
+	e := newEntry(submission)
+	if c := s.Continuation; c.isActive() || c != nil && index <= c.LastIndex {
+		if err := s.shiftEntry(e); err != nil {
+			return newEntry(submission), fmt.Errorf("a late segment keeps the encoder's timestamps: %w", err)
+		}
+	}
+	for _, p := range e.parts {
+		if original := p.findMedia(0); original != nil {
+			own := newSource(p, *original, 0, s.DecodeTime)
+			filler := gapFiller{part: p, previous: own, expectedStart: s.DecodeTime, getTime: own.getTime}
+			err = cmp.Or(err, filler.fillGaps())
+		}
+	}
+	return e, err
+}
+
+// releaseStreams frees the media that the session holds.
+func (s *session) releaseStreams() { s.Streams, s.ClockStream = nil, "" }
