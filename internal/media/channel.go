@@ -5,8 +5,24 @@ import (
 	"strings"
 )
 
-// ValidateChannelName accepts names that are safe in a URL path, a file name and a metric label.
+const (
+	// MissedSuffix follows a channel's name in that of its missed media: what was saved after the timeline had passed its time.
+	// No publisher can use such a name, and a token for the channel grants it.
+	MissedSuffix = ".missed"
+	// MissedTag begins the line of Program.Tags that names the CHANNEL and the first SEQUENCE of media that is missing near an entry.
+	MissedTag = "#EXT-X-SPILLWAY-MISSED:"
+)
+
+// TrimMissedSuffix returns the channel whose missed media name is, or else name.
+func TrimMissedSuffix(name string) string { return strings.TrimSuffix(name, MissedSuffix) }
+
+// ValidateChannelName accepts the names that a viewer can play.
 func ValidateChannelName(name string) error {
+	return ValidatePublishedChannelName(TrimMissedSuffix(name))
+}
+
+// ValidatePublishedChannelName accepts the names that a publisher can use. They are safe in a URL path, a file name and a metric label.
+func ValidatePublishedChannelName(name string) error {
 	if name == "" || len(name) > MaxChannelNameLength {
 		return fmt.Errorf("channel name must have 1 to %d characters, got %d", MaxChannelNameLength, len(name))
 	}

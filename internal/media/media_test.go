@@ -8,7 +8,7 @@ import (
 func TestChannelNamesAreSafeInPaths(t *testing.T) {
 	longest := strings.Repeat("a", MaxChannelNameLength)
 	for name, isExpectedValid := range map[string]bool{
-		"final": true, "Cup-2_b": true, longest: true,
+		"final": true, "Cup-2_b": true, longest: true, longest + MissedSuffix: true, MissedSuffix: false, "a.missed.missed": false,
 		"": false, longest + "a": false, "..": false, "a/b": false, "a b": false, "a\n": false, "*": false, "é": false, "\xff": false,
 	} {
 		if err := ValidateChannelName(name); (err == nil) != isExpectedValid {

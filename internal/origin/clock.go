@@ -43,8 +43,11 @@ func (c *clockOffset) recordMessage(sentUnixNanos int64, receiveTime time.Time) 
 // getLocalTime returns this replica's clock, which does not jump while it runs.
 func (s *server) getLocalTime() time.Time { return s.startTime.Add(time.Since(s.startTime)) }
 
-// getReplicaTime returns the clock of replicaID, or the local one if that is no peer. The caller holds the mutex.
-func (s *server) getReplicaTime(replicaID uint64) time.Time {
+// GetWallTime implements replica.Host.
+func (s *server) GetWallTime() time.Time { return time.Now().UTC() }
+
+// GetReplicaTime implements replica.Host. It returns the local clock if replicaID is no peer. The caller holds the mutex.
+func (s *server) GetReplicaTime(replicaID uint64) time.Time {
 	if peer := s.peers[replicaID]; peer != nil {
 		return s.getLocalTime().Add(peer.clock.offset)
 	}

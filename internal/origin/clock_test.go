@@ -14,7 +14,7 @@ func TestPeerClockIgnoresDelayedMessages(t *testing.T) {
 				s.peers[2].clock.recordMessage(time.Now().Add(offset-delay).UnixNano(), time.Now())
 			}
 			time.Sleep(time.Minute)
-			if actual := time.Until(s.getReplicaTime(2)); actual != offset {
+			if actual := time.Until(s.GetReplicaTime(2)); actual != offset {
 				t.Errorf("expected the offset %s, got %s", offset, actual)
 			}
 		}

@@ -134,6 +134,8 @@ func (s *server) registerHandlers() {
 	s.env.Handle("GET "+RequestedSegmentsPath, http.HandlerFunc(s.serveRequestedSegments), pki.RoleAdmin, pki.RoleMonitor)
 	s.env.Handle("POST "+RecoverWithoutPath+"{name}", http.HandlerFunc(s.serveRecoverWithout), pki.RoleAdmin)
 	s.env.Handle("POST "+upload.EntriesPath, http.HandlerFunc(s.serveUpload), pki.RolePublisher)
+	s.env.Handle("POST "+upload.CandidatesPath, http.HandlerFunc(s.serveUpload), pki.RolePublisher)
+	s.env.Handle("POST "+upload.DecisionsPath, http.HandlerFunc(s.serveDecisions), pki.RolePublisher)
 	s.env.Handle("GET "+upload.ChannelsPath+"{channel}", http.HandlerFunc(s.serveChannelStatus), pki.RolePublisher)
 	s.env.Handle("GET "+upload.HealthPath, http.HandlerFunc(s.serveUploadHealth), pki.RolePublisher)
 	feedHandler := feed.NewHandler(s, s.env.Metrics)

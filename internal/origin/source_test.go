@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -40,11 +41,11 @@ func TestSegmentOfAFreedChannelIsExpired(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(settings *config.OriginSettings) { settings.Retention = time.Second })
 	m, client := c.members[0], c.deployment.NewClient(pki.RolePublisher)
-	for first := 0; first <= feed.MaxChannelCount; first += upload.MaxEntryCount {
+	for first := 0; first <= timeline.MaxChannelCount; first += upload.MaxEntryCount {
 		var entries []upload.Entry
 		for index := range upload.MaxEntryCount {
 			entries = append(entries, upload.Entry{
-				Channel: fmt.Sprint("channel-", first+index), Sequence: uint64(1 + first/feed.MaxChannelCount),
+				Channel: fmt.Sprint("channel-", first+index), Sequence: uint64(1 + first/timeline.MaxChannelCount),
 				Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 1}},
 			})
 		}

@@ -1,8 +1,11 @@
 package origin
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/origin/storage"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
@@ -22,9 +26,13 @@ const (
 	quorumTimeout = 1500 * time.Millisecond
 	// maxConcurrentSyncs bounds one upload's open files. Concurrent syncs share a journal commit.
 	maxConcurrentSyncs = 8
+	// maxDecisionQueryLength fits upload.MaxEntryCount keys.
+	maxDecisionQueryLength = 16 << 10
 )
 
 var errNoQuorum = errors.New("replica has no quorum")
+
+var errOlderPeer = errors.New("candidates need all three origin replicas at this release; upgrade and start the others")
 
 func (s *server) serveUploadHealth(writer http.ResponseWriter, request *http.Request) {
 	s.presence.RecordProbe(request.URL.Query())
@@ -66,12 +74,32 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	var reply upload.ChannelReply
 	s.updateReplica(func() {
 		timelines := s.replica.GetServedTimelines()
-		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.getReplicaTime)}
+		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.GetReplicaTime)}
 		if reply.Lease != nil && !s.replica.HasCurrentPeers() {
 			reply.Lease.NeedsReservation = false
 		}
 	})
 	s.presence.CompleteReply(channel, &reply)
+	httpcall.WriteJSON(writer, reply)
+}
+
+func (s *server) serveDecisions(writer http.ResponseWriter, request *http.Request) {
+	var query upload.DecisionQuery
+	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxDecisionQueryLength)).Decode(&query)
+	if len(query.Keys) > upload.MaxEntryCount {
+		err = fmt.Errorf("keys must have at most %d elements, got %d", upload.MaxEntryCount, len(query.Keys))
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
+	var reply upload.DecisionReply
+	s.updateReplica(func() {
+		timelines := cmp.Or(s.replica.GetServedTimelines(), &timeline.State{})
+		for _, key := range query.Keys {
+			reply.Decisions = append(reply.Decisions, timelines.GetDecision(query.Channel, key))
+		}
+	})
 	httpcall.WriteJSON(writer, reply)
 }
 
@@ -84,11 +112,16 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	// This fails only on a closed connection, which the next read reports.
 	defer context.AfterFunc(ctx, func() { _ = controller.SetReadDeadline(time.Now()) })()
 	entries, err := upload.ReadManifest(request.Body)
+	if err == nil {
+		err = upload.ValidateEndpoint(request.URL.Path, entries)
+	}
 	if err != nil {
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
-	s.forwardOffer(s.presence.RecordUpload(&entries[0]))
+	if !entries[0].IsCandidate() {
+		s.forwardOffer(s.presence.RecordUpload(&entries[0]))
+	}
 	result, err := s.saveUpload(ctx, entries, request.Body, startTime, func() {
 		if request.Header.Get(upload.ReceiptHeader) != "" {
 			writer.WriteHeader(http.StatusProcessing)
@@ -97,6 +130,8 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
+	case errors.Is(err, errOlderPeer):
+		s.refuseUpload(writer, err, http.StatusUpgradeRequired)
 	case err != nil:
 		s.refuseUpload(writer, err, http.StatusServiceUnavailable)
 	default:
@@ -145,6 +180,12 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 	}
 	newest := recent[len(recent)-1]
 	end := newest.GetEnd()
+	if entries[0].IsCandidate() {
+		s.updateReplica(func() { end += cmp.Or(s.replica.GetServedTimelines(), &timeline.State{}).MeasureExtension(entries) })
+		if end == newest.GetEnd() {
+			return 0
+		}
+	}
 	for index := range entries {
 		if entry := &entries[index]; entry.Channel == newest.Channel && entry.Sequence > newest.Sequence {
 			end += entry.Duration
@@ -158,7 +199,10 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	var uploadID uint64
 	var err error
 	s.updateReplica(func() {
-		if err = s.checkUploadsAccepted(); err == nil {
+		if err = s.checkUploadsAccepted(); err == nil && entries[0].IsCandidate() && !s.replica.HasCurrentPeers() {
+			err = errOlderPeer
+		}
+		if err == nil {
 			uploadID = s.replica.BeginUpload(entries)
 			s.tasks.Add(1)
 		}
@@ -181,18 +225,27 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 	results := make(chan upload.Result, 1)
 	s.updateReplica(func() {
 		// The pending upload shares entries.
-		for index := range entries {
-			source := &entries[index].Source
-			source.Age += time.Since(startTime)
-			source.ReplicaID, source.ProposedUnixNanos = getReplicaID(s.env.GetNode().Index), s.getLocalTime().UnixNano()
-		}
-		s.replica.SubmitUpload(uploadID, time.Now().UTC(), holdDuration, func(result upload.Result) { results <- result })
+		s.addToAges(entries, time.Since(startTime))
+		s.replica.SubmitUpload(uploadID, holdDuration, func(result upload.Result) { results <- result })
 	})
 	select {
 	case result := <-results:
 		return result, s.failpoints(storage.BeforeAcknowledgement)
 	case <-ctx.Done():
 		return upload.Result{}, ctx.Err()
+	}
+}
+
+// addToAges makes the ages in entries, which the publisher has measured elapsed ago, those of the present.
+func (s *server) addToAges(entries []upload.Entry, elapsed time.Duration) {
+	for index := range entries {
+		if entry := &entries[index]; entry.IsCandidate() {
+			entry.Candidate.MinEndAge += elapsed
+			entry.Candidate.MaxEndAge += elapsed
+		} else {
+			entry.Source.Age += elapsed
+			entry.Source.ReplicaID, entry.Source.ProposedUnixNanos = getReplicaID(s.env.GetNode().Index), s.getLocalTime().UnixNano()
+		}
 	}
 }
 

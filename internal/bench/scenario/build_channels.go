@@ -43,7 +43,7 @@ func (e *channelEntry) addAudioTracks(channel *Channel, scale Scale) error {
 		isRepeated := slices.ContainsFunc(channel.AudioTracks, func(track AudioTrack) bool { return strings.EqualFold(track.Language, entry.Language) })
 		channel.AudioTracks = append(channel.AudioTracks, AudioTrack{entry.Language, scaleRate(entry.Bitrate, scale.Bytes*scale.Media), shares[index]})
 		return cmp.Or(
-			strictyaml.Require(media.ValidateChannelName(entry.Language) == nil, "language", "a language tag such as en or pt-BR", entry.Language),
+			strictyaml.Require(media.ValidatePublishedChannelName(entry.Language) == nil, "language", "a language tag such as en or pt-BR", entry.Language),
 			strictyaml.Require(!isRepeated, "language", "unique", entry.Language),
 			strictyaml.Require(entry.Bitrate > 0, "bitrate", "positive", entry.Bitrate),
 		)

@@ -44,7 +44,7 @@ func requireCount(key string, count, minCount, maxCount int) error {
 }
 
 func (e *sharedEntry) validateName() error {
-	isValid := media.ValidateChannelName(e.Name) == nil && len(e.Name) <= maxNameLength
+	isValid := media.ValidatePublishedChannelName(e.Name) == nil && len(e.Name) <= maxNameLength
 	return strictyaml.Require(isValid, "name", fmt.Sprintf("1 to %d letters, digits, '-' or '_'", maxNameLength), e.Name)
 }
 

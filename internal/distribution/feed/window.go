@@ -17,8 +17,9 @@ const (
 	WindowLength = 16
 	// MaxStreamEndCount is the number of ends of streams that a Window keeps per channel.
 	MaxStreamEndCount = 16
-	// MaxChannelCount bounds a Window. One more channel evicts the one whose newest entry was saved first.
-	MaxChannelCount = 4096
+	// MaxChannelCount bounds a Window at 4,096 channels and the missed media of each.
+	// One more channel evicts the one whose newest entry was saved first.
+	MaxChannelCount = 2 * 4096
 	// HeartbeatInterval is the longest silence on a healthy timeline stream.
 	HeartbeatInterval = 250 * time.Millisecond
 	// StaleAge is the confirmation age from which a node counts as cut off from

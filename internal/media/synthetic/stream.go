@@ -43,7 +43,7 @@ type AudioTrack struct {
 
 // Validate reports the first field that would produce an invalid segment.
 func (s *Stream) Validate() error {
-	if err := media.ValidateChannelName(s.Channel); err != nil {
+	if err := media.ValidatePublishedChannelName(s.Channel); err != nil {
 		return err
 	}
 	if len(s.Bitrates) == 0 || len(s.Bitrates) > media.MaxRenditionCount {

@@ -31,6 +31,7 @@ type checker struct {
 	shieldStatus upload.ChannelStatus
 	// lastLosableSequence is the end of visible when an operator last accepted a loss, and lostCount counts the gaps.
 	lastLosableSequence uint64
+	lastLossTime        time.Duration
 	lostCount           int
 	leaderByTerm        map[uint64]*process
 	votes               map[ballot]uint64
@@ -66,7 +67,7 @@ func (c *checker) reportViolation(format string, arguments ...any) {
 }
 
 // allowLoss lets the entries so far become gaps. Their sequence numbers still must not name other segments.
-func (c *checker) allowLoss() { c.lastLosableSequence = uint64(len(c.visible)) }
+func (c *checker) allowLoss() { c.lastLosableSequence, c.lastLossTime = uint64(len(c.visible)), c.now }
 
 // allowTermReuse follows the loss of every disk that knew the latest terms.
 func (c *checker) allowTermReuse() {
@@ -78,6 +79,10 @@ func (c *checker) checkPublishedEntry(p *process, entry *media.Entry) {
 	digest := getDigest(entry.Renditions)
 	if c.saveTimes[digest] = cmp.Or(c.saveTimes[digest], c.now); p.isCutOffFromClients {
 		p.withheldEntries = append(p.withheldEntries, entry)
+		return
+	}
+	if entry.Channel != channelName {
+		c.candidates.checkPublishedEntry(p, entry)
 		return
 	}
 	c.shieldStatus = c.shieldStatus.SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), SavedAt: entry.SavedAt})
@@ -108,17 +113,21 @@ func (c *checker) checkAcknowledgement(entry upload.Entry, startTime time.Durati
 	copyCount := 0
 	for _, machine := range c.machines {
 		_, hasFile := machine.disk.files[digest]
-		if machine.lastDiskLoss >= startTime || hasFile && hasEntry(machine.disk.records, entry.Sequence, digest) {
+		if machine.lastDiskLoss >= startTime || hasFile && hasUpload(machine.disk.records, entry, digest) {
 			copyCount++
 		}
 	}
 	if copyCount < 2 {
-		c.reportViolation("durability: sequence %d was acknowledged with %d synced copies", entry.Sequence, copyCount)
+		c.reportViolation("durability: sequence %d or candidate %v was acknowledged with %d synced copies", entry.Sequence, entry.Candidate.GetKey(), copyCount)
 	}
 	c.lastAcknowledgedSequence = max(c.lastAcknowledgedSequence, entry.Sequence)
 }
 
 func hasEntry(records []*replica.Record, sequence uint64, digest media.Digest) bool {
+	return hasUpload(records, upload.Entry{Sequence: sequence}, digest)
+}
+
+func hasUpload(records []*replica.Record, uploaded upload.Entry, digest media.Digest) bool {
 	if len(records) == 0 {
 		return false
 	}
@@ -134,7 +143,10 @@ func hasEntry(records []*replica.Record, sequence uint64, digest media.Digest) b
 		return true
 	}
 	state, err := timeline.Decode(records[0].GetSnapshot().GetData())
-	return err == nil && state.GetChannelStatus(channelName).LastSequence >= sequence
+	if uploaded.IsCandidate() {
+		return err == nil && state.GetDecision(uploaded.Channel, uploaded.Candidate.GetKey()).State != upload.StateUnknown
+	}
+	return err == nil && state.GetChannelStatus(channelName).LastSequence >= uploaded.Sequence
 }
 
 func (c *checker) isRetained(sequence uint64) bool {
@@ -222,7 +234,11 @@ func (c *checker) hasConverged() bool {
 		if channel == nil || channel.LastSequence != uint64(len(c.visible)) {
 			return false
 		}
-		surplusCount := len(machine.disk.files)
+		candidateFileCount, hasCandidates := c.candidates.countConvergedFiles(machine)
+		if !hasCandidates {
+			return false
+		}
+		surplusCount := len(machine.disk.files) - candidateFileCount
 		for _, entry := range channel.Entries {
 			digest := getDigest(entry.Renditions)
 			isLost := entry.Sequence <= c.lastLosableSequence && (entry.HasGap() || machine.process.replica.IsFileLost(digest))

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -133,7 +135,15 @@ func (r *Replica) advanceClock() {
 		return
 	}
 	r.election.clockStepIndex = r.log.getLastPosition().Index + 1
-	if !r.proposeCommand(&timeline.Command{ID: r.drawNonce(), Elapsed: timeline.ClockStep, Retention: r.config.Retention}) {
+	step := timeline.NewClockStep(r.drawNonce(), r.config.Retention, time.Time{})
+	if version := r.getCommonVersion(); version > r.state.CommonVersion {
+		step.CommonVersion = version
+	}
+	// Only a selection needs the times, which double the size of a step.
+	if len(r.state.Selections) > 0 {
+		step.SavedAt, step.Time = r.host.GetWallTime(), r.state.ReadTime(r.config.ID, r.host.GetReplicaTime)
+	}
+	if !r.proposeCommand(&step) {
 		r.election.clockStepIndex = 0
 	}
 }

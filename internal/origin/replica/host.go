@@ -71,6 +71,10 @@ type Host interface {
 	ArchiveDisk(name string)
 	// RequestRestart asks for a new incarnation, because the peers have continued on another branch of the log.
 	RequestRestart()
+	// GetWallTime returns the time for media.Entry.SavedAt.
+	GetWallTime() time.Time
+	// GetReplicaTime estimates the clock of any replica, which does not jump while that replica runs.
+	GetReplicaTime(replicaID uint64) time.Time
 	// PublishEntries announces the entries and revisions that were committed up to position.
 	PublishEntries(timelineID, position uint64, entries []*media.Entry)
 }

@@ -46,6 +46,8 @@ type machine struct {
 	id         uint64
 	disk       simulatedDisk
 	isDiskFull bool
+	// clockOffset is the error of the machine's clock.
+	clockOffset time.Duration
 	// extraSyncDelay is added to every sync of the log, and extraFetchDelay to every successful fetch.
 	extraSyncDelay, extraFetchDelay time.Duration
 	// isLinkLossy delays the machine's messages by getRetransmissionDelay, and makes its fetches and those from it hang.
@@ -240,6 +242,9 @@ func (p *process) QueryShields() {
 	for _, status := range append(slices.Clone(p.otherShields), p.checker.shieldStatus) {
 		statuses = append(statuses, upload.ShieldStatus{Channels: map[string]upload.ChannelStatus{channelName: status}})
 	}
+	if p.candidates != nil {
+		statuses = append(statuses, upload.ShieldStatus{Channels: maps.Clone(p.candidates.shieldStatuses)})
+	}
 	p.scheduleInput(p.drawDuration(4*p.conditions.maxDelay), func() { p.replica.HandleShieldStatus(statuses...) })
 }
 
@@ -309,9 +314,17 @@ func (p *process) RequestRestart() {
 	})
 }
 
+func (p *process) GetWallTime() time.Time { return p.getWallTime() }
+
+func (p *process) GetReplicaTime(replicaID uint64) time.Time {
+	return p.getWallTime().Add(p.getMachine(replicaID).clockOffset)
+}
+
 func (p *process) PublishEntries(_, _ uint64, entries []*media.Entry) {
 	for _, entry := range entries {
-		p.lastPublishedSequence = max(p.lastPublishedSequence, entry.Sequence)
+		if entry.Channel == channelName {
+			p.lastPublishedSequence = max(p.lastPublishedSequence, entry.Sequence)
+		}
 		p.checker.checkPublishedEntry(p, entry)
 	}
 }
@@ -321,7 +334,8 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	if p.isPaused || p.replica.CheckUploadsAccepted() != nil {
 		return false
 	}
-	startTime, uploadID := p.now, p.replica.BeginUpload([]upload.Entry{entry})
+	entries := []upload.Entry{entry}
+	startTime, uploadID := p.now, p.replica.BeginUpload(entries)
 	checkResult := func(result upload.Result) {
 		if p.isCutOffFromClients {
 			return
@@ -333,8 +347,11 @@ func (p *process) uploadEntry(entry upload.Entry, timeout time.Duration, handleR
 	}
 	p.scheduleInput(p.getStallDuration()+p.drawDuration(p.conditions.maxSyncDelay), func() {
 		p.disk.files[getDigest(entry.Renditions)] = true
-		p.replica.HandleFileStored(upload.ListSegments([]upload.Entry{entry})[0])
-		p.replica.SubmitUpload(uploadID, p.getWallTime(), 0, checkResult)
+		p.replica.HandleFileStored(upload.ListSegments(entries)[0])
+		if candidate := &entries[0].Candidate; entry.IsCandidate() {
+			candidate.MinEndAge, candidate.MaxEndAge = candidate.MinEndAge+p.now-startTime, candidate.MaxEndAge+p.now-startTime
+		}
+		p.replica.SubmitUpload(uploadID, 0, checkResult)
 		p.scheduleInput(timeout, func() { p.replica.EndUpload(uploadID) })
 	})
 	return true

@@ -35,7 +35,7 @@ func drawConditions(random *rand.Rand) conditions {
 
 // simulateSeed runs 30 s of faults. It then requires recovery, progress under a
 // fault that never heals, and finally three copies of exactly the retained files.
-func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
+func simulateSeed(seed uint64, hasEncoders bool) (s *simulation, faultCounts map[string]int) {
 	s = newSimulation(seed, drawConditions(rand.New(rand.NewPCG(seed, 1))))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -48,6 +48,10 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	s.scheduleEvent(s.drawDuration(time.Second), injector.injectNext)
 	if seed%3 != 1 {
 		startWitnessFaults(injector, seed)
+	}
+	stopEncoders := func() {}
+	if hasEncoders {
+		stopEncoders = s.startEncoders(seed)
 	}
 	s.runFor(30 * time.Second)
 
@@ -64,8 +68,12 @@ func simulateSeed(seed uint64) (s *simulation, faultCounts map[string]int) {
 	for _, publisher := range publishers {
 		publisher.isStopped = true
 	}
+	stopEncoders()
 	s.runFor(2 * uploadTimeout)
 	s.requireWithin(time.Minute, "all replicas hold exactly the retained files", s.checker.hasConverged)
+	if hasEncoders {
+		s.candidates.checkCompleteness(injector.counts)
+	}
 	return s, injector.counts
 }
 
@@ -104,7 +112,7 @@ func TestRandomFaults(t *testing.T) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		workers.Go(func() error {
-			s, faultCounts := simulateSeed(seed)
+			s, faultCounts := simulateSeed(seed, true)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if s.checker.violation != nil {
@@ -131,14 +139,14 @@ func TestRandomFaults(t *testing.T) {
 
 // In this seed a file is corrupted beside a suspended replica, and the other two are then wiped one after the other.
 func TestWipesAfterACorruptionLoseNoSegment(t *testing.T) {
-	if s, _ := simulateSeed(19480); s.checker.violation != nil {
+	if s, _ := simulateSeed(19480, false); s.checker.violation != nil {
 		t.Error(s.checker.violation)
 	}
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
 	getTrace := func(seed uint64) uint64 {
-		s, _ := simulateSeed(seed)
+		s, _ := simulateSeed(seed, true)
 		return s.trace
 	}
 	first, repeated, other := getTrace(1), getTrace(1), getTrace(2)

@@ -31,6 +31,8 @@ type simulation struct {
 	// tamperMessage lets a test change or drop (nil) a message.
 	tamperMessage func(*replica.Message) *replica.Message
 	checker       *checker
+	// candidates is nil unless the workload has encoders.
+	candidates *candidateChecker
 	// otherShields holds the answers of stale and foreign shields, which precede that of a current one.
 	otherShields []upload.ChannelStatus
 }

@@ -78,8 +78,12 @@ func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
 			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.PreviousCommandVersion))
 		}
 	}
-	command.CommonVersion = min(command.Version, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion)
+	command.CommonVersion = r.getCommonVersion()
 	return command
+}
+
+func (r *Replica) getCommonVersion() int {
+	return min(timeline.CommandVersion, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion)
 }
 
 // HasCurrentPeers reports whether both peers are known to apply the commands of this release.
@@ -107,9 +111,12 @@ func (r *Replica) HandleFileStored(segment upload.Segment) {
 
 // SubmitUpload reports that the host has stored all segments of an upload, and has waited for holdDuration since. The
 // replica proposes its entries until it calls handleResult, like a method of Host, or the host calls EndUpload.
-func (r *Replica) SubmitUpload(uploadID uint64, wallTime time.Time, holdDuration time.Duration, handleResult func(upload.Result)) {
+func (r *Replica) SubmitUpload(uploadID uint64, holdDuration time.Duration, handleResult func(upload.Result)) {
 	pending := r.uploads[r.findUpload(uploadID)]
-	pending.command.SavedAt, pending.command.HoldDuration, pending.handleResult = wallTime, holdDuration, handleResult
+	pending.command.SavedAt, pending.command.HoldDuration, pending.handleResult = r.host.GetWallTime(), holdDuration, handleResult
+	if first := &pending.command.Entries[0]; first.IsCandidate() || first.Source.UnixNanos != 0 {
+		pending.command.Time = r.state.ReadTime(r.config.ID, r.host.GetReplicaTime)
+	}
 	r.processPendingWork()
 }
 

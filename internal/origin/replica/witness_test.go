@@ -80,11 +80,11 @@ func TestLaterElectionIgnoresTheShieldsEndFromAReplicasStart(t *testing.T) {
 
 func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 	s, a, b, _ := startCluster(t)
-	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`, `"version":5`} {
+	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`, `"version":5`, `"version":6`} {
 		hasExpectedVersion := false
 		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			if index < 3 && message.From == b.id {
-				message.Report.CommandVersion = []int{0, 3, 4}[index]
+			if index < 4 && message.From == b.id {
+				message.Report.CommandVersion = []int{0, 3, 4, 5}[index]
 			}
 			for _, entry := range message.Raft.GetEntries() {
 				hasExpectedVersion = hasExpectedVersion || bytes.Contains(entry.GetData(), []byte(expected))

@@ -29,6 +29,8 @@ type Channel struct {
 	SaveClocks []time.Duration
 	// Losses holds the retained losses of which Entries has only some gaps, in ascending order.
 	Losses []*Loss
+	// Placements has an element for each retained entry that was a candidate, in ascending order.
+	Placements []Placement
 
 	// LastSequence, End and Discontinuity describe the newest entry, even after it expires.
 	LastSequence  uint64
@@ -229,16 +231,21 @@ func (c *Channel) mergeEntry(request *upload.Entry, command *Command, change *Ch
 	if fitted != nil {
 		revised.Tags = fitted.Tags
 	}
-	revised.Revision++
-	normalizeEntry(revised)
-	index, _ := c.findIndex(request.Sequence)
-	c.Entries[index] = revised
-	change.Entries = append(change.Entries, revised)
-	change.Added = append(change.Added, added...)
+	c.storeRevision(revised, added, change)
 	return true
 }
 
-// mergeSegments returns a copy of saved with its gaps filled from request, and the segments that fill them.
+// storeRevision replaces a stored entry by revised, a changed copy that has gained the segments added.
+func (c *Channel) storeRevision(revised *media.Entry, added []upload.Segment, change *Change) {
+	revised.Revision++
+	normalizeEntry(revised)
+	index, _ := c.findIndex(revised.Sequence)
+	c.Entries[index] = revised
+	change.Entries = append(change.Entries, revised)
+	change.Added = append(change.Added, added...)
+}
+
+// mergeSegments returns a copy of saved in which the media of request replaces gaps and filler, and the segments that it has gained.
 func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Entry, added []upload.Segment, isCompatible bool) {
 	if len(saved.Renditions) != len(request.Renditions) || len(saved.Tracks) != len(request.Tracks) || saved.IsEnd != request.IsEnd {
 		return nil, nil, false
@@ -248,9 +255,9 @@ func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Ent
 	uploaded := media.Entry{Renditions: request.Renditions, Program: request.Program}
 	for index := range saved.CountSegments() {
 		switch rendition, target := *uploaded.GetSegment(index), merged.GetSegment(index); {
-		case rendition.IsGap():
-		case target.IsGap():
-			rendition.Bitrate, rendition.Late = target.Bitrate, true
+		case !rendition.HasMedia():
+		case !target.HasMedia():
+			rendition.Bitrate, rendition.Late, rendition.ReplacedFiller = target.Bitrate, true, saved.DescribeFiller(index)
 			*target = rendition
 			added = append(added, upload.Segment{Digest: rendition.Digest, Length: rendition.Length})
 		case target.Digest != rendition.Digest:
@@ -264,7 +271,7 @@ func mergeSegments(saved *media.Entry, request *upload.Entry) (merged *media.Ent
 // It reports false if that would change the file numbers of later entries.
 func mergeFiles(revised, saved *media.Entry, request *upload.Entry) bool {
 	for index := range revised.Tracks {
-		if track, uploaded := &revised.Tracks[index], &request.Tracks[index]; saved.Tracks[index].IsGap() && !track.IsGap() {
+		if track, uploaded := &revised.Tracks[index], &request.Tracks[index]; !saved.Tracks[index].HasMedia() && track.HasMedia() {
 			if uploaded.CountFiles() != track.CountFiles() {
 				return false
 			}
@@ -292,8 +299,11 @@ func (c *Channel) expireEntries(cutoff time.Duration, change *Change) {
 	clear(c.Entries[:expiredCount])
 	c.Entries, c.SaveClocks = c.Entries[expiredCount:], c.SaveClocks[expiredCount:]
 	c.Losses = slices.Delete(c.Losses, 0, c.countLossesBefore(c.GetFirstSequence()))
+	for len(c.Placements) > 0 && c.Placements[0].Sequence < c.GetFirstSequence() {
+		c.Placements = c.Placements[1:]
+	}
 	if len(c.Entries) == 0 {
 		// A channel that has ended would keep the arrays of its whole replay window.
-		c.Entries, c.SaveClocks = nil, nil
+		c.Entries, c.SaveClocks, c.Placements = nil, nil, nil
 	}
 }

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -116,8 +117,14 @@ func convertToGap(entry media.Entry) *media.Entry {
 	entry.Revision = lostRevision
 	detachSegments(&entry)
 	for index := range entry.CountSegments() {
-		segment := entry.GetSegment(index)
-		segment.Length, segment.Digest, segment.InitLength, segment.Late = 0, media.Digest{}, 0, false
+		upload.RemoveSegment(entry.GetSegment(index))
+	}
+	for index := range entry.Tracks {
+		track := &entry.Tracks[index]
+		track.Files = slices.Clone(track.Files)
+		for fileIndex := range track.Files {
+			track.Files[fileIndex].IsFiller = false
+		}
 	}
 	return &entry
 }

@@ -13,10 +13,12 @@ type LastUpload struct {
 	Source         upload.Source
 	SavedUnixNanos int64
 	IsEnd          bool
+	// OriginTime is that of the proposal of a numbered entry, or 0.
+	OriginTime time.Duration
 }
 
 func newLastUpload(entry *media.Entry, source upload.Source) LastUpload {
-	return LastUpload{source, cmp.Or(source.ProposedUnixNanos, entry.SavedAt.UnixNano()), entry.IsEnd}
+	return LastUpload{Source: source, SavedUnixNanos: cmp.Or(source.ProposedUnixNanos, entry.SavedAt.UnixNano()), IsEnd: entry.IsEnd}
 }
 
 // GetLease returns the lease of the channel name, or nil if no upload is recorded. getTime reads the clock of a replica.

@@ -87,6 +87,7 @@ func (s *State) applyShieldEnd(end ShieldEnd, command *Command, change *Change) 
 			change.Removed = upload.AppendSegments(change.Removed, entry.Renditions, entry.Tracks...)
 			change.Entries = append(change.Entries, channel.Entries[index])
 			change.LostCount++
+			change.lostChannels = append(change.lostChannels, end.Channel)
 		}
 	}
 	// After a wipe, the shields drop their entries, so no gaps need to replace them.
@@ -154,6 +155,7 @@ func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
 // It removes no entry, because known may be false or from a rehearsal.
 func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
 	change.LostCount += known.LastSequence - c.LastSequence
+	change.lostChannels = append(change.lostChannels, name)
 	// The lease was for an entry before the lost ones.
 	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
 	last := c.findEntry(c.LastSequence)

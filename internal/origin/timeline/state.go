@@ -25,15 +25,17 @@ const (
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
 	// Version 5 has the rules of reservation.go, gives gaps to a lost channel, and numbers renamed tracks by language.
-	CommandVersion            = 5
+	// Version 6 has candidates.
+	CommandVersion            = 6
+	candidateCommandVersion   = 6
 	reservationCommandVersion = 5
 	languageCommandVersion    = 5
 	outlineCommandVersion     = 4
 	lossCommandVersion        = 3
 	// PreviousCommandVersion is that of the previous release.
 	PreviousCommandVersion = 2
-	// MaxChannelCount bounds the channels that have retained entries.
-	MaxChannelCount = feed.MaxChannelCount
+	// MaxChannelCount bounds the channels that have retained entries or held candidates. A feed.Window also has room for the missed media of each.
+	MaxChannelCount = feed.MaxChannelCount / 2
 )
 
 // Command is the payload of a log entry: an upload, a clock step, or the beginning of a leader's term.
@@ -48,6 +50,8 @@ type Command struct {
 	Entries []upload.Entry `json:"entries,omitempty"`
 	// SavedAt is the proposer's wall clock. It decides no outcome and no expiry.
 	SavedAt time.Time `json:"saved_at,omitzero"`
+	// Time is the time of the proposal, at which the ages in Entries were measured. If it is zero, SavedAt replaces it.
+	Time TimeReading `json:"time,omitzero"`
 	// HoldDuration is how long the proposer delayed the upload.
 	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 
@@ -62,7 +66,12 @@ type Command struct {
 
 // NewCommand returns a Command of the current version that saves entries.
 func NewCommand(id uint64, entries []upload.Entry, retention time.Duration) Command {
-	return Command{ID: id, Version: CommandVersion, Entries: entries, Retention: retention}
+	return Command{ID: id, Version: CommandVersion, CommonVersion: CommandVersion, Entries: entries, Retention: retention}
+}
+
+// NewClockStep returns a leader's periodic Command. savedAt is that of the held candidates that it appends.
+func NewClockStep(id uint64, retention time.Duration, savedAt time.Time) Command {
+	return Command{ID: id, Elapsed: ClockStep, Retention: retention, SavedAt: savedAt}
 }
 
 // Change is the effect of one Command.
@@ -74,6 +83,8 @@ type Change struct {
 	Added, Removed []upload.Segment
 	// LostCount counts the sequence numbers that were skipped because the log has lost their entries.
 	LostCount uint64
+	// lostChannels names the channels that have lost entries, until forgetLostSessions.
+	lostChannels []string
 }
 
 // State holds all timelines. Its fields are exported for encoding; only Apply changes them.
@@ -94,6 +105,11 @@ type State struct {
 	LossClock time.Duration
 	// CommonVersion is the highest of any Command. It stays valid, because an older program refuses a converted data directory.
 	CommonVersion int
+	// Selections has the channels that have had a candidate. Such a channel is in Channels once it has had an entry.
+	Selections map[string]*Selection
+	// TimeBase is the Time of the latest clock step that has one. LatestTime is the highest origin's time of any Command.
+	TimeBase   TimeReading
+	LatestTime time.Duration
 }
 
 // GetPosition returns the feed's position of the State at logIndex. An index alone would repeat after the log has lost entries.
@@ -123,7 +139,12 @@ func (s *State) Clone() *State {
 	for name, channel := range s.Channels {
 		copied := *channel
 		copied.Entries, copied.SaveClocks, copied.Losses = slices.Clone(channel.Entries), slices.Clone(channel.SaveClocks), slices.Clone(channel.Losses)
+		copied.Placements = slices.Clone(channel.Placements)
 		clone.Channels[name] = &copied
+	}
+	clone.Selections = maps.Clone(s.Selections)
+	for name, selected := range s.Selections {
+		clone.Selections[name] = &Selection{selected.Clone(), slices.Clone(selected.Held), selected.MissedEndClock}
 	}
 	return clone
 }
@@ -146,12 +167,17 @@ func (s *State) ListChannels() []*Channel {
 	return channels
 }
 
-// ListSegments returns one element per reference to a segment, each channel's oldest first.
+// ListSegments returns one element per reference to a segment, each channel's oldest first, and then those of the held candidates.
 func (s *State) ListSegments() []upload.Segment {
 	var segments []upload.Segment
 	for _, channel := range s.ListChannels() {
 		for _, entry := range channel.Entries {
 			segments = upload.AppendSegments(segments, entry.Renditions, entry.Tracks...)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Selections)) {
+		for _, held := range s.Selections[name].Held {
+			segments = upload.AppendSegments(segments, held.Renditions, held.Tracks...)
 		}
 	}
 	return segments
@@ -177,6 +203,9 @@ func (s *State) Apply(command *Command) Change {
 	}
 	s.PositionOffset = max(s.PositionOffset, command.SavedAt.UnixMicro(), int64(command.ShieldPosition))
 	s.CommonVersion = max(s.CommonVersion, command.CommonVersion)
+	if s.LatestTime = max(s.LatestTime, command.Time.getOriginTime()); command.Elapsed > 0 {
+		s.TimeBase = cmp.Or(command.Time, s.TimeBase)
+	}
 	change := Change{Result: upload.Result{Outcome: upload.Saved}}
 	if command.Elapsed > 0 {
 		s.Clock += command.Elapsed
@@ -187,14 +216,14 @@ func (s *State) Apply(command *Command) Change {
 	for _, end := range command.ShieldEnds {
 		s.applyShieldEnd(end, command, &change)
 	}
-	for index := range command.Entries {
-		request := &command.Entries[index]
-		change.Result.Outcome = s.saveEntry(request, command, &change)
-		change.Result.ChannelStatus = s.GetChannelStatus(request.Channel)
-		if change.Result.Outcome != upload.Saved {
-			break
-		}
-		change.Result.SavedCount++
+	s.forgetLostSessions(command, &change)
+	switch {
+	case len(command.Entries) > 0 && command.Entries[0].IsCandidate():
+		s.saveCandidates(command, &change)
+	case len(command.Entries) > 0:
+		s.saveNumberedEntries(command, &change)
+	case command.Elapsed > 0 && !command.SavedAt.IsZero():
+		s.advanceSelections(command, &change)
 	}
 	if change.LostCount > 0 {
 		s.LostCount, s.LossClock = s.LostCount+change.LostCount, s.Clock
@@ -204,15 +233,47 @@ func (s *State) Apply(command *Command) Change {
 	return change
 }
 
+func (s *State) saveNumberedEntries(command *Command, change *Change) {
+	for index := range command.Entries {
+		request := &command.Entries[index]
+		change.Result.Outcome = s.saveEntry(request, command, change)
+		change.Result.ChannelStatus = s.GetChannelStatus(request.Channel)
+		if change.Result.Outcome != upload.Saved {
+			break
+		}
+		change.Result.SavedCount++
+	}
+}
+
 // getOrCreateChannel returns nil if there is no room for name. The caller adds a new channel to Channels once it has changed it.
 func (s *State) getOrCreateChannel(name string, command *Command) *Channel {
 	if channel := s.Channels[name]; channel != nil {
 		return channel
 	}
-	if len(s.Channels) >= MaxChannelCount && (command.Version < PreviousCommandVersion || !s.retireChannels()) {
+	if !s.hasRoomFor(name) && command.Version >= PreviousCommandVersion {
+		s.retireChannels()
+	}
+	if !s.hasRoomFor(name) {
 		return nil
 	}
 	return new(s.Retired)
+}
+
+// hasRoomFor reports whether the channel name, which is not in Channels, is within MaxChannelCount.
+func (s *State) hasRoomFor(name string) bool {
+	count := len(s.Channels)
+	if count+len(s.Selections) < MaxChannelCount || s.Selections[name] != nil {
+		return true
+	}
+	for selectedName := range s.Selections {
+		if s.Channels[selectedName] == nil {
+			count++
+		}
+		if s.Channels[selectedName+media.MissedSuffix] != nil {
+			count--
+		}
+	}
+	return count < MaxChannelCount
 }
 
 func (s *State) saveEntry(request *upload.Entry, command *Command, change *Change) upload.Outcome {
@@ -221,6 +282,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 		return upload.TooManyChannels
 	}
 	s.applySpoolEnd(channel, request, command, change)
+	s.forgetLostSessions(command, change)
 	if channel.mergeEntry(request, command, change) {
 		return upload.Saved
 	}
@@ -232,11 +294,15 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 	}
 	channel.appendEntry(request, command, s.Clock+saveClockMargin, change)
 	s.Channels[request.Channel] = channel
+	if s.CommonVersion >= candidateCommandVersion {
+		channel.LastUpload.OriginTime = command.Time.getOriginTime()
+	}
+	s.recordNumberedEntry(request.Channel, channel, command)
 	return upload.Saved
 }
 
-// retireChannels frees the names of the channels without retained entries, and reports whether there was one.
-func (s *State) retireChannels() bool {
+// retireChannels frees the names of the channels without retained entries or held candidates.
+func (s *State) retireChannels() {
 	for name, channel := range s.Channels {
 		if len(channel.Entries) == 0 {
 			s.Retired = Channel{
@@ -247,5 +313,7 @@ func (s *State) retireChannels() bool {
 			delete(s.Channels, name)
 		}
 	}
-	return len(s.Channels) < MaxChannelCount
+	maps.DeleteFunc(s.Selections, func(name string, selected *Selection) bool {
+		return len(selected.Held) == 0 && s.Channels[name] == nil && s.Channels[name+media.MissedSuffix] == nil
+	})
 }

@@ -268,7 +268,7 @@ func TestSizesStayWithinLimits(t *testing.T) {
 	}
 	longToken := strings.Repeat("t", auth.MaxTokenLength-len(token)) + token
 	join := testutil.RequireValue(auth.NewJoin(testutil.RequireValue(auth.ParseCredential(longToken)), wire.JoinRequest{
-		Channel: longName, NetworkHint: longName, RegionHint: longName, Bitrate: 1 << 62, Excluded: make([]wire.EdgeID, 20),
+		Channel: longName + ".missed", NetworkHint: longName, RegionHint: longName, Bitrate: 1 << 62, Excluded: make([]wire.EdgeID, 20),
 	}))
 	if len(join.AppendCopy(nil, 0, 0)) > wire.MaxDatagramSize {
 		t.Errorf("largest request has %d bytes, expected at most %d", len(join.AppendCopy(nil, 0, 0)), wire.MaxDatagramSize)

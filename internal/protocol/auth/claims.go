@@ -12,6 +12,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/gjson"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 const (
@@ -83,7 +85,7 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 		return Grant{}, ErrInvalidToken
 	case now.After(grant.AcceptedUntil), sessionExpiry.Type == gjson.Number && !now.Before(grant.SessionExpiresAt), convertNumericDate(start).Sub(now) > clockLeeway:
 		return Grant{}, ErrExpiredToken
-	case !containsString(channels, channel) && !containsString(channels, AllChannels):
+	case !containsString(channels, channel) && !containsString(channels, media.TrimMissedSuffix(channel)) && !containsString(channels, AllChannels):
 		return Grant{}, ErrChannelDenied
 	}
 	if grant.Subject == "" {

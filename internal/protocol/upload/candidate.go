@@ -51,6 +51,8 @@ type Candidate struct {
 	// MinEndAge is at most MaxEndAge. A negative age counts as 0.
 	MinEndAge time.Duration `json:"min_end_age"`
 	MaxEndAge time.Duration `json:"max_end_age"`
+	// Lag is the part of MinEndAge by which the encoder has fallen behind. It may also be pauses of the source.
+	Lag time.Duration `json:"lag,omitempty"`
 	// AudioLag is how long before that frame the separate audio ends.
 	AudioLag time.Duration `json:"audio_lag,omitempty"`
 	// SpoolDelay is how long the candidate has waited in the spool.
@@ -125,11 +127,11 @@ func (e *Entry) DeriveKind() CandidateKind {
 // HasEncoderSegment reports whether some rendition or track of e is neither a gap nor filler.
 func (e *Entry) HasEncoderSegment() bool {
 	return slices.ContainsFunc(e.Renditions, isEncoderSegment) ||
-		slices.ContainsFunc(e.Tracks, func(track media.Track) bool { return isEncoderSegment(track.Rendition) && !track.IsDeferred })
+		slices.ContainsFunc(e.Tracks, func(track media.Track) bool { return track.HasMedia() && !track.IsDeferred })
 }
 
 func isEncoderSegment(rendition media.Rendition) bool {
-	return !rendition.IsGap() && !rendition.IsFiller
+	return rendition.HasMedia()
 }
 
 // validateCandidate checks the fields by which a candidate differs from a numbered Entry.
@@ -147,6 +149,8 @@ func (e *Entry) validateCandidate() error {
 		return fmt.Errorf("operator_end requires kind %d, got %d", KindEnd, candidate.Kind)
 	case candidate.MinEndAge < -MaxAge || candidate.MinEndAge > candidate.MaxEndAge || candidate.MaxEndAge > MaxAge:
 		return fmt.Errorf("min_end_age and max_end_age must be ascending and within %s, got %s and %s", MaxAge, candidate.MinEndAge, candidate.MaxEndAge)
+	case candidate.Lag < 0 || candidate.Lag > MaxAge:
+		return fmt.Errorf("lag must be in [0s, %s], got %s", MaxAge, candidate.Lag)
 	case candidate.SpoolDelay.Abs() > MaxAge || candidate.AudioLag.Abs() > MaxAge || candidate.EndDelay.Abs() > MaxAge:
 		return fmt.Errorf("spool_delay, audio_lag and end_delay must be within %s, got %s, %s and %s", MaxAge, candidate.SpoolDelay, candidate.AudioLag, candidate.EndDelay)
 	}

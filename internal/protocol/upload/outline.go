@@ -27,12 +27,19 @@ func NewOutline(newest *media.Entry, discontinuitySequences []uint64) *Outline {
 	gap := media.Entry{Renditions: slices.Clone(newest.Renditions), Program: media.Program{Tracks: slices.Clone(newest.Tracks)}}
 	for index := range gap.CountSegments() {
 		segment := gap.GetSegment(index)
-		segment.Length, segment.Digest, segment.InitLength, segment.Late, segment.Keys, segment.InitKeys = 0, media.Digest{}, 0, false, "", ""
+		RemoveSegment(segment)
+		segment.Keys, segment.InitKeys = "", ""
 	}
 	for index := range gap.Tracks {
 		gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
 	}
 	return &Outline{discontinuitySequences, nil, 0, newest.Container, newest.TargetDuration, gap.Renditions, gap.Tracks}
+}
+
+// RemoveSegment makes rendition a gap of the same quality level.
+func RemoveSegment(rendition *media.Rendition) {
+	rendition.Length, rendition.Digest, rendition.InitLength, rendition.Late = 0, media.Digest{}, 0, false
+	rendition.FirstTimestamp, rendition.TimeScale, rendition.IsFiller, rendition.ReplacedFiller = 0, 0, false, nil
 }
 
 // CountDiscontinuitiesAfter counts the known discontinuities after sequence. o may be nil.

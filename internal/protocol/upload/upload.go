@@ -112,6 +112,7 @@ func ListSegments(entries []Entry) []Segment {
 }
 
 // AppendSegments appends the segments that are not gaps: the renditions, last first, and then the tracks.
+// A saved entry also refers to the filler that its late segments have replaced.
 func AppendSegments(segments []Segment, renditions []media.Rendition, tracks ...media.Track) []Segment {
 	for _, rendition := range slices.Backward(renditions) {
 		segments = appendSegment(segments, &rendition)
@@ -125,6 +126,9 @@ func AppendSegments(segments []Segment, renditions []media.Rendition, tracks ...
 func appendSegment(segments []Segment, rendition *media.Rendition) []Segment {
 	if rendition.IsGap() {
 		return segments
+	}
+	if rendition.ReplacedFiller != nil {
+		segments = appendSegment(segments, &rendition.ReplacedFiller.Rendition)
 	}
 	return append(segments, Segment{rendition.Digest, rendition.Length})
 }

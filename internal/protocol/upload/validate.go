@@ -24,7 +24,7 @@ const (
 // Validate reports the first field that is outside the limits of package media. The
 // origin's log and snapshot, the feed, bundles and playlists can hold every Entry that it accepts.
 func (e *Entry) Validate() error {
-	if err := media.ValidateChannelName(e.Channel); err != nil {
+	if err := media.ValidatePublishedChannelName(e.Channel); err != nil {
 		return err
 	}
 	if e.IsCandidate() {
@@ -181,6 +181,8 @@ func validateRendition(rendition *media.Rendition) error {
 		return fmt.Errorf("length must be in [0, %d], got %d", media.MaxSegmentLength, rendition.Length)
 	case rendition.InitLength < 0 || rendition.InitLength > rendition.Length:
 		return fmt.Errorf("init_length must be in [0, %d], got %d", rendition.Length, rendition.InitLength)
+	case rendition.ReplacedFiller != nil:
+		return errors.New("replaced_filler must be absent, because the origin sets it")
 	case rendition.Width < 0 || rendition.Height < 0:
 		return fmt.Errorf("width and height must not be negative, got %d and %d", rendition.Width, rendition.Height)
 	case rendition.FrameRate < 0 || math.IsNaN(rendition.FrameRate) || math.IsInf(rendition.FrameRate, 0):

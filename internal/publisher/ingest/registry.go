@@ -41,7 +41,7 @@ func newRegistry(options *Options, reporter *reporter) *registry {
 
 // acquireChannel returns a channel that stays open until releaseChannel.
 func (r *registry) acquireChannel(name string) (*registeredChannel, error) {
-	if err := media.ValidateChannelName(name); err != nil {
+	if err := media.ValidatePublishedChannelName(name); err != nil {
 		return nil, err
 	}
 	r.mutex.Lock()

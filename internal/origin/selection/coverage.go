@@ -1,0 +1,149 @@
+package selection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+// maxSkipCount bounds Selector.Skips. Beyond it the oldest two are joined, which can only turn covered media into missed media.
+const maxSkipCount = 256
+
+// Skip is source time that the timeline has passed without media.
+type Skip struct {
+	Start, End time.Duration
+	// By is the first appended candidate after Start.
+	By upload.CandidateKey
+}
+
+// extendCoverage moves the timeline's end to that of candidate, and reports whether that skips time.
+func (s *Selector) extendCoverage(candidate *Candidate) (hasSkip bool) {
+	if candidate.Kind == upload.KindMedia && s.IsOpen && s.isSuccessor(candidate) && candidate.MaxEnd+tolerance < s.Newest.MinEnd {
+		s.correctNewest(candidate.getStart())
+	}
+	skip := Skip{s.VideoEnd, candidate.MinEnd, candidate.CandidateKey}
+	minDuration := tolerance
+	switch {
+	case candidate.Kind == upload.KindEnd:
+		// The one segment that a takeover repeats must not begin another stream.
+		skip.End += min(candidate.EndDelay, candidate.TargetDuration)
+	case candidate.Kind == upload.KindGap:
+		minDuration = 0
+	case candidate.Session == s.Newest.Session && candidate.TimestampOffset == 0:
+		// The estimates of one session follow the jitter of its uploads.
+		skip.End, minDuration = candidate.getStart(), max(tolerance, candidate.TargetDuration/2)
+	case candidate.Session != s.Newest.Session && candidate.isAlignedWith(&s.Newest):
+		skip.End, minDuration = candidate.getStart(), maxTimestampError
+	default:
+		skip.End = candidate.getStart()
+	}
+	s.CoveredEnd, s.VideoEnd = max(s.CoveredEnd, skip.End, candidate.MinEnd-candidate.AudioLag), max(s.VideoEnd, skip.End, candidate.MinEnd)
+	if skip.End-skip.Start <= minDuration {
+		return false
+	}
+	if s.Skips = append(s.Skips, skip); len(s.Skips) > maxSkipCount {
+		s.Skips[0].End = s.Skips[1].End
+		s.Skips = slices.Delete(s.Skips, 1, 2)
+	}
+	return true
+}
+
+// correctNewest moves the timeline's end back to end, because the upload of the newest candidate has understated its ages.
+func (s *Selector) correctNewest(end time.Duration) {
+	s.CoveredEnd, s.VideoEnd = end, end
+	if index := len(s.Skips) - 1; index >= 0 && s.Skips[index].By == s.Newest.CandidateKey {
+		if s.Skips[index].End = end; s.Newest.Kind == upload.KindMedia {
+			s.Skips[index].End -= s.Newest.Duration + tolerance
+		}
+	}
+}
+
+// mayHavePassed reports whether the timeline has passed the earliest time at which candidate can end.
+func (s *Selector) mayHavePassed(candidate *Candidate) bool {
+	return !s.isSuccessor(candidate) && candidate.MinEnd <= s.CoveredEnd
+}
+
+// dropPassed decides on the held candidates of session that can no longer be appended.
+func (s *Selector) dropPassed(decisions []Decision, session *Session) []Decision {
+	for len(session.Held) > 0 {
+		next := &session.Held[0]
+		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+			return other != session && len(other.Held) > 0 && other.Held[0].Kind != upload.KindEnd && other.Held[0].getStart() < next.MinEnd
+		})
+		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd) {
+			break
+		}
+		decisions = append(decisions, s.classifyPassed(session.takeOldest()))
+	}
+	return decisions
+}
+
+// ClassifyLate decides on the late segments of a candidate that was covered.
+func (s *Selector) ClassifyLate(late Candidate) Decision {
+	late.MinEnd += s.Drift
+	return s.classifyPassed(late)
+}
+
+func (s *Selector) classifyPassed(candidate Candidate) Decision {
+	for _, skip := range s.Skips {
+		if min(skip.End, candidate.MinEnd)-max(skip.Start, candidate.getStart()) > candidate.getTimestampError() {
+			return dropCandidate(candidate, true, skip.By)
+		}
+	}
+	return dropCandidate(candidate, false, upload.CandidateKey{})
+}
+
+func dropCandidate(candidate Candidate, isMissing bool, skippedBy upload.CandidateKey) Decision {
+	if isMissing && candidate.HasEncoderSegment {
+		return Decision{Candidate: candidate, State: upload.StateMissed, SkippedBy: skippedBy}
+	}
+	return Decision{Candidate: candidate, State: upload.StateCovered}
+}
+
+// isEqualEnding reports whether candidate and the timeline's last pictures are the same short segment, as when two encoders reach the end of their input.
+func (s *Selector) isEqualEnding(candidate *Candidate) bool {
+	newest := &s.NewestPictures
+	return candidate.Session != newest.Session && candidate.isShort() && !candidate.isAlignedWith(newest) &&
+		max((candidate.Duration-newest.Duration).Abs(), (candidate.Shortfall-newest.Shortfall).Abs()) <= frameTolerance &&
+		(candidate.MinEnd-newest.MinEnd).Abs() < candidate.Duration+candidate.Shortfall
+}
+
+// dropRepeats decides on the held candidates of session that would only repeat the timeline's last pictures, although it has not passed their time.
+func (s *Selector) dropRepeats(decisions []Decision, session *Session, clock time.Duration) []Decision {
+	lastIndex, newest := session.findLastPictures(), &s.NewestPictures
+	if lastIndex < 0 || s.isSuccessor(&session.Held[0]) {
+		return decisions
+	}
+	switch last := &session.Held[lastIndex]; {
+	case last.isAlignedWith(newest):
+		// They were held for their audio.
+		for len(session.Held) > 0 && session.Held[0].Kind != upload.KindEnd && session.Held[0].getExpiryTime() <= newest.MinEnd {
+			next := session.takeOldest()
+			decision := s.classifyPassed(next)
+			if next.MinEnd-next.AudioLag > s.CoveredEnd+tolerance {
+				decision = dropCandidate(next, true, newest.CandidateKey)
+			}
+			decisions = append(decisions, decision)
+		}
+	case session.IsLive(clock):
+	case s.isEqualEnding(last):
+		// A remainder can follow.
+		for index := 0; index <= lastIndex || len(session.Held) > 0 && session.Held[0].Kind == upload.KindMedia; index++ {
+			next := session.takeOldest()
+			next.MinEnd = min(next.MinEnd+newest.MinEnd-last.MinEnd, newest.MinEnd)
+			decisions = append(decisions, s.classifyPassed(next))
+		}
+	case !s.IsOpen && !session.IsLive(clock) && s.mayHavePassed(last):
+		// No burst follows the last segment of a stream, so only its cadence suggests that it is old.
+		for range lastIndex + 1 {
+			next := session.takeOldest()
+			decision := s.classifyPassed(next)
+			if next.getExpiryTime() > s.CoveredEnd {
+				decision = dropCandidate(next, true, s.Newest.CandidateKey)
+			}
+			decisions = append(decisions, decision)
+		}
+	}
+	return decisions
+}

@@ -1,0 +1,141 @@
+package selection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+const (
+	// tolerance is the longest interval of source time that can be missing without counting as a skip.
+	tolerance = 100 * time.Millisecond
+	// frameTolerance is one frame, by which two encoders can differ on a segment's duration.
+	frameTolerance = 45 * time.Millisecond
+	// reconnectTimeout is how long a skip waits for an unreachable publisher.
+	reconnectTimeout = 5 * time.Second
+	// endTimeout is the silence after which an unreachable session no longer delays an end, or filler that no media follows.
+	endTimeout = time.Minute
+)
+
+// AdvanceTimeline returns the decisions that are due. It runs after each upload and each step of the log's clock.
+func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
+	for {
+		selected := s.FindSession(s.Newest.Session)
+		isContinuing := selected != nil && s.isContinuing(selected, clock)
+		for _, session := range s.Sessions {
+			if !isContinuing {
+				decisions = s.dropRepeats(decisions, session, clock)
+			}
+			decisions = s.dropPassed(decisions, session)
+		}
+		if isContinuing {
+			if len(selected.Held) == 0 || s.isEarly(&selected.Held[0], clock) {
+				return decisions
+			}
+		} else if selected = s.selectEarliest(clock); selected == nil || clock < s.getWaitDeadline(selected) {
+			return decisions
+		}
+		decisions = append(decisions, s.appendCandidate(selected.takeOldest(), clock))
+	}
+}
+
+// isContinuing reports whether the active session keeps the channel. It does until it has a gap or an end, is idle, or lets its lease expire.
+func (s *Selector) isContinuing(active *Session, clock time.Duration) bool {
+	if len(active.Held) == 0 {
+		return active.IsLive(clock) && (active.Last.Kind == upload.KindMedia || active.Last.Session == NumberedSession)
+	}
+	next := &active.Held[0]
+	return next.Kind == upload.KindMedia && !next.FollowsIdle && !s.isTruncated(active, clock)
+}
+
+// isEarly reports whether next, which was held at a takeover, would put the timeline ahead of its cadence.
+// A replica delays other early saves before it proposes them.
+func (s *Selector) isEarly(next *Candidate, clock time.Duration) bool {
+	return next.SaveClock < s.ChangeClock && clock < min(s.DueClock+next.Duration-tolerance, s.ChangeClock+next.TargetDuration)
+}
+
+// selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie.
+func (s *Selector) selectEarliest(clock time.Duration) (selected *Session) {
+	for _, session := range s.Sessions {
+		if len(session.Held) == 0 {
+			continue
+		}
+		if selected == nil {
+			selected = session
+		}
+		switch lead := selected.getResumeTime() - session.getResumeTime(); {
+		case lead.Abs() <= tolerance && s.isTruncated(selected, clock) != s.isTruncated(session, clock):
+			if s.isTruncated(selected, clock) {
+				selected = session
+			}
+		case lead > 0, lead == 0 && session.Last.Session == s.Newest.Session:
+			selected = session
+		}
+	}
+	if selected != nil && s.isTruncated(selected, clock) {
+		return nil
+	}
+	return selected
+}
+
+// getWaitDeadline returns the clock until which the choice of selected waits for uploads that could change it.
+func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
+	next, resumeTime := &selected.Held[0], selected.getResumeTime()
+	deadline := getReconnectClock(next.SaveClock, next.SpoolDelay)
+	// The rest of a burst can show that the timeline has passed next.
+	if s.mayHavePassed(next) {
+		deadline = max(deadline, next.SaveClock+next.TargetDuration)
+	}
+	// So can the silence of its encoder, by dropRepeats.
+	if index := selected.findLastPictures(); index >= 0 && (s.isEqualEnding(&selected.Held[index]) || !s.IsOpen && s.mayHavePassed(&selected.Held[index])) {
+		deadline = max(deadline, selected.getLeaseEnd())
+	}
+	if next.IsOperatorEnd {
+		resumeTime = next.MinEnd
+	}
+	if next.Kind != upload.KindEnd && resumeTime <= s.Newest.MinEnd+tolerance {
+		return deadline
+	}
+	if slices.ContainsFunc(s.Sessions, func(other *Session) bool { return other.PublisherID != selected.PublisherID }) {
+		deadline = max(deadline, min(s.ReconnectClock, next.SaveClock+reconnectTimeout))
+	}
+	// A running session can still have media for the time that would be skipped.
+	for _, other := range s.Sessions {
+		switch {
+		case other == selected || !other.isRunning() || other.Last.MinEnd >= resumeTime:
+		case next.IsOperatorEnd:
+			deadline = max(deadline, other.getLeaseEnd())
+		case !slices.ContainsFunc(s.Sessions, (*Session).holdsMedia):
+			deadline = max(deadline, other.Last.SaveClock+endTimeout)
+		case other.getLeaseEnd() > s.Newest.SaveClock:
+			deadline = max(deadline, next.SaveClock+reconnectTimeout, other.getLeaseEnd())
+		}
+	}
+	return deadline
+}
+
+func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Decision {
+	isChange, hasSkip := candidate.Session != s.Newest.Session, s.extendCoverage(&candidate)
+	decision := Decision{
+		Candidate: candidate, State: upload.StateAppended, IsDiscontinuity: !s.IsOpen || !s.isSuccessor(&candidate),
+		BeginsEncoder: isChange && (hasSkip || candidate.Predecessor.Session != candidate.Session),
+	}
+	if isChange {
+		s.ChangeClock = clock
+	}
+	if candidate.SaveClock < s.ChangeClock {
+		s.DueClock, decision.HoldDuration = s.DueClock+candidate.Duration, min(clock-s.ChangeClock, candidate.TargetDuration)
+	} else {
+		s.DueClock = clock
+	}
+	if s.Newest, s.IsOpen = candidate, candidate.Kind != upload.KindEnd; candidate.hasPictures() {
+		s.NewestPictures = candidate
+	}
+	return decision
+}
+
+// isSuccessor reports whether candidate continues the clock and the encoding of the timeline's last entry.
+func (s *Selector) isSuccessor(candidate *Candidate) bool {
+	return s.Newest.Index > 0 && candidate.Predecessor == s.Newest.CandidateKey
+}

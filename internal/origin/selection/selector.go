@@ -1,0 +1,185 @@
+// Package selection builds one channel's timeline from the saved candidates of its encoder sessions.
+// It has no I/O or clock, so every origin replica reaches the same decisions.
+package selection
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+const (
+	// NumberedSession is the session of the entries that a publisher has numbered itself.
+	NumberedSession = 0
+	// maxSessionCount bounds Selector.Sessions. A new session replaces the one that has been silent longest.
+	maxSessionCount = 32
+)
+
+// Selector is part of a channel's replicated state. Its fields are exported for encoding.
+// A clock is that of the log, which omits the time without a leader. Source time does not.
+type Selector struct {
+	Sessions []*Session
+	// Newest is the last appended Candidate. Its session is the active one. NewestPictures is the last that has pictures.
+	Newest, NewestPictures Candidate
+	// CoveredEnd is the source time up to which the timeline is final in all tracks, and VideoEnd in its renditions.
+	CoveredEnd, VideoEnd time.Duration
+	Skips                []Skip
+	IsOpen               bool
+	// ChangeClock is the clock of the last change of session. DueClock is when the timeline's end was due by the earlier cadence.
+	ChangeClock, DueClock time.Duration
+	// ReconnectClock is until when other backlogs can follow the latest one.
+	ReconnectClock time.Duration
+	// TimestampOffsets holds source time minus timestamp for each run of shared timestamps. It is replaced, never modified.
+	TimestampOffsets []time.Duration
+	// Drift is how far shared timestamps have moved source time from the origin's time.
+	Drift time.Duration
+}
+
+// Clone returns a copy that later calls do not change.
+func (s *Selector) Clone() Selector {
+	clone := *s
+	clone.Sessions, clone.Skips = slices.Clone(s.Sessions), slices.Clone(s.Skips)
+	for index, session := range s.Sessions {
+		clone.Sessions[index] = new(*session)
+		clone.Sessions[index].Held = slices.Clone(session.Held)
+	}
+	return clone
+}
+
+// FindSession returns the session id, or nil.
+func (s *Selector) FindSession(id uint64) *Session {
+	if index := slices.IndexFunc(s.Sessions, func(session *Session) bool { return session.Last.Session == id }); index >= 0 {
+		return s.Sessions[index]
+	}
+	return nil
+}
+
+// HasSaved reports whether the session of key has reached its index.
+func (s *Selector) HasSaved(key upload.CandidateKey) bool {
+	session := s.FindSession(key.Session)
+	return session != nil && key.Index <= session.Last.Index
+}
+
+// IsRepeat is HasSaved, except for a candidate that lies after its whole session. An older
+// copy of a spool gives it a lower index if the publisher's clock has been set back.
+func (s *Selector) IsRepeat(clock time.Duration, candidate Candidate) bool {
+	if !s.HasSaved(candidate.CandidateKey) {
+		return false
+	}
+	session := s.FindSession(candidate.Session)
+	last, end := &session.Last, candidate.MinEnd
+	if isSpooledLater := clock-candidate.SpoolDelay > last.SaveClock+leaseMargin; isSpooledLater {
+		end = candidate.MaxEnd
+	}
+	// An upload that has waited in a socket buffer understates its ages.
+	return slices.Contains(session.RecentIndexes, candidate.Index) || end+s.Drift-candidate.Duration/2 <= last.MaxEnd
+}
+
+// RecordSpoolDelay takes that of any upload. After an outage, other backlogs can follow. The wait for them at most doubles the delay.
+func (s *Selector) RecordSpoolDelay(clock, spoolDelay time.Duration) {
+	s.ReconnectClock = max(s.ReconnectClock, getReconnectClock(clock, spoolDelay))
+}
+
+func getReconnectClock(saveClock, spoolDelay time.Duration) time.Duration {
+	return saveClock + min(spoolDelay.Truncate(time.Second), reconnectTimeout)
+}
+
+// MarkIdle records that an encoder has been silent since key, unless it has a later candidate.
+func (s *Selector) MarkIdle(key upload.CandidateKey) {
+	if session := s.FindSession(key.Session); session != nil && key.Index >= session.Last.Index {
+		session.IsIdle = true
+	}
+}
+
+// SaveCandidate holds candidate for AdvanceTimeline. IsRepeat must be false for it.
+// It returns the candidate's session, or nil if a limit refuses the candidate.
+func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Session {
+	session := s.FindSession(candidate.Session)
+	if session == nil && s.freeSession() {
+		for _, other := range s.Sessions {
+			other.UnverifiedLag = other.Last.Lag
+		}
+		session = &Session{Last: Candidate{CandidateKey: upload.CandidateKey{Session: candidate.Session}}, UnverifiedLag: candidate.Lag}
+		s.Sessions = append(s.Sessions, session)
+	}
+	if session == nil || session.isFull() {
+		return nil
+	}
+	last := &session.Last
+	candidate.SaveClock, candidate.FollowsIdle, candidate.Shortfall = clock, session.IsIdle, max(0, cmp.Or(last.Duration, candidate.TargetDuration)-candidate.Duration)
+	if last.Index > 0 {
+		candidate.Predecessor = last.CandidateKey
+	} else if continued := s.FindSession(candidate.ContinuedSession); continued != nil && candidate.ContinuedSession != 0 {
+		continued.IsIdle, candidate.Predecessor = true, continued.Last.CandidateKey
+		if continued.Last.Kind == upload.KindEnd {
+			candidate.Predecessor = continued.Last.Predecessor
+		}
+	}
+	if candidate.IsOperatorEnd {
+		// The error of the ages must not make a segment that follows the request precede it.
+		candidate.MinEnd -= tolerance
+	}
+	session.UnverifiedLag = min(session.UnverifiedLag, candidate.Lag)
+	candidate.MaxEnd += session.UnverifiedLag
+	s.alignCandidate(&candidate, last)
+	session.narrowIntervals(&candidate)
+	session.RecentIndexes = appendBounded(session.RecentIndexes, candidate.Index, maxRecentIndexCount)
+	session.Last, session.Held, session.IsIdle = candidate, append(session.Held, candidate), false
+	return session
+}
+
+// appendBounded returns a copy of the newest elements with value, at most maxCount in all.
+func appendBounded[T any](elements []T, value T, maxCount int) []T {
+	return append(slices.Clip(elements[max(0, len(elements)+1-maxCount):]), value)
+}
+
+// freeSession reports whether there is room for another session.
+func (s *Selector) freeSession() bool {
+	if len(s.Sessions) < maxSessionCount {
+		return true
+	}
+	var oldest *Session
+	for _, session := range s.Sessions {
+		if len(session.Held) == 0 && session.Last.Session != s.Newest.Session && (oldest == nil || session.Last.SaveClock < oldest.Last.SaveClock) {
+			oldest = session
+		}
+	}
+	s.Sessions = slices.DeleteFunc(s.Sessions, func(session *Session) bool { return session == oldest })
+	return oldest != nil
+}
+
+// RecordNumberedEntry makes NumberedSession the active one, because its entry has been appended. It returns that session.
+func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *Session {
+	session := s.FindSession(NumberedSession)
+	if session == nil {
+		session = &Session{}
+		s.Sessions = append(s.Sessions, session)
+	}
+	entry.SaveClock = clock
+	s.alignCandidate(&entry, &session.Last)
+	session.Last, session.IsIdle = entry, false
+	s.appendCandidate(entry, clock)
+	return session
+}
+
+// ForgetSessions follows a loss of entries, after which no session continues the timeline and any upload may be repeated.
+// Held media becomes missed, because the lost entries may have had its time. So does earlier media, which they may have covered.
+func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
+	for _, session := range s.Sessions {
+		for _, held := range session.Held {
+			decisions = append(decisions, dropCandidate(held, true, upload.CandidateKey{}))
+		}
+	}
+	s.Sessions, s.Newest, s.NewestPictures, s.IsOpen = nil, Candidate{}, Candidate{}, isOpen
+	s.Skips = []Skip{{End: s.VideoEnd}}
+	return decisions
+}
+
+// UpdateContent gives a held candidate the Kind and the segments of merged, which has its key.
+func (s *Selector) UpdateContent(merged Candidate) {
+	session := s.FindSession(merged.Session)
+	held := &session.Held[slices.IndexFunc(session.Held, func(held Candidate) bool { return held.Index == merged.Index })]
+	held.Kind, held.Length, held.HasEncoderSegment = merged.Kind, merged.Length, merged.HasEncoderSegment
+}

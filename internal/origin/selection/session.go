@@ -1,0 +1,99 @@
+package selection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+const (
+	// maxHeldCount and maxHeldLength bound the held candidates of a session, and their bytes. The rest waits in the spool.
+	maxHeldCount  = 1024
+	maxHeldLength = 256 << 20
+	// maxRecentIndexCount bounds Session.RecentIndexes.
+	maxRecentIndexCount = 4 * upload.MaxEntryCount
+	// leaseMargin covers an upload and the steps of the log's clock.
+	leaseMargin = time.Second
+)
+
+// Session is the state of one encoder process.
+type Session struct {
+	// Name and PublisherID identify it to an operator.
+	Name        string
+	PublisherID uint64
+	// Last is the newest saved Candidate, and Held holds those without a Decision.
+	Last Candidate
+	Held []Candidate
+	// RecentIndexes has those of the newest saved candidates. It is replaced, never modified.
+	RecentIndexes []uint64
+	// IsIdle means that the publisher has reported the encoder's silence since Last.
+	IsIdle bool
+	// UnverifiedLag is the Lag that it had when the newest session began. If that was pauses of the common source, the new session lacks it.
+	UnverifiedLag time.Duration
+}
+
+// IsLive reports whether the next candidate of s is expected at the log's clock.
+func (s *Session) IsLive(clock time.Duration) bool { return s.isRunning() && clock < s.getLeaseEnd() }
+
+// isRunning also holds for an unreachable session.
+func (s *Session) isRunning() bool { return !s.IsIdle && s.Last.Kind != upload.KindEnd }
+
+func (s *Session) getLeaseEnd() time.Duration {
+	return s.Last.SaveClock + s.Last.TargetDuration*3/2 + leaseMargin
+}
+
+func (s *Session) isFull() bool {
+	length := 0
+	for index := range s.Held {
+		length += s.Held[index].Length
+	}
+	return len(s.Held) >= maxHeldCount || length >= maxHeldLength
+}
+
+func (s *Session) holdsMedia() bool {
+	return slices.ContainsFunc(s.Held, func(held Candidate) bool { return held.HasEncoderSegment })
+}
+
+// findLastPictures returns the index of the newest held candidate that has pictures, or -1.
+func (s *Session) findLastPictures() int {
+	index := len(s.Held) - 1
+	for index >= 0 && !s.Held[index].hasPictures() {
+		index--
+	}
+	return index
+}
+
+// narrowIntervals lowers the bounds of the held candidates, because a live source is not faster than real time.
+func (s *Session) narrowIntervals(next *Candidate) {
+	for index := len(s.Held) - 1; index >= 0 && next.Kind == upload.KindMedia; index-- {
+		held := &s.Held[index]
+		held.MinEnd = min(held.MinEnd, next.MaxEnd)
+		held.MaxEnd = max(held.MinEnd, min(held.MaxEnd, next.MaxEnd-next.Duration))
+		next = held
+	}
+}
+
+// getResumeTime returns the source time before which the held candidates have no media.
+func (s *Session) getResumeTime() time.Duration {
+	for index := range s.Held {
+		switch held := &s.Held[index]; {
+		case held.Kind == upload.KindMedia:
+			return held.getStart()
+		case held.IsOperatorEnd:
+			// It precedes every segment that was completed after the request.
+			return held.MinEnd - held.TargetDuration
+		case held.Kind == upload.KindEnd:
+			return held.MinEnd + held.EndDelay
+		}
+	}
+	return s.Last.MinEnd
+}
+
+func (s *Session) takeOldest() Candidate {
+	oldest := s.Held[0]
+	if s.Held = s.Held[1:]; len(s.Held) == 0 {
+		s.Held = nil
+	}
+	return oldest
+}

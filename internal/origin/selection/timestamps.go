@@ -1,0 +1,93 @@
+package selection
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+const (
+	// wrapPeriod is the range of an MPEG-TS timestamp. An encoder that started before its input wrapped counts on, also in fMP4,
+	// and one that started later does not. So all timestamps are compared modulo this period.
+	wrapPeriod = 1 << 33 * time.Second / 90_000
+	// wholeSecondPeriod is the shortest multiple of wrapPeriod that is a whole number of seconds.
+	wholeSecondPeriod = 1 << 29
+	// maxTimestampSkew bounds the difference between the delays of two encoders. Timestamps that imply more are unrelated.
+	maxTimestampSkew = 30 * time.Second
+	// maxTimestampError covers the rounding of durations, and is less than a frame at 60 frames/s.
+	maxTimestampError = 15 * time.Millisecond
+	// maxTimestampOffsetCount bounds Selector.TimestampOffsets.
+	maxTimestampOffsetCount = 16
+)
+
+// ConvertTimestamp converts a timestamp in timeScale units per second. It omits whole periods, so that no value overflows.
+func ConvertTimestamp(timestamp int64, timeScale uint32) time.Duration {
+	scale := int64(timeScale)
+	return time.Duration(timestamp/scale%wholeSecondPeriod*int64(time.Second) + timestamp%scale*int64(time.Second)/scale)
+}
+
+// alignCandidate converts the bounds of next to the channel's source time. last is the previous candidate of its session, or zero.
+func (s *Selector) alignCandidate(next, last *Candidate) {
+	next.MinEnd, next.MaxEnd = next.MinEnd+s.Drift, next.MaxEnd+s.Drift
+	end := last.MinEnd
+	switch {
+	case next.HasTimestamp:
+		next.TimestampOffset = s.selectTimestampOffset(next, last)
+		end = next.applyOffset(next.TimestampOffset)
+	case last.TimestampOffset == 0 || next.hasPictures():
+		return
+	case next.Kind == upload.KindGap:
+		next.TimestampOffset, end = last.TimestampOffset, end+next.Duration
+	default:
+		next.TimestampOffset = last.TimestampOffset
+	}
+	next.Drift = s.Drift + next.measureDeviation(end)
+	next.MinEnd, next.MaxEnd = end, end
+}
+
+// selectTimestampOffset returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.
+func (s *Selector) selectTimestampOffset(next, last *Candidate) (selected time.Duration) {
+	minDeviation := maxTimestampSkew
+	for _, offset := range s.TimestampOffsets {
+		end := next.applyOffset(offset)
+		switch deviation := next.measureDeviation(end).Abs(); {
+		case end <= last.MinEnd:
+		case offset == last.TimestampOffset && (deviation <= maxTimestampSkew || end-next.Duration <= last.MinEnd+tolerance):
+			return offset
+		case deviation <= minDeviation:
+			selected, minDeviation = offset, deviation
+		}
+	}
+	if selected == 0 {
+		selected = (max(next.MinEnd, last.MinEnd+next.Duration) - next.EndTimestamp) | 1
+		s.TimestampOffsets = appendBounded(s.TimestampOffsets, selected, maxTimestampOffsetCount)
+	}
+	return selected
+}
+
+// applyOffset returns EndTimestamp plus offset, in the period that is nearest to the estimate.
+func (c *Candidate) applyOffset(offset time.Duration) time.Duration {
+	end := c.EndTimestamp + offset
+	return end + (c.MinEnd - end).Round(wrapPeriod)
+}
+
+// measureDeviation returns how far end is after MaxEnd, or as a negative value how far it is before MinEnd.
+func (c *Candidate) measureDeviation(end time.Duration) time.Duration {
+	return end - min(max(end, c.MinEnd), c.MaxEnd)
+}
+
+// isTruncated reports whether the next candidate of session is the short last segment of a stopped encoder,
+// of which an aligned session has the whole, or is about to. Appending both would repeat its frames.
+func (s *Selector) isTruncated(session *Session, clock time.Duration) bool {
+	next := &session.Held[0]
+	if !next.hasPictures() || next.Shortfall <= maxTimestampError || session.findLastPictures() > 0 {
+		return false
+	}
+	isWhole := func(held Candidate) bool {
+		return held.hasPictures() && (held.getStart()-next.getStart()).Abs() <= maxTimestampError && held.MinEnd > next.MinEnd+maxTimestampError
+	}
+	return slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+		return next.isAlignedWith(&other.Last) && (other.IsLive(clock) && other.Last.MinEnd < next.getExpiryTime() || slices.ContainsFunc(other.Held, isWhole))
+	})
+}
