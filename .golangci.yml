@@ -109,6 +109,7 @@ linters:
           allow:
             - github.com/bolero-sports/spillway/internal/config/units
             - github.com/bolero-sports/spillway/internal/media
+            - github.com/bolero-sports/spillway/internal/presentation
             - github.com/bolero-sports/spillway/internal/protocol
             - github.com/bolero-sports/spillway/internal/system/prefetch
             - github.com/bolero-sports/spillway/internal/transport/httpcall
@@ -125,7 +126,7 @@ linters:
           deny:
             - {pkg: github.com/bolero-sports/spillway, desc: a transport knows no node}
         decisions:
-          files: ["**/internal/edge/{admission,congestion,delivery}/**", "**/internal/steering/{firstpart,placement}/**", "**/internal/viewer/**", "**/internal/protocol/{fec,linkmeter,wire}/**", "!$test"]
+          files: ["**/internal/edge/{admission,congestion,delivery}/**", "**/internal/steering/{firstpart,placement}/**", "**/internal/{viewer,presentation}/**", "**/internal/protocol/{fec,linkmeter,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/bolero-sports/spillway/internal/config
@@ -133,6 +134,7 @@ linters:
             - github.com/bolero-sports/spillway/internal/edge/audience
             - github.com/bolero-sports/spillway/internal/edge/congestion
             - github.com/bolero-sports/spillway/internal/media
+            - github.com/bolero-sports/spillway/internal/presentation
             - github.com/bolero-sports/spillway/internal/protocol
             - github.com/bolero-sports/spillway/internal/steering/placement
             - github.com/bolero-sports/spillway/internal/system/prefetch

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -20,12 +18,8 @@ func (p *playback) recordDateRanges(segment *localhls.Segment) {
 	}
 }
 
-// insertDateRanges adds to the media playlist the date ranges that began in segments that it no longer lists.
-func (p *playback) insertDateRanges(playlist []byte) []byte {
-	index := bytes.Index(playlist, []byte("#EXT-X-PROGRAM-DATE-TIME"))
-	if index < 0 {
-		return playlist
-	}
+// formatEarlierDateRanges returns the date ranges that began in segments that the media playlist no longer lists.
+func (p *playback) formatEarlierDateRanges() string {
 	first := p.window.GetFirstListedEntry()
-	return slices.Insert(playlist, index, hlsformat.AppendEarlierDateRanges(nil, p.dateRangeEntries, first.Sequence, first.ProgramTime)...)
+	return string(hlsformat.AppendEarlierDateRanges(nil, p.dateRangeEntries, first.Sequence, first.ProgramTime))
 }

@@ -223,7 +223,7 @@ func TestLivePlaylistSlidesAndMarksTheTimeInTheBackground(t *testing.T) {
 		stream.events <- event
 	}
 	f.expectFile("0/media.m3u8?_HLS_msn=4", http.StatusOK,
-		"#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49,REASON=\"missed\"\n#EXTINF:2.000,\n50.ts\n")
+		"#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49,REASON=\"missed\"\n#EXTINF:2.000,\n50.ts\n")
 	f.expectFile("0/1.ts", http.StatusOK, "media 1")
 }
 
@@ -271,7 +271,7 @@ func TestSelectedTracksAndCuesReachThePlayer(t *testing.T) {
 		t.Errorf("the stream has the audio %q and the subtitles %q, expected en and es", options.Audio, options.Subtitles)
 	}
 	f.expectFile("0/media.m3u8", http.StatusOK, "#EXT-X-CUE-OUT:30\n#EXTINF:2.000,\n1.ts\n")
-	f.expectFile("0/"+name+".m3u8?_HLS_msn=1", http.StatusOK, "-1-0.vtt\n#EXTINF:2.000,\n"+name+"-2-0.vtt\n")
+	f.expectFile("0/"+name+".m3u8?_HLS_msn=1", http.StatusOK, "-1-0.vtt\n#EXT-X-SPILLWAY-FILLER\n#EXTINF:2.000,\n"+name+"-2-0.vtt\n")
 	f.expectFile("0/"+name+"-1-0.vtt", http.StatusOK, "gol")
 	f.expectFile("0/"+name+"-2-0.vtt", http.StatusOK, "WEBVTT")
 }

@@ -176,24 +176,22 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	p.gateway.waitUntil(request.Context(), p, func() bool {
 		nextIndex := p.window.GetNextIndex(name)
 		if nextIndex == 0 { // The playlist does not exist, or its first file is still to come.
-			return !p.isScriptPlayer || !strings.HasPrefix(name, string(client.TrackAudio)) || p.window.RenderPlaylist(name) == nil
+			return !p.isScriptPlayer || !strings.HasPrefix(name, string(client.TrackAudio)) || p.window.BuildPlaylist(name) == nil
 		}
 		return nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
 	})
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	playlist := p.window.RenderPlaylist(name)
+	playlist := p.window.BuildPlaylist(name)
 	if playlist == nil {
 		return nil, errNotFound
 	}
-	if hlsformat.ClassifyPlayer(request.Header).RepeatsDatedSegment {
-		return hlsformat.RemoveDates(playlist), nil
-	}
+	playlist.OmitsDates = playlist.OmitsDates || hlsformat.ClassifyPlayer(request.Header).RepeatsDatedSegment
 	if name == localhls.MediaPlaylistName {
-		playlist = p.insertDateRanges(playlist)
+		playlist.HeadTags += p.formatEarlierDateRanges()
 	}
-	return playlist, nil
+	return playlist.Render(), nil
 }
 
 // getFailure returns why the playback has no playlist, or nil.

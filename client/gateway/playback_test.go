@@ -29,7 +29,7 @@ func TestFirstPlaylistAfterASuspensionStartsAtTheLivePoint(t *testing.T) {
 		stream.events <- client.Skip{First: 2, Last: 49, Reason: client.SkipMissed}
 		stream.events <- newSegment(50)
 	}()
-	f.expectFile("0/media.m3u8", http.StatusOK, "#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49")
+	f.expectFile("0/media.m3u8", http.StatusOK, "#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n#EXT-X-SPILLWAY-SKIP:FIRST=2,LAST=49")
 }
 
 func TestDeniedTokenIsReplaced(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -52,7 +53,7 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 	request.Header.Set("User-Agent", "Lavf/59.27.100")
 	_, native := testutil.SendRequest(httpClient, request)
 	_, declined := fetchAsScript(joinURL + "?start=edge")
-	if !strings.HasPrefix(native, hlsformat.PlaylistHeader) || startPattern.MatchString(native) || startPattern.MatchString(declined) {
+	if !strings.HasPrefix(native, hlsplaylist.Header) || startPattern.MatchString(native) || startPattern.MatchString(declined) {
 		t.Errorf("expected no start pathway for ffmpeg, or with start=edge:\n%s\n%s", native, declined)
 	}
 }

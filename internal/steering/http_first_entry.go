@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -20,7 +21,7 @@ const (
 // setStartPosition lets a script player get its first audio inside its playlist, because hls.js would request that only after it has
 // the video (journal/hls-join.md). The position is fixed at the join, since a listed entry must be the same in every reload.
 func (s *startServer) setStartPosition(request *http.Request, playlist *hlsformat.Multivariant) {
-	if window := hlsformat.ClipLiveWindow(playlist.Recent); len(window) >= media.MaxLiveLagSegments-1 && viewerhttp.IsFromScript(request) {
+	if window := presentation.SelectLive(playlist.Recent).Entries; len(window) >= media.MaxLiveLagSegments-1 && viewerhttp.IsFromScript(request) {
 		playlist.StartPosition = s.chooseLivePosition(window[len(window)-1]) + positionOffset
 	}
 }
@@ -43,7 +44,8 @@ func (s *startServer) setInlineSegment(ctx context.Context, playlist *hlsformat.
 	if entry == nil {
 		return nil
 	}
-	if location, isFound := (&hlsformat.File{Stream: playlist.Stream}).Locate(entry); isFound && !location.IsGap() && entry.GetSegment(location.SegmentIndex).Length <= maxInlineLength {
+	entry = entry.RestoreFiller()
+	if location, isFound := (&hlsformat.File{Track: playlist.Track}).Locate(entry); isFound && !location.IsGap() && entry.GetSegment(location.SegmentIndex).Length <= maxInlineLength {
 		playlist.Inline.Entry = entry
 		playlist.Inline.Data, err = s.getSegment(ctx, entry, location.SegmentIndex)
 	}

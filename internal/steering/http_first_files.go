@@ -12,6 +12,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
@@ -28,15 +30,15 @@ func (f *firstFiles) addFile(path string, data []byte) {
 // sendFirstFiles answers a join with playlist and all that the first frame needs: the playlists of the lowest rendition and
 // of the query's audio, and their files in the entry before the newest. It reports false if it has sent nothing.
 func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.Request, playlist *hlsformat.Multivariant) bool {
-	now, entries := time.Now(), hlsformat.ClipLiveWindow(playlist.Recent)
+	now, entries := time.Now(), presentation.SelectLive(playlist.Recent).Entries
 	if len(entries) < 2 || entries[len(entries)-1].IsEnd || !s.canStartViewer(now) {
 		return false
 	}
-	entry, files := entries[len(entries)-2], firstFiles{}
+	entry, files := entries[len(entries)-2].RestoreFiller(), firstFiles{}
 	directories, selected := []string{"0"}, bundle.SelectTracks(entry, 0, bundle.FormatSelection(request.FormValue("audio"), ""))
 	for index, track := range entry.Tracks {
 		if !track.IsEmbedded && selected.HasTrack(index) {
-			directories = []string{hlsformat.FormatTrackID(&track), "0"}
+			directories = []string{presentation.FormatTrackID(&track), "0"}
 		}
 	}
 	files.addFile(hlsformat.MultivariantFileName, playlist.Render())
@@ -44,11 +46,12 @@ func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.R
 	var initPaths, segmentPaths []string
 	for _, directory := range directories {
 		file, _ := hlsformat.ParseFile(directory, string(hlsformat.LivePlaylist))
-		text := (&hlsformat.MediaPlaylist{Entries: entries, Stream: file.Stream, Kind: file.Playlist}).Render()
-		files.addFile(directory+"/"+string(file.Playlist), slices.Insert(text, len(hlsformat.PlaylistHeader), []byte(hlsformat.BlockingReloadTag)...))
+		mediaPlaylist := hlsformat.NewLivePlaylist(playlist.Recent, file.Track, hlsformat.ProfilePlain)
+		text := mediaPlaylist.Render()
+		files.addFile(directory+"/"+string(file.Playlist), slices.Insert(text, len(hlsplaylist.Header), []byte(hlsplaylist.BlockingReloadTag)...))
 		initPaths = append(initPaths, directory+"/"+hlsformat.FormatInitName(entry.Discontinuity))
-		for _, name := range file.ListFileNames(entry) {
-			segmentPaths = append(segmentPaths, directory+"/"+name)
+		for _, segment := range file.ListStoredSegments(entry) {
+			segmentPaths = append(segmentPaths, directory+"/"+hlsformat.FormatSegmentName(&segment))
 		}
 	}
 	if s.addMedia(request.Context(), &files, entry, append(initPaths, segmentPaths...)) != nil {

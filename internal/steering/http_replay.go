@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -46,7 +47,7 @@ func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, off
 	defer cancel()
 	first, err := s.relay.FindEntryByPosition(ctx, newest.Channel, newest.GetEnd()-offset)
 	// Every stream begins with a discontinuity.
-	if err != nil || first.Discontinuity == newest.Discontinuity {
+	if err != nil || first.Discontinuity == newest.Discontinuity && presentation.HasPicture(first) {
 		return []*media.Entry{first, newest}, err
 	}
 	var entries []*media.Entry

@@ -13,8 +13,11 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -41,7 +44,9 @@ type startServer struct {
 	budget, climbBudget *rate.Limiter
 
 	playlists hlsformat.Cache[viewerhttp.Text]
-	started   recentSessions
+	started   recentSessions[struct{}]
+	// startTags holds the EXT-X-START line of each session's first playlist.
+	startTags recentSessions[string]
 }
 
 func newStartServer(s *server) *startServer {
@@ -59,7 +64,7 @@ func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multiva
 		return false
 	}
 	// Only an edge lists more entries than the origin pushes.
-	if len(hlsformat.ClipLiveWindow(playlist.Recent)) == feed.WindowLength {
+	if len(presentation.SelectLive(playlist.Recent).Entries) == feed.WindowLength {
 		return false
 	}
 	// After a change of pathway video.js forgets which variants it cannot decode, and HEVC in MPEG-TS then stops its picture.
@@ -121,12 +126,14 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	}
 	if file.Playlist == hlsformat.LivePlaylist {
 		file.ReadLanguage(request.URL.Query())
-		return s.encodePlaylist(header, request, recent, file.Stream)
+		return s.encodePlaylist(header, request, ticket.Session, recent, file.Track)
 	}
 	entry := file.FindEntry(recent)
 	if entry == nil || file.RenditionIndex >= countStartRenditions(entry.Renditions) {
 		return nil
 	}
+	file.ReadVersion(request.URL)
+	entry = file.SelectRevision(entry)
 	location, isFound := file.Locate(entry)
 	if !isFound || location.IsGap() || file.RenditionIndex > 0 && !s.climbBudget.AllowN(time.Now(), location.End-location.Start) {
 		return nil
@@ -140,18 +147,14 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 }
 
 // encodePlaylist returns nil if it needs a segment that cannot be read.
-func (s *startServer) encodePlaylist(header http.Header, request *http.Request, recent []*media.Entry, stream hlsformat.Stream) []byte {
-	defersGaps := hlsformat.ClassifyPlayer(request.Header).NeedsDeferredGaps(request.URL.Query())
-	if defersGaps {
-		recent = hlsformat.ClipTrailingGaps(recent, hlsformat.LivePlaylist)
-	}
-	newest, window := recent[len(recent)-1], hlsformat.ClipLiveWindow(recent)
-	playlist := hlsformat.MediaPlaylist{Entries: window, Stream: stream, Kind: hlsformat.LivePlaylist, DefersFirstGap: defersGaps}
-	version, query := playlist.ComputeVersion(), request.URL.Query()
+func (s *startServer) encodePlaylist(header http.Header, request *http.Request, session wire.SessionID, recent []*media.Entry, track presentation.Track) []byte {
+	player, query := hlsformat.ClassifyPlayer(request.Header), request.URL.Query()
+	playlist := hlsformat.NewLivePlaylist(recent, track, player.GetProfile(query.Get("reload") == "blocking" || query.Has("_HLS_msn")))
+	newest, version := playlist.GetLastEntry(), playlist.ComputeVersion()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
-	if entry := findEntryAt(window, position); err != nil || entry == nil {
+	if entry := findEntryAt(playlist.Entries, position); err != nil || entry == nil {
 		position = s.chooseLivePosition(newest)
-	} else if stream.IsAudio() && viewerhttp.IsFromScript(request) {
+	} else if track.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}
 	// The timeout includes the wait for a concurrent request.
@@ -162,17 +165,18 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 		if err := s.setInlineSegment(ctx, &playlist, version.FirstEntry); err != nil {
 			return viewerhttp.Text{}, err
 		}
-		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
+		return viewerhttp.NewText(playlist.Render()[len(hlsplaylist.Header):]), nil
 	})
 	if err != nil {
 		return nil
 	}
-	startTag := hlsformat.FormatPositionTag(newest, position)
-	if hlsformat.ClassifyPlayer(request.Header).IsApple {
-		startTag = ""
+	startTag := ""
+	if !player.IsApple {
+		// Section 6.2.1 of RFC 8216 does not let a reload change the tag.
+		startTag, _ = s.startTags.addSession(time.Now(), session, hlsformat.FormatPositionTag(newest, position))
 	}
 	hlsformat.SetPlaylistHeaders(header)
-	return text.Encode(header, request, hlsformat.PlaylistHeader+startTag)
+	return text.Encode(header, request, hlsplaylist.Header+startTag)
 }
 
 func (s *startServer) getSegment(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {

@@ -11,6 +11,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -27,11 +29,26 @@ func TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge(t *testing.T) {
 		start := newStartServer(&server{relay: relaytest.Start(t, source)})
 		for index, origin := range []string{"", "", "https://page.test", "https://page.test"} {
 			// The previous release issued the parameter head.
-			request, stream := httptest.NewRequest(http.MethodGet, "/?position=1001ms&head=1", nil), hlsformat.Stream{RenditionIndex: index % 2}
+			request, stream := httptest.NewRequest(http.MethodGet, "/?position=1001ms&head=1", nil), presentation.Track{RenditionIndex: index % 2}
 			request.Header.Set("Origin", origin)
-			expected := (&hlsformat.MediaPlaylist{Entries: entries, Stream: stream}).Render()[len(hlsformat.PlaylistHeader):]
-			if text := start.encodePlaylist(http.Header{}, request, entries, stream); !strings.HasSuffix(string(text), string(expected)) {
+			expected := (&hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Track: stream}).Render()[len(hlsplaylist.Header):]
+			if text := start.encodePlaylist(http.Header{}, request, 1, entries, stream); !strings.HasSuffix(string(text), string(expected)) {
 				t.Errorf("origin %q: got\n%s\nexpected\n%s", origin, text, expected)
+			}
+		}
+	})
+}
+
+func TestStartPathwayKeepsItsStartTag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		start := newStartServer(&server{relay: relaytest.Start(t, source)})
+		var entries []*media.Entry
+		for range 3 {
+			entries = append(entries, source.Append(media.Entry{Channel: "final", Duration: time.Second, TargetDuration: time.Second, Renditions: make([]media.Rendition, 1)}, []byte("video")))
+			text := start.encodePlaylist(http.Header{}, httptest.NewRequest(http.MethodGet, "/?position=100ms", nil), 1, entries, presentation.Track{})
+			if !strings.Contains(string(text), "TIME-OFFSET=-0.900,") {
+				t.Errorf("expected the first playlist's start of -0.9 s in\n%s", text)
 			}
 		}
 	})

@@ -15,25 +15,30 @@ import (
 // maxRecentSessionCount is above the joins that startByteRate allows in startLifetime with segments of 25 kB.
 const maxRecentSessionCount = 1 << 17
 
-// recentSessions remembers sessions for at least startLifetime, in two generations.
-type recentSessions struct {
+// recentSessions remembers a value for each session for at least startLifetime, in two generations.
+type recentSessions[Value any] struct {
 	mutex             sync.Mutex
-	current, previous map[wire.SessionID]bool
+	current, previous map[wire.SessionID]Value
 	rotationTime      time.Time
 }
 
-// addSession reports whether id is new and has been added.
-func (r *recentSessions) addSession(now time.Time, id wire.SessionID) bool {
+// addSession returns the value that id has, or else value. It reports whether id is new and has been added.
+func (r *recentSessions[Value]) addSession(now time.Time, id wire.SessionID, value Value) (Value, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if now.After(r.rotationTime) {
-		r.current, r.previous, r.rotationTime = map[wire.SessionID]bool{}, r.current, now.Add(startLifetime)
+		r.current, r.previous, r.rotationTime = map[wire.SessionID]Value{}, r.current, now.Add(startLifetime)
 	}
-	if r.current[id] || r.previous[id] || len(r.current) >= maxRecentSessionCount {
-		return false
+	for _, generation := range [...]map[wire.SessionID]Value{r.current, r.previous} {
+		if stored, isKnown := generation[id]; isKnown {
+			return stored, false
+		}
 	}
-	r.current[id] = true
-	return true
+	if len(r.current) >= maxRecentSessionCount {
+		return value, false
+	}
+	r.current[id] = value
+	return value, true
 }
 
 // recordStart counts the start of playback if the response to request was the viewer's first segment.
@@ -45,7 +50,10 @@ func (s *startServer) recordStart(now time.Time, request *http.Request, ticket *
 
 // measureStart counts a session's first start of playback, once the response to request has arrived.
 func (s *startServer) measureStart(now time.Time, request *http.Request, ticket *auth.Ticket) {
-	if request.Method == http.MethodHead || !s.started.addSession(now, ticket.Session) {
+	if request.Method == http.MethodHead {
+		return
+	}
+	if _, isNew := s.started.addSession(now, ticket.Session, struct{}{}); !isNew {
 		return
 	}
 	viewerhttp.MeasureStart(request, ticket.GetJoinTime(), func(startTime time.Duration) {

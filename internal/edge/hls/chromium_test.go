@@ -9,7 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -51,7 +51,7 @@ func TestReloadOfChromiumWaitsOnceItHasRequestedAllShortAudioFiles(t *testing.T)
 		edge.getText(ticket, "0/live.m3u8", chromiumFields...)
 		time.AfterFunc(time.Minute, appendWithAudio)
 		for _, step := range []struct{ audioName, expectedName string }{{"1.ts", "1.ts"}, {"1-1.ts", "2.ts"}} {
-			edge.expectStatus(ticket, hlsformat.FormatTrackID(&track)+"/"+step.audioName, http.StatusOK, chromiumFields...)
+			edge.expectStatus(ticket, presentation.FormatTrackID(&track)+"/"+step.audioName, http.StatusOK, chromiumFields...)
 			if text := edge.getText(ticket, "0/live.m3u8", chromiumFields...); !strings.HasSuffix(text, "\n"+step.expectedName+"\n") {
 				t.Errorf("after the audio file %s, expected the playlist to end with %s, got\n%s", step.audioName, step.expectedName, text)
 			}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -49,25 +48,5 @@ func checkBufferedReplay(t *testing.T, hasEnded bool) (err error) {
 
 func TestViewerOfAnEndedReplayIsNotMovedWhileItsBufferIsFull(t *testing.T) {
 	testutil.RequireSuccess(t, checkBufferedReplay(t, false))
-	testutil.ExpectFailure(t, "ended-replay-leaves-healthy-edge", `expected the healthy pathway`, func() error { return checkBufferedReplay(t, true) })
-}
-
-func TestReplayKeepsTheNextStreamWhenItReturnsToItsFirstEdge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := feedtest.NewSource()
-		appendStream(source, media.ContainerMPEGTS, 2, "en")
-		primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
-		const playlistName = "/replay.m3u8?replay=5s&live_end=6.001s"
-		ticket, trackID := primary.issueTicket(), hlsformat.FormatTrackID(&media.Track{Name: "en"})
-		primary.getText(ticket, "0"+playlistName)
-		appendStream(source, media.ContainerMPEGTS, 2, "en")
-		checkPlaylist := func(playlist string) error {
-			if count := strings.Count(playlist, "#EXTINF"); count != 6 {
-				return fmt.Errorf("the audio playlist has %d segments, expected the 6 of both streams", count)
-			}
-			return nil
-		}
-		testutil.RequireSuccess(t, checkPlaylist(backup.getText(ticket, trackID+playlistName)))
-		testutil.ExpectFailure(t, "returning-replay-gets-old-end", `has 3 segments`, func() error { return checkPlaylist(primary.getText(ticket, trackID+playlistName)) })
-	})
+	testutil.RequireSuccess(t, checkBufferedReplay(t, true))
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
@@ -32,7 +33,7 @@ func TestGapPaddingIsListedWithoutAKey(t *testing.T) {
 	const key = "#EXT-X-KEY:METHOD=AES-128,URI=\"key\",IV=0x00000000000000000000000000000001\n"
 	encrypted := []media.Rendition{{Length: 192, Keys: key}}
 	entries := []*media.Entry{{Sequence: 1, Renditions: encrypted}, {Sequence: 2, Renditions: []media.Rendition{{}}}, {Sequence: 3, Renditions: encrypted}}
-	playlist := hlsformat.MediaPlaylist{Entries: entries, Kind: hlsformat.ReplayPlaylist, DefersFirstGap: true}
+	playlist := hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Kind: hlsformat.ReplayPlaylist, Options: hlsformat.Options{Profile: hlsformat.ProfileScript}}
 	beforeGap, afterGap, _ := strings.Cut(string(playlist.Render()), "\n2.")
 	if strings.LastIndex(beforeGap, "METHOD=AES-128") > strings.LastIndex(beforeGap, "METHOD=NONE") {
 		t.Errorf("the AES-128 key applies to the unencrypted padding of the gap:\n%s", beforeGap)
@@ -49,8 +50,8 @@ func TestChromiumGetsNullPacketsForEveryGapInMPEGTS(t *testing.T) {
 			gaps := []*media.Entry{appendEntry(source, container, 0, 1), appendEntry(source, container, 0, 0, 1, 2)}
 			edge := startTestEdge(t, source, ampleCapacity)
 			for _, entry := range gaps {
-				if body := edge.getText(edge.issueTicket(), "1/"+hlsformat.FormatSegmentName(entry), chromiumFields...); len(body) != expectedLength {
-					t.Errorf("%s: the body has %d bytes, expected %d", hlsformat.FormatSegmentName(entry), len(body), expectedLength)
+				if body := edge.getText(edge.issueTicket(), "1/"+formatRenditionName(entry), chromiumFields...); len(body) != expectedLength {
+					t.Errorf("%s: the body has %d bytes, expected %d", formatRenditionName(entry), len(body), expectedLength)
 				}
 			}
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
@@ -26,12 +27,12 @@ type listing struct {
 // returns the rendition of the viewer's fair share, and whether that is below its demand.
 func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex int, isLimited bool) {
 	ledger, wireRates := s.options.Ledger, make([]float64, 0, media.MaxRenditionCount)
-	for index := range hlsformat.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
+	for index := range presentation.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
 		wireRates = append(wireRates, getWireRate(entry, index))
 	}
 	shareIndex = ledger.Grant(s.admission, wireRates)
 	s.grantedIndex = shareIndex
-	neededIndex := hlsformat.ClampRenditionIndex(entry, variantIndex)
+	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
 	}
@@ -55,12 +56,12 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int, player hlsformat.Player) (shareIndex int, isLimited bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	window, variantIndex := playlist.Entries, playlist.Stream.RenditionIndex
+	window, variantIndex := playlist.Entries, playlist.Track.RenditionIndex
 	s.playlistIndex, s.isPinned = variantIndex, !player.CanFailOver
 	// A replay playlist lists everything at once, and could never change a substitute.
 	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && player.CanSubstitute(window[len(window)-1].Container)
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
-		return entry.Sequence > s.requestedSequence && !entry.Renditions[hlsformat.ClampRenditionIndex(entry, variantIndex)].IsGap()
+		return entry.Sequence > s.requestedSequence && !entry.Renditions[presentation.ClampRenditionIndex(entry, variantIndex)].IsGap()
 	}) {
 		s.recordPlay()
 	}

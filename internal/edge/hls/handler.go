@@ -210,8 +210,6 @@ type mediaRequest struct {
 	file    hlsformat.File
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
-	// defersGaps is set for a playlist that should not end with a gap.
-	defersGaps bool
 	// delivery is set once a segment has been sent, and isAborted by a failed write.
 	delivery  *audience.Delivery
 	isAborted bool

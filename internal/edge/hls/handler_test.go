@@ -125,7 +125,7 @@ func TestInitSectionAndSegmentFormTheSavedBytes(t *testing.T) {
 		edge := startTestEdge(t, source, ampleCapacity)
 		ticket := edge.issueTicket()
 		for _, entry := range []*media.Entry{entries[0], entries[39]} {
-			actual := edge.getText(ticket, "1/"+hlsformat.FormatInitName(entry.Discontinuity)) + edge.getText(ticket, "1/"+hlsformat.FormatSegmentName(entry))
+			actual := edge.getText(ticket, "1/"+hlsformat.FormatInitName(entry.Discontinuity)) + edge.getText(ticket, "1/"+formatRenditionName(entry))
 			if media.ComputeDigest([]byte(actual)) != entry.Renditions[1].Digest {
 				t.Errorf("segment %d differs from the saved one", entry.Sequence)
 			}
@@ -150,7 +150,7 @@ func TestFullEdgeListsLowerRenditionAndRaisesItAgain(t *testing.T) {
 
 			edge.options.Ledger.AdvanceTime(time.Minute)
 			edge.options.Ledger.SetLimits(250_000, testMaxViewers)
-			name := hlsformat.FormatSegmentName(appendEntry(source, container, 0))
+			name := formatRenditionName(appendEntry(source, container, 0))
 			synctest.Wait()
 			if limit := edge.sendRequest(ticket, "2/live.m3u8").Header().Get(HeaderMaxRendition); limit != "1" {
 				t.Errorf("%s = %q, expected 1", HeaderMaxRendition, limit)

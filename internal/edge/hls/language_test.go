@@ -11,7 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 func appendLanguages(source *feedtest.Source, englishName, spanishName string) {
@@ -69,7 +69,7 @@ func TestCloneKeepsTheLanguageOfARenamedTrack(t *testing.T) {
 			query = getReloadQuery(edge.getManifest(ticket, query))
 			synctest.Wait()
 			clone := edge.getManifest(ticket, query).Clones[0]
-			_, target, _ := strings.Cut(clone.Replacement.TrackURIs[hlsformat.FormatTrackID(&media.Track{Name: "audio_2"})], ticket+"/")
+			_, target, _ := strings.Cut(clone.Replacement.TrackURIs[presentation.FormatTrackID(&media.Track{Name: "audio_2"})], ticket+"/")
 			if target == "" {
 				t.Fatalf("the clone %+v lacks the track of the join", clone)
 			}
@@ -82,7 +82,7 @@ func TestNewEdgeServesTheCDNATrackWhoseNameHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
 		appendLanguages(source, "audio_8", "audio_9")
-		edge, directory := startEdgeWithCDN(t, source), hlsformat.FormatTrackID(&media.Track{Name: "audio_2"})+".es/"
+		edge, directory := startEdgeWithCDN(t, source), presentation.FormatTrackID(&media.Track{Name: "audio_2"})+".es/"
 		expectSpanishSegments(t, edge.getPulledText, directory+"live.m3u8", 1)
 		for range expiredTrackPullRate - 1 {
 			expectSpanishSegments(t, edge.getPulledText, directory+"replay.m3u8", 1)

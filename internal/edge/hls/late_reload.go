@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -21,7 +22,7 @@ const (
 )
 
 var (
-	playlistHeaderPart = viewerhttp.NewTextPart([]byte(hlsformat.PlaylistHeader))
+	playlistHeaderPart = viewerhttp.NewTextPart([]byte(hlsplaylist.Header))
 	// keepAlivePart is a comment. Shaka Player counts fewer than 16,000 bytes, after decompression, as silence.
 	keepAlivePart = viewerhttp.NewTextPart([]byte(strings.Repeat("#", 16_000) + "\n"))
 )
@@ -32,11 +33,11 @@ func (h *Handler) isLateReload(r *mediaRequest) bool {
 	newest := r.findLastListedEntry(r.recent)
 	isLate := time.Since(h.options.Timeline.GetSavedTime(newest)).Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
 	return isLate && !newest.IsEnd && r.file.TrackID == "" && r.Method == http.MethodGet && !viewerhttp.HasRange(r.Request) &&
-		r.session.hasListed(r.file.Stream, newest.Sequence) && r.session.isPollingAfter(newest)
+		r.session.hasListed(r.file.Track, newest.Sequence) && r.session.isPollingAfter(newest)
 }
 
 func (r *mediaRequest) findLastListedEntry(recent []*media.Entry) *media.Entry {
-	recent = r.clipDeferredGaps(recent)
+	recent = r.file.Profile.ClipTimeline(recent, r.file.Playlist)
 	return recent[len(recent)-1]
 }
 

@@ -17,28 +17,22 @@ const (
 	liveLookupTimeout = 250 * time.Millisecond
 )
 
-// clipDeferredGaps returns the part of entries that the playlist of r may list.
-func (r *mediaRequest) clipDeferredGaps(entries []*media.Entry) []*media.Entry {
-	if !r.defersGaps {
-		return entries
-	}
-	return hlsformat.ClipTrailingGaps(entries, r.file.Playlist)
-}
-
-// listLiveEntries returns the entries of a live playlist. If a lookup fails, it returns those that it has.
-func (h *Handler) listLiveEntries(ctx context.Context, r *mediaRequest) []*media.Entry {
-	window := hlsformat.ClipLiveWindow(r.clipDeferredGaps(h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow)))
-	if len(r.recent) < feed.WindowLength || window[0] != r.recent[0] {
-		return window
+// buildLivePlaylist returns the live playlist of the track of r. If a lookup fails, it has fewer entries.
+func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) hlsformat.MediaPlaylist {
+	entries := h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow)
+	playlist := hlsformat.NewLivePlaylist(entries, r.file.Track, r.file.Profile)
+	if len(entries) < feed.WindowLength || playlist.GetEntry(-1) != nil {
+		return playlist
 	}
 	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)
 	defer cancel()
-	for length := len(window); len(window) == length && length < maxLiveWindowLength; length++ {
-		earlier, err := h.options.Timeline.GetEntry(ctx, window[0].Channel, window[0].Sequence-1)
-		if err != nil {
+	for playlist.GetEntry(-1) == nil && len(playlist.Entries) < maxLiveWindowLength {
+		earlier := h.store.findPreviousEntry(ctx, entries[0])
+		if earlier == nil {
 			break
 		}
-		window = hlsformat.ClipLiveWindow(slices.Concat([]*media.Entry{earlier}, window))
+		entries = slices.Concat([]*media.Entry{earlier}, entries)
+		playlist = hlsformat.NewLivePlaylist(entries, r.file.Track, r.file.Profile)
 	}
-	return window
+	return playlist
 }

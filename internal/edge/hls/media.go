@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -44,7 +44,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		}
 	}
 	player := hlsformat.ClassifyPlayer(r.Header)
-	r.defersGaps = player.NeedsDeferredGaps(query)
+	r.file.Profile = player.GetProfile(route.IsBlocking || query.Has("_HLS_msn"))
 	if player.NeedsNewEntry {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
@@ -61,7 +61,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
-	h.sendBody(writer, text.Encode(writer.Header(), r.Request, hlsformat.PlaylistHeader+prefix))
+	h.sendBody(writer, text.Encode(writer.Header(), r.Request, hlsplaylist.Header+prefix))
 	return nil
 }
 
@@ -71,10 +71,9 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		return "", text, err
 	}
 	header, newest := r.writer.Header(), r.getNewestEntry()
-	playlist := hlsformat.MediaPlaylist{
-		Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist,
-		DefersGaps: player.EndsAtLastGap, DefersFirstGap: r.defersGaps, RepeatsInit: player.LosesInit, OmitsDates: player.RepeatsDatedSegment,
-	}
+	// The grant of a replay also follows the live window.
+	playlist := h.buildLivePlaylist(ctx, r)
+	playlist.Kind = r.file.Playlist
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
 		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
@@ -83,26 +82,22 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		}
 	}
 	r.session.isReplay.Store(playlist.Kind == hlsformat.ReplayPlaylist)
-	liveEnd := cmp.Or(route.LiveEnd, newest.GetEnd())
-	position := liveEnd - route.ReplayOffset
 	if playlist.Kind == hlsformat.ReplayPlaylist {
-		// A URL of version 0.5.0 has no LiveEnd, and its player knows the numbers of the origin.
-		playlist.OmitsEnds = route.LiveEnd > 0
-		if err := h.setReplayEntries(ctx, r, &playlist, position, liveEnd); err != nil {
+		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
 			return "", text, err
 		}
+		if player.IgnoresStart && route.LiveEnd > 0 {
+			r.clipToPlayhead(&playlist, route, player)
+		}
 	}
-	r.session.recordListing(r.file.Stream, playlist.Entries[len(playlist.Entries)-1].Sequence)
-	if text, err = h.store.getPlaylist(ctx, newest, &playlist); err != nil {
+	r.session.recordListing(&playlist)
+	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
 		return "", text, err
 	}
-	if route.ReplayOffset > 0 {
-		prefix += hlsformat.FormatStartTag(max(playlist.Entries[len(playlist.Entries)-1].GetEnd()-position, time.Millisecond))
-	} else if !player.IsApple {
-		prefix += hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
-	}
+	prefix = h.getStartTag(r, &playlist, route, player)
 	if route.IsBlocking && route.ReplayOffset == 0 {
-		prefix += hlsformat.BlockingReloadTag
+		// A blocked reload occupies a connection, so only a player that asks for it gets it (journal/hls-join.md).
+		prefix += hlsplaylist.BlockingReloadTag
 	}
 	return prefix, text, nil
 }
@@ -117,86 +112,13 @@ func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist,
 	}
 }
 
-// setReplayEntries gives playlist the entries of a replay that starts at position. liveEnd was the live point at its join.
-func (h *Handler) setReplayEntries(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist, position, liveEnd time.Duration) error {
-	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
-	if err != nil {
-		return err
-	}
-	history = r.clipDeferredGaps(history)
-	involvesTrack := r.file.TrackID != "" || r.session.requestedAudio.Load() != nil
-	if end := r.session.replayEnd.Load(); end != nil && involvesTrack && r.file.Stream != end.stream && playlist.OmitsEnds && end.position == position && end.liveEnd == liveEnd {
-		if index := slices.IndexFunc(history, func(entry *media.Entry) bool { return entry.IsEnd && entry.Sequence == end.sequence }); index > 0 {
-			history = history[:index+1]
-		}
-	}
-	playlist.SetReplayEntries(history, hlsformat.FindPosition(history, position))
-	player := hlsformat.ClassifyPlayer(r.Header)
-	followsPlayhead := playlist.OmitsEnds && player.IgnoresStart && playlist.ClipToStart(position, liveEnd)
-	playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.GetEnd() < liveEnd })
-	if followsPlayhead && !r.session.hasStarted(r.file.Stream) && !r.URL.Query().Has(startedParameter) {
-		playlist.ClipToPlayhead(position, media.MaxLiveLagSegments)
-	} else if followsPlayhead && player.NeedsNewEntry {
-		// The first reload must have a new entry too.
-		playlist.ClipToPlayhead(r.getReplayPlayhead(position), media.MaxLiveLagSegments+1)
-	}
-	if followsPlayhead && player.NeedsNewEntry {
-		r.session.replayClock.recordListing(playlist.Entries[len(playlist.Entries)-1])
-	}
-	if r.file.TrackID == "" {
-		var end *replayEnd
-		if last := playlist.Entries[len(playlist.Entries)-1]; last.IsEnd {
-			end = &replayEnd{position, liveEnd, last.Sequence, r.file.Stream}
-		}
-		r.session.replayEnd.Store(end)
-	}
-	return nil
-}
-
-// replayEnd is the entry at which the other playlists of the replay with position and liveEnd must end, also after the channel has started again.
-// hls.js never reloads a rendition's ended playlist, and does not play an audio track whose playlist has a later discontinuity.
-type replayEnd struct {
-	position, liveEnd time.Duration
-	sequence          uint64
-	// stream is the rendition whose playlist has ended. A player that reloads it continues into the next stream.
-	stream hlsformat.Stream
-}
-
-// hasStarted reports whether the player has chosen its first segment of a track, if stream is one, or else of a rendition.
-func (s *session) hasStarted(stream hlsformat.Stream) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	hasRequested := s.requestedSequence != 0
-	if stream.TrackID != "" {
-		hasRequested = s.hasRequestedTrack.Load()
-	}
-	return hasRequested || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
-}
-
-// waitForPlayhead blocks a reload that would repeat a replay playlist which setReplayEntries has clipped to the playhead.
-// The next entry of that is due by the clock, also while the live stream is late or has ended.
-func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hlsformat.Route) {
-	if r.file.Playlist != hlsformat.ReplayPlaylist || route.LiveEnd == 0 {
-		return
-	}
-	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
-	if err != nil {
-		return
-	}
-	playhead := r.getReplayPlayhead(route.LiveEnd - route.ReplayOffset)
-	entries := history[hlsformat.FindPosition(history, playhead):]
-	if len(entries) > media.MaxLiveLagSegments+1 && r.session.hasListed(r.file.Stream, entries[media.MaxLiveLagSegments].Sequence) {
-		time.Sleep(min(entries[1].Start-playhead, r.getNewestEntry().TargetDuration))
-	}
-}
-
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.
 // After an outage it waits briefly for a second entry.
 // After maxReloadHold, or if the edge is leaving, it is sent unchanged, because an error status ends playback.
 func (h *Handler) waitForNewEntry(r *mediaRequest) {
 	newest := r.getNewestEntry()
 	hasShorterAudio := slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && track.CountFiles() > 1 })
-	if newest.IsEnd || hasShorterAudio && r.delaysAudio(newest) || !r.session.hasListed(r.file.Stream, newest.Sequence) {
+	if newest.IsEnd || hasShorterAudio && r.delaysAudio(newest) || !r.session.hasListed(r.file.Track, newest.Sequence) {
 		return
 	}
 	lastSequence := newest.Sequence + 1
@@ -232,14 +154,14 @@ func (r *mediaRequest) delaysAudio(listed *media.Entry) bool {
 func (h *Handler) blockReload(ctx context.Context, r *mediaRequest, sequenceText string) error {
 	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
 	entry := r.getNewestEntry()
-	first, next := r.file.GetMediaSequences(entry)
+	first, next := r.file.GetNumbers(entry)
 	if err != nil || sequence >= next+maxSequenceLead {
 		return errBadSequence
 	}
 	if sequence < first {
 		return nil
 	}
-	for ; sequence >= next; _, next = r.file.GetMediaSequences(entry) {
+	for ; sequence >= next; _, next = r.file.GetNumbers(entry) {
 		if entry, err = h.getEntry(ctx, r, entry.Sequence+1); err != nil {
 			return err
 		}
@@ -261,6 +183,8 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	if err != nil {
 		return err
 	}
+	r.file.ReadVersion(r.URL)
+	entry = r.file.SelectRevision(entry)
 	location, isFound := r.file.Locate(entry)
 	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
@@ -317,7 +241,8 @@ func (r *mediaRequest) needsGapPadding(entry *media.Entry, location hlsformat.Lo
 func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, renditionIndex int) error {
 	r := w.request
 	grantedIndex, isFirst := r.session.grantSegment(entry, renditionIndex, r.getNewestEntry().Sequence)
-	if grantedIndex < renditionIndex {
+	// Filler is smaller than the lowest rendition's media.
+	if grantedIndex < renditionIndex && !entry.Renditions[renditionIndex].IsFiller {
 		w.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
 		return errRendition
 	}

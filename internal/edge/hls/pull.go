@@ -9,6 +9,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -48,7 +50,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if (file.Playlist != "" || file.IsInit) && request.URL.Query().Get(hlsformat.SegmentVersionParameter) != "" {
 		return errNotFound
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file, defersGaps: file.IsForScript}
+	r := &mediaRequest{Request: request, writer: writer, file: file}
 	if r.recent, err = h.store.listRecent(channel); err != nil {
 		return err
 	}
@@ -57,7 +59,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if file.Playlist == "" {
 		return h.serveFile(ctx, r)
 	}
-	if err := h.store.checkTrack(ctx, r.recent, file.Stream); err != nil && !h.expiredTrackLimiter.Allow() {
+	if err := h.store.checkTrack(ctx, r.recent, file.Track); err != nil && !h.expiredTrackLimiter.Allow() {
 		return err
 	}
 	if file.JoinTime != 0 && time.Since(time.Unix(file.JoinTime, 0)) > maxFirstCandidateTicketAge {
@@ -73,21 +75,21 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	hlsformat.SetEndHeader(writer.Header(), r.getNewestEntry())
-	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsformat.PlaylistHeader))
+	h.sendBody(&responseWriter{ResponseWriter: writer, handler: h, request: r}, text.Encode(writer.Header(), request, hlsplaylist.Header))
 	return nil
 }
 
 // checkPulledFile returns errNotFound unless a playlist lists r's file of entry, which is no gap, as r names it.
 // A URL of 0.5.0, or from a CDN that removes the query, has no version.
 func (h *Handler) checkPulledFile(ctx context.Context, r *mediaRequest, entry *media.Entry) error {
-	if version := r.URL.Query().Get(hlsformat.SegmentVersionParameter); version != "" && version != hlsformat.FormatSegmentVersion(entry) {
+	if r.file.Version != "" && r.file.Version != hlsformat.FormatSegmentVersion(entry) {
 		return errNotFound
 	}
-	if r.file.RepeatsInit && !r.file.MayFollowDiscontinuity(h.store.findPreviousEntry(ctx, entry), entry) {
+	if r.file.RepeatsInit && !hlsformat.MayFollowDiscontinuity(r.file.Track, h.store.findPreviousEntry(ctx, entry), entry) {
 		return errNotFound
 	}
 	// A playlist lists a stand-in under the stand-in's own name.
-	return h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Stream)
+	return h.store.checkTrack(ctx, []*media.Entry{entry}, r.file.Track)
 }
 
 // listGapSubstitutes returns the Substitutes of a shared live playlist. Each depends only on the entries before
@@ -96,8 +98,8 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)
 	defer cancel()
 	for _, entry := range window {
-		entries, own := []*media.Entry{entry}, &entry.Renditions[hlsformat.ClampRenditionIndex(entry, renditionIndex)]
-		for (own.IsGap() || own.Late) && len(entries) <= substituteLookbackCount {
+		entries, own := []*media.Entry{entry}, &entry.Renditions[presentation.ClampRenditionIndex(entry, renditionIndex)]
+		for (!own.HasMedia() || own.Late) && len(entries) <= substituteLookbackCount {
 			earlier := h.store.findPreviousEntry(ctx, entries[0])
 			if earlier == nil {
 				break
@@ -109,38 +111,15 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 	return substitutes
 }
 
-func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (viewerhttp.Text, error) {
-	playlist := hlsformat.MediaPlaylist{Entries: h.listLiveEntries(ctx, r), Stream: r.file.Stream, Kind: r.file.Playlist, DefersFirstGap: r.defersGaps, RepeatsInit: r.file.RepeatsInit}
-	playlist.OmitsDates, playlist.HasSegmentVersions = r.file.OmitsDates, true
-	if r.file.IsForScript && r.file.TrackID == "" {
+func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text viewerhttp.Text, err error) {
+	var playlist hlsformat.MediaPlaylist
+	if r.file.Playlist == hlsformat.ReplayPlaylist {
+		if playlist, err = h.buildPulledReplayPlaylist(ctx, r); err != nil {
+			return text, err
+		}
+	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Profile == hlsformat.ProfileScript && r.file.TrackID == "" {
 		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
 	}
-	if playlist.Kind == hlsformat.ReplayPlaylist {
-		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
-		if err != nil {
-			return viewerhttp.Text{}, err
-		}
-		startIndex := len(history) - 1
-		if playlist.OmitsEnds = r.file.HasStart; r.file.HasStart {
-			startIndex = slices.IndexFunc(history, func(entry *media.Entry) bool { return uint64(entry.Discontinuity) >= r.file.Number })
-		}
-		// Steering can be one discontinuity ahead of this edge.
-		if startIndex < 0 || r.file.LiveDiscontinuity > r.getNewestEntry().Discontinuity+1 {
-			return viewerhttp.Text{}, errNotFound
-		}
-		playlist.SetReplayEntries(history, startIndex)
-		playhead := time.Since(time.Unix(r.file.Epoch, 0))
-		if r.file.Epoch != 0 {
-			position := playhead
-			if r.file.JoinTime != 0 {
-				position = time.Unix(r.file.JoinTime, 0).Sub(time.Unix(r.file.Epoch, 0))
-			}
-			playlist.Entries = playlist.Entries[max(0, hlsformat.FindPosition(playlist.Entries, position)-media.MaxLiveLagSegments):]
-		}
-		playlist.SetReplayNumbers(h.options.Timeline.GetWindow().ListStreamEnds(history[0].Channel), func(end *media.Entry) bool { return end.Discontinuity < r.file.LiveDiscontinuity })
-		if r.file.Epoch != 0 {
-			playlist.ClipToPlayhead(playhead, media.MaxLiveLagSegments)
-		}
-	}
-	return h.store.getPlaylist(ctx, r.getNewestEntry(), &playlist)
+	playlist.HasSegmentVersions = true
+	return h.store.getPlaylist(r.getNewestEntry(), &playlist)
 }

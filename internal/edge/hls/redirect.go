@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -102,7 +103,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 		return false
 	}
 	if s != nil && r.newest != nil && !isFound {
-		target.wireRate = getWireRate(r.newest, hlsformat.ClampRenditionIndex(r.newest, s.getSegmentIndex()))
+		target.wireRate = getWireRate(r.newest, presentation.ClampRenditionIndex(r.newest, s.getSegmentIndex()))
 	}
 	target.expiryTime = time.Now().Add(idleSegmentCount * r.getTargetDuration())
 	if !isFound || h.peers.waitForStatus(ctx, target.edge.ID, time.Time{}).Reason != wire.ReasonJoin {
@@ -118,7 +119,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	query := request.URL.Query()
 	moveCount, _ := strconv.Atoi(query.Get(moveCountParameter)) // 0 if it is absent
 	query.Set(moveCountParameter, strconv.Itoa(moveCount+1))
-	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Stream) || target.moveTime.After(target.firstMoveTime)) {
+	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Track) || target.moveTime.After(target.firstMoveTime)) {
 		query.Set(startedParameter, "1")
 	}
 	if position := h.sessions.getMaxPlayhead(newSessionKey(&r.ticket)); position != 0 {

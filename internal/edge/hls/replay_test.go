@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -90,17 +91,21 @@ func (e *testEdge) sendVersionedPull(path string) *httptest.ResponseRecorder {
 	return recorder
 }
 
-func TestReplayPlaylistOmitsTheEndOfAnEarlierStream(t *testing.T) {
+// Version 0.5.1 counted a replay's position from the end of the newest stream.
+func TestReplayURLOfThePreviousReleaseContinuesUpToTheStreamOfItsJoin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
-		appendStream(source, media.ContainerMPEGTS, 1)
-		appendStream(source, media.ContainerMPEGTS, 1)
-		edge := startTestEdge(t, source, ampleCapacity)
+		for range 3 {
+			appendStream(source, media.ContainerMPEGTS, 1)
+		}
+		edge := startEdgeWithCDN(t, source)
 		// A segment keeps its number while the end expires.
 		for index, expected := range []string{"2 1.ts 2.ts 3.ts", "3 2.ts 3.ts", "4 3.ts", "5", "5"} {
 			source.ExpireBefore(testChannel, uint64(index+1))
 			time.Sleep(5 * time.Second)
-			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=1s&live_end=12.002s"), "OFFSET=-1.000 MEDIA-SEQUENCE:"+expected+" 5.ts 6.ts 7.ts ENDLIST")
+			expected = "MEDIA-SEQUENCE:" + expected + " 5.ts 6.ts 7.ts ENDLIST"
+			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=11s&live_end=12.002s"), "OFFSET=-11.000 "+expected)
+			expectListing(t, edge.sendPull(testChannel+"/0/replay-0-1.m3u8").Body.String(), expected)
 		}
 	})
 }
@@ -169,7 +174,7 @@ func TestPullNeedsATrackOfTheReplayWindow(t *testing.T) {
 		}
 		edge := startEdgeWithCDN(t, source)
 		for name, expected := range map[string]int{"en": http.StatusOK, "renamed": http.StatusOK, "invented": http.StatusNotFound} {
-			if status := edge.sendPull(testChannel + "/" + hlsformat.FormatTrackID(&media.Track{Name: name}) + "/21.ts").Code; status != expected {
+			if status := edge.sendPull(testChannel + "/" + presentation.FormatTrackID(&media.Track{Name: name}) + "/21.ts").Code; status != expected {
 				t.Errorf("the track %s has status %d, expected %d", name, status, expected)
 			}
 		}
@@ -236,7 +241,7 @@ func TestReplayOfAPinnedPlayerBeginsAtOnePositionInAllStreams(t *testing.T) {
 			}
 			edge := startTestEdge(t, source, ampleCapacity)
 			ticket := edge.issueTicket()
-			for _, directory := range []string{"0", hlsformat.FormatTrackID(&media.Track{Name: "en"})} {
+			for _, directory := range []string{"0", presentation.FormatTrackID(&media.Track{Name: "en"})} {
 				for _, expected := range []string{"", " 8.bin"} {
 					text := edge.getText(ticket, directory+"/replay.m3u8?replay=4s&live_end=8s", "Sec-Fetch-Dest", "video", "User-Agent", agent)
 					expectListing(t, startTagPattern.ReplaceAllString(text, ""), "MEDIA-SEQUENCE:5 5.bin 6.bin 7.bin"+expected)
@@ -251,15 +256,13 @@ var startTagPattern = regexp.MustCompile("#EXT-X-START.*\n")
 
 func TestReplayOfChromiumOnTheCDNIsALiveWindowAtItsPlayhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source := feedtest.NewSource()
-		for range 3 {
-			appendStream(source, media.ContainerMPEGTS, 1)
-		}
+		source := newTestSource(6, media.ContainerMPEGTS)
+		appendStream(source, media.ContainerMPEGTS, 1)
 		edge := startEdgeWithCDN(t, source)
 		edge.isDraining.Store(true)
 		path := findPullPath(edge.getPlacedPlaylist("replay=15s", 0, chromiumFields...))
 		edge.isDraining.Store(false)
-		for _, expected := range []string{"3 1.ts 2.ts 3.ts 5.ts", "5 3.ts 5.ts 6.ts 7.ts 9.ts", "8 7.ts 9.ts 10.ts 11.ts ENDLIST"} {
+		for _, expected := range []string{"1 1.ts 2.ts 3.ts 4.ts", "2 2.ts 3.ts 4.ts 5.ts 6.ts 7.ts", "5 5.ts 6.ts 7.ts 8.ts 9.ts ENDLIST"} {
 			expectListing(t, edge.sendPull(path).Body.String(), "MEDIA-SEQUENCE:"+expected)
 			time.Sleep(3 * feedtest.SegmentDuration)
 		}
@@ -284,22 +287,46 @@ func TestRangesOfReplaySegmentsPayForTheirFetches(t *testing.T) {
 	})
 }
 
-func TestReplayKeepsItsNumbersWhenTheNextStreamBegins(t *testing.T) {
-	for earlierCount, expected := range []string{"MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST", "MEDIA-SEQUENCE:2 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts 9.ts 10.ts 11.ts ENDLIST"} {
+func TestEndedReplayStaysEndedOnEveryEdgeAndOnTheCDN(t *testing.T) {
+	for _, offset := range []string{"4s", "10.001s"} {
 		synctest.Test(t, func(t *testing.T) {
 			source := feedtest.NewSource()
-			for range earlierCount + 1 {
-				appendStream(source, media.ContainerMPEGTS, 1)
+			for range 2 {
+				appendStream(source, media.ContainerMPEGTS, 2, "en")
 			}
-			edge := startEdgeWithCDN(t, source)
-			multivariant := edge.getPlacedPlaylist("replay=4s", 0)
-			appendStream(source, media.ContainerMPEGTS, 1)
-			// A later viewer's playlist has the same entries under other numbers.
-			edge.getText(edge.issueTicket(), findReplayTarget(edge.getPlacedPlaylist("replay=4s", 0)))
-			expectListing(t, edge.getText(edge.issueTicket(), findReplayTarget(multivariant)), "OFFSET=-10.001 "+expected)
-			expectListing(t, edge.sendPull(findPullPath(multivariant)).Body.String(), expected)
+			if offset != "4s" {
+				appendStream(source, media.ContainerMPEGTS, 2, "en")
+			}
+			first := startEdgeWithCDN(t, source)
+			multivariant, ticket := first.getPlacedPlaylist("replay="+offset, 0), first.issueTicket()
+			target, pullPath := findReplayTarget(multivariant), findPullPath(multivariant)
+			const expected = "MEDIA-SEQUENCE:5 5.ts 6.ts 7.ts ENDLIST"
+			for _, edge := range []*testEdge{first, startEdgeWithCDN(t, source), first} {
+				for _, directory := range []string{"0", "1", presentation.FormatTrackID(&media.Track{Name: "en"})} {
+					expectListing(t, edge.getText(ticket, directory+target[1:]), "OFFSET=-4.000 "+expected)
+					expectListing(t, edge.sendPull(strings.Replace(pullPath, "/0/", "/"+directory+"/", 1)).Body.String(), expected)
+				}
+				appendStream(source, media.ContainerMPEGTS, 2, "en")
+			}
+			source.ExpireBefore(testChannel, 9)
+			time.Sleep(5 * time.Second)
+			first.expectStatus(ticket, target, http.StatusNotFound)
+			if status := first.sendPull(pullPath).Code; status != http.StatusNotFound {
+				t.Errorf("the expired stream has status %d on the CDN, expected 404", status)
+			}
 		})
 	}
+}
+
+func TestReplayThatWouldStartInAGapStartsAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		appendEntry(source, media.ContainerMPEGTS, 0, 0, 1, 2)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		if multivariant := startTestEdge(t, source, ampleCapacity).getPlacedPlaylist("replay=3s", 0); !strings.Contains(multivariant, "TIME-OFFSET=-1.990\n") {
+			t.Errorf("expected a start in the last segment in\n%s", multivariant)
+		}
+	})
 }
 
 func TestReplayStartCountsFromTheEndOfItsPlaylist(t *testing.T) {
@@ -333,7 +360,7 @@ func TestPullOfARenamedTrackOutlastsTheReplayWindow(t *testing.T) {
 		appendStream(source, media.ContainerMPEGTS, 1, "renamed")
 		edge := startEdgeWithCDN(t, source)
 		for index := range uint64(7) {
-			if status := edge.sendPull(testChannel + "/" + hlsformat.FormatTrackID(&media.Track{Name: "renamed"}) + "/live.m3u8").Code; status != http.StatusOK {
+			if status := edge.sendPull(testChannel + "/" + presentation.FormatTrackID(&media.Track{Name: "renamed"}) + "/live.m3u8").Code; status != http.StatusOK {
 				t.Errorf("after %d later streams the playlist has status %d, expected 200", index, status)
 			}
 			appendStream(source, media.ContainerMPEGTS, 1, "en")
@@ -410,7 +437,7 @@ func TestReplayOfGStreamerOnTheCDNGainsNoEarlierEntries(t *testing.T) {
 	})
 }
 
-func TestReplayURLOfThePreviousReleaseKeepsTheNumbersOfTheOrigin(t *testing.T) {
+func TestReplayURLWithoutAStreamKeepsTheNumbersOfTheOrigin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
 		appendStream(source, media.ContainerMPEGTS, 1)
@@ -420,45 +447,6 @@ func TestReplayURLOfThePreviousReleaseKeepsTheNumbersOfTheOrigin(t *testing.T) {
 			expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=9s", fields...), "OFFSET=-9.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts GAP 4.ts 5.ts 6.ts 7.ts ENDLIST")
 		}
 	})
-}
-
-func TestReplayOfATrackEndsWithTheViewersRenditionPlaylist(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source := feedtest.NewSource()
-		appendStream(source, media.ContainerMPEGTS, 1, "en", "es")
-		edge := startTestEdge(t, source, ampleCapacity)
-		const playlistName = "/replay.m3u8?replay=5s&live_end=6.001s"
-		ticket, trackID := edge.issueTicket(), hlsformat.FormatTrackID(&media.Track{Name: "es"})
-		const firstStream, bothStreams = "OFFSET=-5.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts ENDLIST", "MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST"
-		expectListing(t, edge.getText(ticket, "0"+playlistName), firstStream)
-		appendStream(source, media.ContainerMPEGTS, 1, "en", "es")
-		expectListing(t, edge.getText(ticket, trackID+playlistName), firstStream)
-		// Another replay of the session is not affected.
-		expectListing(t, edge.getText(ticket, trackID+"/replay.m3u8?replay=4s&live_end=6.001s"), "OFFSET=-10.001 "+bothStreams)
-		// The track continues once the viewer has a rendition's playlist that does.
-		expectListing(t, edge.getText(ticket, "0"+playlistName), "OFFSET=-11.001 "+bothStreams)
-		expectListing(t, edge.getText(ticket, trackID+playlistName), "OFFSET=-11.001 "+bothStreams)
-	})
-}
-
-func TestReplayOfAnotherRenditionEndsWithTheViewersEndedPlaylist(t *testing.T) {
-	const playlistName, firstStream = "/replay.m3u8?replay=5s&live_end=6.001s", "OFFSET=-5.000 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts ENDLIST"
-	for playsSeparateAudio, expected := range map[bool]string{true: firstStream, false: "OFFSET=-11.001 MEDIA-SEQUENCE:1 1.ts 2.ts 3.ts 5.ts 6.ts 7.ts ENDLIST"} {
-		synctest.Test(t, func(t *testing.T) {
-			source := feedtest.NewSource()
-			appendStream(source, media.ContainerMPEGTS, 2, "en")
-			edge := startTestEdge(t, source, ampleCapacity)
-			ticket, trackID := edge.issueTicket(), hlsformat.FormatTrackID(&media.Track{Name: "en"})
-			expectListing(t, edge.getText(ticket, "0"+playlistName), firstStream)
-			if playsSeparateAudio {
-				edge.getText(ticket, trackID+"/1.ts")
-			}
-			appendStream(source, media.ContainerMPEGTS, 2, "en")
-			for _, directory := range []string{"1", trackID} {
-				expectListing(t, edge.getText(ticket, directory+playlistName), expected)
-			}
-		})
-	}
 }
 
 func TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -64,8 +65,8 @@ type session struct {
 	replayClock    replayClock
 	// isReplay is set while the latest playlist is that of a replay.
 	isReplay atomic.Bool
-	// replayEnd is set while the latest replay playlist of a rendition ends with a stream.
-	replayEnd atomic.Pointer[replayEnd]
+	// startTag is nil before the first playlist.
+	startTag atomic.Pointer[startTag]
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 
@@ -84,6 +85,10 @@ type session struct {
 	lastSegmentTime time.Time
 	// listingTime is that of the latest playlist of a rendition.
 	listingTime time.Time
+	// replayEndSequence is the last entry of that playlist if it is a replay that has ended, and otherwise 0.
+	replayEndSequence uint64
+	// bufferEndTime is when a player that never pauses has played all delivered segments.
+	bufferEndTime time.Time
 	// requestedSequence is the entry of the latest segment request.
 	requestedSequence uint64
 	// interruptedIndex is one more than the rendition whose playlist interruptPlayer has refused, or 0.
@@ -112,7 +117,7 @@ type session struct {
 }
 
 type playlistVersion struct {
-	stream         hlsformat.Stream
+	track          presentation.Track
 	newestSequence uint64
 }
 
@@ -208,22 +213,32 @@ func (s *session) extendAdmission(endTime time.Time) {
 	}
 }
 
-func (s *session) recordListing(stream hlsformat.Stream, newestSequence uint64) {
+func (s *session) recordListing(playlist *hlsformat.MediaPlaylist) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := 0
-	if stream.TrackID != "" {
+	if playlist.Track.TrackID != "" {
 		index = 1
 	} else {
-		s.listingTime = time.Now()
+		s.listingTime, s.replayEndSequence = time.Now(), 0
+		if playlist.Kind == hlsformat.ReplayPlaylist && playlist.HasEnded() {
+			s.replayEndSequence = playlist.GetLastEntry().Sequence
+		}
 	}
-	s.latestPlaylists[index] = playlistVersion{stream, newestSequence}
+	s.latestPlaylists[index] = playlistVersion{playlist.Track, playlist.GetLastEntry().Sequence}
 }
 
-func (s *session) hasListed(stream hlsformat.Stream, newestSequence uint64) bool {
+func (s *session) extendBuffer(duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Contains(s.latestPlaylists[:], playlistVersion{stream, newestSequence})
+	now := time.Now()
+	s.bufferEndTime = now.Add(max(0, s.bufferEndTime.Sub(now)) + duration)
+}
+
+func (s *session) hasListed(track presentation.Track, newestSequence uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.latestPlaylists[:], playlistVersion{track, newestSequence})
 }
 
 // recordPlay ends the pause that closeIfIdle may have recorded. The caller holds s.mutex.
@@ -246,10 +261,9 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 		s.moveRequestTime = now
 	}
 	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.
-	// It has nothing left to request after the last segment of a replay playlist that has ended.
-	end := s.replayEnd.Load()
-	hasRequestedLastSegment := end != nil && s.requestedSequence+1 >= end.sequence
-	isOverdue := s.activeRequestCount == 0 && !hasRequestedLastSegment && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
+	// It never reloads a playlist that has ended, and requests nothing while its buffer is full.
+	needsNoRequest := s.replayEndSequence != 0 && (s.requestedSequence+1 >= s.replayEndSequence || now.Before(s.bufferEndTime))
+	isOverdue := s.activeRequestCount == 0 && !needsNoRequest && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
 	if isOverdue || s.path.isStalled || s.admission.GetEviction() != 0 {
 		return Move{wire.ReasonFailover, s.segmentBitrate}, true
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -63,14 +65,11 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 }
 
 // getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
-func (s *store) getPlaylist(ctx context.Context, newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
 		s.renders.Inc()
-		if playlist.RepeatsInit {
-			playlist.Previous = s.findPreviousEntry(ctx, playlist.Entries[0])
-		}
 		playlist.DateRangeEntries = s.timeline.GetWindow().ListDateRangeEntries(newest.Channel)
-		return viewerhttp.NewText(playlist.Render()[len(hlsformat.PlaylistHeader):]), nil
+		return viewerhttp.NewText(playlist.Render()[len(hlsplaylist.Header):]), nil
 	})
 }
 
@@ -88,13 +87,13 @@ func (s *store) findPreviousEntry(ctx context.Context, entry *media.Entry) *medi
 	return previous
 }
 
-// checkTrack returns errNotFound unless stream is a rendition or occurs in the replay window of the channel of recent.
-func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, stream hlsformat.Stream) error {
-	if stream.TrackID == "" || hlsformat.HasTrack(recent, stream) {
+// checkTrack returns errNotFound unless track is a rendition or occurs in the replay window of the channel of recent.
+func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, track presentation.Track) error {
+	if track.TrackID == "" || track.OccursIn(recent) {
 		return nil
 	}
 	entries, err := s.listHistory(ctx, recent[0].Channel)
-	if err == nil && !hlsformat.HasTrack(entries, stream) {
+	if err == nil && !track.OccursIn(entries) {
 		return errNotFound
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -61,7 +62,7 @@ func FuzzAcceptedUpload(f *testing.F) {
 			testutil.RequireSuccess(t, state.GetChannelStatus(name).Validate())
 			source.entries.Store(new(channel.ListEntries(channel.GetFirstSequence(), feed.MaxListCount)))
 			entries := testutil.RequireValue(client.ListEntries(t.Context(), name, 1, feed.MaxListCount))
-			if playlist := (&hlsformat.MediaPlaylist{Entries: entries}).Render(); len(playlist) > 3*len(document)+256*(len(entries)+1) {
+			if playlist := (&hlsformat.MediaPlaylist{Presentation: presentation.New(entries)}).Render(); len(playlist) > 3*len(document)+256*(len(entries)+1) {
 				t.Errorf("the playlist of %d entries has %d bytes", len(entries), len(playlist))
 			}
 			for _, entry := range entries {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 // maxCachedVersionCount exceeds the playlists that the viewers of one channel need at once.
@@ -11,34 +12,18 @@ const maxCachedChannelCount, maxCachedVersionCount = 4096, 256
 
 // PlaylistVersion distinguishes the media playlists that end with the same entry.
 type PlaylistVersion struct {
-	Stream      Stream
+	presentation.Version
+	Track       presentation.Track
 	Kind        PlaylistKind
+	Options     Options
 	Substitutes string
 	// FirstEntry has the InlineSegment, if there is one.
-	FirstEntry     *media.Entry
-	DefersGaps     bool
-	defersFirstGap bool
-	repeatsInit    bool
-	omitsEnds      bool
-	omitsDates     bool
-	hasEnded       bool
-	hasVersions    bool
-	sequenceOffset uint64
-	// An entry's revision only increases, so these identify the listed entries.
-	firstSequence, lastSequence, revisionSum uint64
+	FirstEntry *media.Entry
 }
 
 // ComputeVersion returns the version of p, without a FirstEntry.
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
-	version := PlaylistVersion{
-		Stream: p.Stream, Kind: p.Kind, Substitutes: string(p.Substitutes), DefersGaps: p.DefersGaps, defersFirstGap: p.DefersFirstGap, omitsEnds: p.OmitsEnds, hasEnded: p.hasEnded,
-		repeatsInit: p.RepeatsInit, omitsDates: p.OmitsDates, sequenceOffset: p.sequenceOffset, firstSequence: p.Entries[0].Sequence, lastSequence: p.Entries[len(p.Entries)-1].Sequence,
-	}
-	version.hasVersions = p.HasSegmentVersions
-	for _, entry := range p.Entries {
-		version.revisionSum += uint64(entry.Revision)
-	}
-	return version
+	return PlaylistVersion{Version: p.Presentation.ComputeVersion(), Track: p.Track, Kind: p.Kind, Options: p.Options, Substitutes: string(p.Substitutes)}
 }
 
 // Cache holds a value for each PlaylistVersion, until its channel has another newest entry.

@@ -10,15 +10,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
-// appendDateRanges appends the EXT-X-DATERANGE tags of earlier entries whose ranges reach the listed ones, as section 6.2.1 of RFC 8216 requires.
-func (p *MediaPlaylist) appendDateRanges(text []byte) []byte {
-	if p.Stream.TrackID != "" {
-		return text
-	}
-	return AppendEarlierDateRanges(text, p.DateRangeEntries, p.Entries[0].Sequence, p.Entries[0].GetProgramTime())
-}
-
-// AppendEarlierDateRanges appends the date ranges of those entries before firstSequence that end after startTime. entries is ascending.
+// AppendEarlierDateRanges appends the date ranges of those entries before firstSequence that end after
+// startTime, as section 6.2.1 of RFC 8216 requires. entries is ascending.
 func AppendEarlierDateRanges(text []byte, entries []*media.Entry, firstSequence uint64, startTime time.Time) []byte {
 	var ids []string
 	// Several tags with one ID describe one range, unless a restarted encoder has used the ID again with another START-DATE.

@@ -8,73 +8,25 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 const initPrefix, withInitPrefix, replayPrefix = "init-", "with-init-", "replay-"
 
-// A pull of the CDN has no header that shows the player, so a Player with FailsAtGap or LosesInit has its own live playlist there.
-const scriptPlaylistName, vlcPlaylistName = "live-script.m3u8", "live-vlc.m3u8"
-
-// Stream is what one media playlist lists: the track with TrackID, or else a rendition.
-type Stream struct {
-	RenditionIndex int
-	TrackID        string
-	// Language is optional. It takes precedence over TrackID, because a restarted encoder can give a track's name to another language.
-	Language string
-}
-
-// IsAudio reports whether s is an audio track.
-func (s Stream) IsAudio() bool { return strings.HasPrefix(s.TrackID, media.TrackAudio.String()) }
-
-// ClampRenditionIndex keeps a player's variant valid when a restarted encoder has fewer renditions.
-func ClampRenditionIndex(entry *media.Entry, index int) int {
-	return min(index, len(entry.Renditions)-1)
-}
-
-// findSegment describes the stream's segment of entry as a track, and returns its index for Entry.GetSegment. An absent track is a gap.
-func (s Stream) findSegment(entry *media.Entry) (track media.Track, segmentIndex int) {
-	if s.TrackID == "" {
-		segmentIndex = ClampRenditionIndex(entry, s.RenditionIndex)
-		return media.Track{Container: entry.Container, Rendition: entry.Renditions[segmentIndex]}, segmentIndex
-	}
-	if index := s.findTrack(entry); index >= 0 {
-		return entry.Tracks[index], len(entry.Renditions) + index
-	}
-	return media.Track{Container: entry.Container}, 0
-}
-
-// GetMediaSequences returns the media sequence number of the stream's first file in entry, and that of the next entry.
-func (s Stream) GetMediaSequences(entry *media.Entry) (first, next uint64) {
-	track, _ := s.findSegment(entry)
-	first = uint64(int64(entry.Sequence) + track.SequenceOffset)
-	return first, first + uint64(track.CountFiles())
-}
-
-// ListFileNames returns the names of the stream's segments in entry.
-func (s Stream) ListFileNames(entry *media.Entry) (names []string) {
-	track, _ := s.findSegment(entry)
-	for index := range track.CountFiles() {
-		names = append(names, formatFileName(entry, &track, index))
-	}
-	return names
-}
-
 // File is what a path of MediaPattern names.
 type File struct {
-	Stream
+	presentation.Track
 	// Playlist is empty for a segment or an initialization section.
 	Playlist PlaylistKind
 	IsInit   bool
-	// IsForScript is set for scriptPlaylistName.
-	IsForScript bool
-	// OmitsDates is set for a playlist with undatedPrefix.
-	OmitsDates bool
-	// RepeatsInit is set for a segment that begins with its initialization section, and for vlcPlaylistName, which lists such segments.
+	// Profile is that of a playlist's name on the CDN.
+	Profile Profile
+	// RepeatsInit is set for a segment that begins with its initialization section.
 	RepeatsInit bool
 	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
 	HasStart bool
-	// LiveDiscontinuity is the discontinuity number of the newest entry at that player's join.
+	// LiveDiscontinuity is a discontinuity number of the stream with which that playlist ends.
 	LiveDiscontinuity uint32
 	// Epoch, unless 0, is the Unix time at which that player would have played media time 0. Its playlist is a live window around its playhead.
 	Epoch int64
@@ -84,6 +36,9 @@ type File struct {
 	Number uint64
 	// Index selects one of a track's files in the entry.
 	Index uint64
+	// Version is the FormatSegmentVersion in a segment's URL, or empty. IsFiller is set if that URL names filler.
+	Version  string
+	IsFiller bool
 }
 
 // ParseFile reads the last two elements of a path of MediaPattern.
@@ -93,15 +48,9 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	} else if file.TrackID, file.Language, _ = strings.Cut(directory, "."); !trackDirectoryPattern.MatchString(directory) {
 		return File{}, false
 	}
-	if strings.HasSuffix(name, ".m3u8") {
-		name, file.OmitsDates = strings.CutPrefix(name, undatedPrefix)
-	}
+	name, file.Profile = parseProfileName(name)
 	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {
 		file.Playlist = kind
-		return file, true
-	}
-	if name == scriptPlaylistName || name == vlcPlaylistName {
-		file.Playlist, file.IsForScript, file.RepeatsInit = LivePlaylist, name == scriptPlaylistName, name == vlcPlaylistName
 		return file, true
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
@@ -139,17 +88,11 @@ func (f *File) FindEntry(entries []*media.Entry) *media.Entry {
 	return nil
 }
 
-// PrecedesMedia reports whether entry has a later segment of the same stream that is no gap.
+// PrecedesMedia reports whether entry has a later segment of the same track that is no gap.
 func (f *File) PrecedesMedia(entry *media.Entry) bool {
-	track, _ := f.findSegment(entry)
-	index := uint64(0)
-	for _, file := range track.ListFiles(entry.Duration) {
-		if file.Length > 0 && (entry.Sequence > f.Number || entry.Sequence == f.Number && index > f.Index) {
-			return true
-		}
-		index++
-	}
-	return false
+	return slices.ContainsFunc(f.ListStoredSegments(entry), func(segment presentation.Segment) bool {
+		return segment.HasData() && (entry.Sequence > f.Number || entry.Sequence == f.Number && uint64(segment.FileIndex) > f.Index)
+	})
 }
 
 // Location is the position of a File in a saved segment.
@@ -157,40 +100,47 @@ type Location struct {
 	// SegmentIndex is for Entry.GetSegment. The file is the bytes from Start to End of that segment.
 	SegmentIndex, Start, End int
 	ContentType              string
+	// isReplaceable is set for filler that was requested under the URI of the media.
+	isReplaceable bool
 }
 
 // Locate returns false if entry has no such file.
 func (f *File) Locate(entry *media.Entry) (Location, bool) {
-	track, segmentIndex := f.findSegment(entry)
-	_, contentType := hlstag.GetFileFormat(&track)
+	segment, isFound := f.findSegment(entry)
+	isFiller := segment.Content == presentation.ContentFiller
+	if !isFound || f.IsFiller && !isFiller || f.RepeatsInit && !canPrependInit(&segment) {
+		return Location{}, false
+	}
+	location := Location{SegmentIndex: segment.StorageIndex, Start: segment.Offset, End: segment.Offset + segment.Length, isReplaceable: isFiller && !f.IsFiller}
+	if _, location.ContentType = getFileFormat(&segment); f.RepeatsInit {
+		location.Start = 0
+	}
+	return location, true
+}
+
+func (f *File) findSegment(entry *media.Entry) (presentation.Segment, bool) {
 	if f.IsInit {
-		return Location{segmentIndex, 0, track.InitLength, contentType}, !track.IsGap() && track.InitLength > 0
+		return f.FindInitSection(entry)
 	}
-	index := uint64(0)
-	for offset, file := range track.ListFiles(entry.Duration) {
-		if index == f.Index && f.RepeatsInit {
-			return Location{segmentIndex, 0, offset + file.Length, contentType}, canPrependInit(&track, offset, &file)
-		}
-		if index == f.Index {
-			return Location{segmentIndex, offset, offset + file.Length, contentType}, true
-		}
-		index++
+	if segments := f.ListStoredSegments(entry); f.Index < uint64(len(segments)) {
+		return segments[f.Index], true
 	}
-	return Location{}, false
+	return presentation.Segment{}, false
 }
 
-// canPrependInit reports whether file, at offset in the segment of track, is playable together with all bytes before it. AES-128 pads each file.
-func canPrependInit(track *media.Track, offset int, file *media.File) bool {
-	return track.InitLength > 0 && offset == track.InitLength && file.Length > 0 && file.Keys == "" && track.InitKeys == ""
+func getFileFormat(segment *presentation.Segment) (extension, contentType string) {
+	return hlstag.GetFileFormat(&media.Track{Container: segment.Container, Rendition: media.Rendition{Codecs: segment.Format.Codecs}})
 }
 
-// MayFollowDiscontinuity is false if previous, the entry before entry, has media of the stream with the same discontinuity number, or is nil.
-func (s Stream) MayFollowDiscontinuity(previous, entry *media.Entry) bool {
-	if previous == nil {
-		return false
-	}
-	track, _ := s.findSegment(previous)
-	return previous.Discontinuity != entry.Discontinuity || track.Length <= track.InitLength || track.Late
+// canPrependInit reports whether segment is playable together with all stored bytes before it. AES-128 pads each file.
+func canPrependInit(segment *presentation.Segment) bool {
+	return segment.Format.InitLength > 0 && segment.Offset == segment.Format.InitLength && segment.HasData() && segment.Keys == "" && segment.Format.InitKeys == ""
+}
+
+// MayFollowDiscontinuity is false if previous, the entry before entry, has media of track with the same discontinuity number, or is nil.
+func MayFollowDiscontinuity(track presentation.Track, previous, entry *media.Entry) bool {
+	return previous != nil && (previous.Discontinuity != entry.Discontinuity ||
+		!slices.ContainsFunc(track.ListStoredSegments(previous), func(segment presentation.Segment) bool { return segment.HasData() && !segment.Format.Late }))
 }
 
 // IsGap reports whether the file has no bytes. WriteGap answers a request for it.
@@ -199,6 +149,9 @@ func (l Location) IsGap() bool { return l.Start >= l.End }
 // SetHeaders sets the type and the lifetime of a segment or an initialization section.
 func (l Location) SetHeaders(header http.Header) {
 	header["Content-Type"], header["Cache-Control"] = []string{l.ContentType}, []string{"max-age=7200, immutable"}
+	if l.isReplaceable {
+		header["Cache-Control"] = []string{"no-store"}
+	}
 }
 
 // WriteGap answers a player that ignores EXT-X-GAP. The body is empty, because
@@ -208,29 +161,27 @@ func WriteGap(writer http.ResponseWriter, location Location) {
 	writer.Header().Set("Content-Length", "0")
 }
 
-func formatFileName(entry *media.Entry, track *media.Track, index int) string {
-	extension, _ := hlstag.GetFileFormat(track)
-	if index > 0 {
-		extension = "-" + strconv.Itoa(index) + extension
+// FormatSegmentName returns the file name of segment.
+func FormatSegmentName(segment *presentation.Segment) string {
+	extension, _ := getFileFormat(segment)
+	if segment.FileIndex > 0 {
+		extension = "-" + strconv.Itoa(segment.FileIndex) + extension
 	}
-	return strconv.FormatUint(entry.Sequence, 10) + extension
+	return strconv.FormatUint(segment.Entry.Sequence, 10) + extension
 }
 
-// FormatName returns the name that playlists give to the segment or initialization section of entry. ParseFile accepts others too.
+// FormatName returns the name that playlists give to the segment or initialization section of entry, or "" if it has none. ParseFile accepts others too.
 func (f *File) FormatName(entry *media.Entry) string {
-	if f.IsInit {
+	switch segment, isFound := f.findSegment(entry); {
+	case !isFound:
+		return ""
+	case f.IsInit:
 		return FormatInitName(entry.Discontinuity)
+	case f.RepeatsInit:
+		return withInitPrefix + FormatSegmentName(&segment)
+	default:
+		return FormatSegmentName(&segment)
 	}
-	track, _ := f.findSegment(entry)
-	if f.RepeatsInit {
-		return withInitPrefix + formatFileName(entry, &track, int(f.Index))
-	}
-	return formatFileName(entry, &track, int(f.Index))
-}
-
-// FormatSegmentName returns the file name of the renditions' segments of entry.
-func FormatSegmentName(entry *media.Entry) string {
-	return formatFileName(entry, &media.Track{Container: entry.Container}, 0)
 }
 
 // FormatInitName names an initialization section by its discontinuity number, which

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 func listEntriesWithAudio() (entries []*media.Entry) {
@@ -24,7 +25,7 @@ func listEntriesWithAudio() (entries []*media.Entry) {
 func TestInlineSegmentReplacesOnlyItsOwnURIs(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[2].Discontinuity = 1
-	playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}, Inline: InlineSegment{Entry: entries[1], Data: []byte("abcdef")}}
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}, Inline: InlineSegment{Entry: entries[1], Data: []byte("abcdef")}}
 	text := string(playlist.Render())
 	for _, expected := range []string{`URI="data:video/mp4;base64,YWJj"`, "\n7.m4s\n", "\ndata:video/mp4;base64,ZGVm\n", `URI="init-1.mp4"`, "\n9.m4s\n"} {
 		if strings.Count(text, expected) != 1 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 func FuzzParseFile(f *testing.F) {
@@ -15,7 +16,7 @@ func FuzzParseFile(f *testing.F) {
 		if !ok || file.IsInit || file.Playlist != "" || file.Index >= media.MaxFileCount {
 			return
 		}
-		if reparsed, _ := ParseFile(directory, formatFileName(&media.Entry{Sequence: file.Number}, &media.Track{}, int(file.Index))); reparsed != file {
+		if reparsed, _ := ParseFile(directory, FormatSegmentName(&presentation.Segment{Entry: &media.Entry{Sequence: file.Number}, Format: &media.Rendition{}, FileIndex: int(file.Index)})); reparsed != file {
 			t.Errorf("%q parses to %+v, whose name parses to %+v", name, file, reparsed)
 		}
 	})

@@ -3,9 +3,9 @@ package hlsformat
 import (
 	"bytes"
 	"net/http"
-	"slices"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 // GapPaddingContentType is the type of the body that WriteGapPadding sends.
@@ -14,9 +14,9 @@ const GapPaddingContentType = "video/mp2t"
 // gapPadding is two MPEG-TS null packets of 188 bytes, by whose sync bytes video.js detects the container.
 var gapPadding = bytes.Repeat(append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...), 2)
 
-// NeedsGapPadding reports whether a player cannot avoid the gap of s in entry by a change of rendition.
-func (s Stream) NeedsGapPadding(entry *media.Entry) bool {
-	return s.IsAudio() || s.TrackID == "" && !slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return !rendition.IsGap() })
+// NeedsGapPadding reports whether a player cannot avoid the gap of f in entry by a change of rendition.
+func (f *File) NeedsGapPadding(entry *media.Entry) bool {
+	return f.IsAudio() || f.TrackID == "" && !presentation.HasPicture(entry)
 }
 
 // WriteGapPadding answers a script player that ignores EXT-X-GAP. video.js requests a

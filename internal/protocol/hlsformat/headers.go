@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 // Response headers that describe a playlist's newest entry. Stock players work without them.
@@ -34,7 +35,7 @@ func SetProgramHeaders(header http.Header, newest *media.Entry) {
 	var trackIDs []string
 	for index := range newest.Tracks {
 		if track := &newest.Tracks[index]; !track.IsEmbedded {
-			trackIDs = append(trackIDs, FormatTrackID(track))
+			trackIDs = append(trackIDs, presentation.FormatTrackID(track))
 		}
 	}
 	header.Set(HeaderTracks, strings.Join(trackIDs, ","))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 // summarizePlaylist keeps the media sequence number, keys, initialization sections, gaps and URIs.
@@ -56,13 +57,13 @@ func TestTrackPlaylistListsEachFile(t *testing.T) {
 	} {
 		track.Container = media.ContainerPackedAudio
 		playlist.Entries = append(playlist.Entries, &media.Entry{Sequence: uint64(index + 10), Renditions: make([]media.Rendition, 2), Program: media.Program{Tracks: []media.Track{track}}})
-		playlist.Stream.TrackID = FormatTrackID(&track)
+		playlist.Track.TrackID = presentation.FormatTrackID(&track)
 	}
 	if actual, expected := summarizePlaylist(playlist), "MEDIA-SEQUENCE:13 11.aac GAP 11-1.aac KEY:SAMPLE-AES 11-2.aac KEY:NONE 12.aac"; actual != expected {
 		t.Errorf("the playlist has %s, expected %s", actual, expected)
 	}
-	file, _ := ParseFile(playlist.Stream.TrackID, "11-2.aac")
-	if actual, _ := file.Locate(file.FindEntry(playlist.Entries)); actual != (Location{2, 4, 9, "audio/aac"}) {
+	file, _ := ParseFile(playlist.Track.TrackID, "11-2.aac")
+	if actual, _ := file.Locate(file.FindEntry(playlist.Entries)); actual != (Location{SegmentIndex: 2, Start: 4, End: 9, ContentType: "audio/aac"}) {
 		t.Errorf("11-2.aac is at %+v, expected bytes 4 to 9 of segment 2", actual)
 	}
 }
@@ -131,7 +132,7 @@ func TestLiveStartIsInsideLagLimit(t *testing.T) {
 func TestTargetDurationCoversTheFilesOfATrack(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[1].Tracks[0].Files = []media.File{{Length: 3, Duration: 3008 * time.Millisecond}}
-	playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}}
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}}
 	if text := string(playlist.Render()); !strings.Contains(text, "TARGETDURATION:3\n") {
 		t.Errorf("expected a target duration of 3 in\n%s", text)
 	}
@@ -140,7 +141,7 @@ func TestTargetDurationCoversTheFilesOfATrack(t *testing.T) {
 func TestDiscontinuityTagsAreBounded(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[2].Discontinuity = 1 << 20
-	if length := len((&MediaPlaylist{Entries: entries}).Render()); length > 4096 {
+	if length := len((&MediaPlaylist{Presentation: presentation.New(entries)}).Render()); length > 4096 {
 		t.Errorf("a playlist of 3 entries has %d bytes", length)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -108,7 +110,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte(PlaylistHeader + independentSegmentsTag)
+	text := []byte(hlsplaylist.Header + "#EXT-X-INDEPENDENT-SEGMENTS\n")
 	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
 	if m.ReplayOffset > 0 {
 		text = append(text, FormatStartTag(m.getStartOffset())...)
@@ -130,24 +132,17 @@ func (m *Multivariant) formatOverflowURL(directory string) string {
 		if target = string(LivePlaylist); m.ReplayOffset > 0 {
 			target = string(ReplayPlaylist)
 		}
-	} else if m.player.RepeatsDatedSegment {
-		target = undatedPrefix + target
 	}
 	return m.OverflowURL + directory + "/" + target
 }
 
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.
 func (m *Multivariant) formatOverflowTarget() string {
+	profile := m.player.GetProfile(m.IsBlocking)
 	if m.ReplayOffset == 0 {
-		if m.player.LosesInit {
-			return vlcPlaylistName
-		}
-		if m.player.FailsAtGap && !m.IsBlocking {
-			return scriptPlaylistName
-		}
-		return string(LivePlaylist)
+		return profile.formatName(string(LivePlaylist))
 	}
-	target := m.replayFile.formatReplayName()
+	target := profile.formatName(m.replayFile.formatReplayName())
 	if m.player.CanChangeInit {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
 		target += fmt.Sprintf("?start=%.3f", -m.getStartOffset().Seconds())
@@ -158,8 +153,9 @@ func (m *Multivariant) formatOverflowTarget() string {
 // getStartOffset returns how far before the end of its media playlists a replay starts.
 func (m *Multivariant) getStartOffset() time.Duration { return m.ReplayOffset - m.unlistedDuration }
 
+// newRoute counts a replay's position from the end of its own stream, so that its URLs name that stream.
 func (m *Multivariant) newRoute() *Route {
-	return &Route{Ticket: m.Ticket, ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, IsBlocking: m.IsBlocking}
+	return &Route{Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, IsBlocking: m.IsBlocking}
 }
 
 func (m *Multivariant) appendEdgePathways(text []byte) []byte {
@@ -219,7 +215,7 @@ func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI fu
 func (m *Multivariant) measurePeakFactor(renditionIndex int) float64 {
 	factor, sampleCount := 1.0, 0
 	for _, entry := range m.Recent {
-		if rendition := &entry.Renditions[ClampRenditionIndex(entry, renditionIndex)]; !rendition.IsGap() && 2*entry.Duration >= entry.TargetDuration {
+		if rendition := &entry.Renditions[presentation.ClampRenditionIndex(entry, renditionIndex)]; !rendition.IsGap() && 2*entry.Duration >= entry.TargetDuration {
 			factor = max(factor, 8*float64(rendition.Length)/entry.Duration.Seconds()/float64(rendition.Bitrate)/peakTolerance)
 			sampleCount++
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -15,7 +16,7 @@ func TestTargetDurationNeverChanges(t *testing.T) {
 	testutil.ExpectFailure(t, "target-duration-changes", `has changed EXT-X-TARGETDURATION`, func() error {
 		entries := listEntriesWithAudio()
 		entries[2].Duration = 4 * time.Second
-		if !strings.Contains(string((&MediaPlaylist{Entries: entries}).Render()), "TARGETDURATION:2\n") {
+		if !strings.Contains(string((&MediaPlaylist{Presentation: presentation.New(entries)}).Render()), "TARGETDURATION:2\n") {
 			return errors.New("a long segment has changed EXT-X-TARGETDURATION")
 		}
 		return nil
@@ -25,7 +26,7 @@ func TestTargetDurationNeverChanges(t *testing.T) {
 func TestAudioPlaylistOfAScriptPlayerDoesNotEndWithAGap(t *testing.T) {
 	testutil.ExpectFailure(t, "shaka-fails-at-audio-gap", `ends with a gap`, func() error {
 		entries := listEntriesWithAudio()
-		playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}, Kind: LivePlaylist, DefersFirstGap: true}
+		playlist := MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}, Kind: LivePlaylist, Options: Options{Profile: ProfileScript}}
 		entries[1].Tracks, entries[2].Tracks = nil, nil
 		if text := playlist.Render(); strings.Contains(string(text), "#EXT-X-GAP") {
 			return errors.New("the audio playlist ends with a gap, at which Shaka Player reports error 1011")
@@ -48,7 +49,7 @@ func listEntriesWithGaps(gapSequences ...uint64) (entries []*media.Entry) {
 
 func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
 	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", `first file is a gap`, func() error {
-		playlist := MediaPlaylist{Entries: ClipLiveWindow(listEntriesWithGaps(4)), Kind: LivePlaylist, OmitsDates: true}
+		playlist := MediaPlaylist{Presentation: presentation.SelectLive(listEntriesWithGaps(4)), Kind: LivePlaylist, Options: Options{Profile: ProfileChromium}}
 		if firstTags, _, _ := strings.Cut(string(playlist.Render()), "#EXTINF"); strings.Contains(firstTags, "#EXT-X-GAP") {
 			return errors.New("the first file is a gap, whose body is empty on the CDN and in fMP4")
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
@@ -26,15 +27,15 @@ func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
 		"gap in video alone":           {func(_ *MediaPlaylist, gap *media.Entry) { gap.Tracks[0].Length = 1 }, withoutTag},
 		"audio in other entries":       {func(_ *MediaPlaylist, gap *media.Entry) { gap.Tracks[0].IsDeferred = true }, withoutTag},
 		"fMP4":                         {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.Entries[2].Container = media.ContainerFMP4 }, withoutTag},
-		"another player":               {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.OmitsDates = false }, withoutTag},
+		"another player":               {func(playlist *MediaPlaylist, _ *media.Entry) { playlist.Profile = ProfilePlain }, withoutTag},
 		"audio playlist": {func(playlist *MediaPlaylist, gap *media.Entry) {
-			playlist.Stream.TrackID = FormatTrackID(&gap.Tracks[0])
+			playlist.Track.TrackID = presentation.FormatTrackID(&gap.Tracks[0])
 		}, withoutTag},
 		"substitute for the gap": {func(playlist *MediaPlaylist, gap *media.Entry) {
-			gap.Renditions, playlist.Stream.RenditionIndex, playlist.Substitutes = []media.Rendition{{Length: 1}, {}}, 1, []uint8{1, 0, 1}
+			gap.Renditions, playlist.Track.RenditionIndex, playlist.Substitutes = []media.Rendition{{Length: 1}, {}}, 1, []uint8{1, 0, 1}
 		}, "7. 8. 9."},
 	} {
-		playlist := MediaPlaylist{Entries: listEntriesWithAudio(), Kind: LivePlaylist, OmitsDates: true}
+		playlist := MediaPlaylist{Presentation: presentation.New(listEntriesWithAudio()), Kind: LivePlaylist, Options: Options{Profile: ProfileChromium}}
 		for _, entry := range playlist.Entries {
 			entry.Container, entry.Renditions[0].InitLength = media.ContainerMPEGTS, 0
 			entry.Tracks[0].Kind, entry.Tracks[0].InitLength = media.TrackAudio, 0
@@ -51,7 +52,7 @@ func TestChromiumGetsADiscontinuityAfterAGapInMPEGTS(t *testing.T) {
 
 func TestChromiumSeesANewDiscontinuityNumberWhenAnEarlierGapLeaves(t *testing.T) {
 	countDiscontinuities := func(recent []*media.Entry) int {
-		return strings.Count(string((&MediaPlaylist{Entries: ClipLiveWindow(recent), Kind: LivePlaylist, OmitsDates: true}).Render()), "#EXT-X-DISCONTINUITY\n")
+		return strings.Count(string((&MediaPlaylist{Presentation: presentation.SelectLive(recent), Kind: LivePlaylist, Options: Options{Profile: ProfileChromium}}).Render()), "#EXT-X-DISCONTINUITY\n")
 	}
 	withRestart := listEntriesWithGaps(2)
 	withRestart[8].Discontinuity, withRestart[9].Discontinuity = 1, 1

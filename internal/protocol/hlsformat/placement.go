@@ -36,7 +36,7 @@ func (m *Multivariant) IssueTicket(cipher *auth.TicketCipher, ticket *auth.Ticke
 
 // BuildPlacement follows IssueTicket. Its URLs carry all of m that an edge cannot read from the timeline.
 func (m *Multivariant) BuildPlacement() Placement {
-	query := m.newRoute().buildPlaybackQuery()
+	query := (&Route{ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, IsBlocking: m.IsBlocking}).buildPlaybackQuery()
 	for _, edge := range m.Edges {
 		query.Add("host", edge.HTTPSHost)
 	}

@@ -11,13 +11,14 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func renderLivePlaylist(entries []*media.Entry, renditionIndex int) []byte {
-	return (&MediaPlaylist{Entries: entries, Stream: Stream{RenditionIndex: renditionIndex}, Kind: LivePlaylist}).Render()
+	return (&MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{RenditionIndex: renditionIndex}, Kind: LivePlaylist}).Render()
 }
 
 // An independent parser must find each entry's numbers in every window of a timeline.
@@ -83,7 +84,7 @@ func TestTargetDurationOfFractionalSegments(t *testing.T) {
 func TestLiveWindowGrowsForShortEntries(t *testing.T) {
 	for duration, expected := range map[time.Duration]int{4 * time.Second: 6, 2 * time.Second: 10, time.Second: feed.WindowLength} {
 		recent := slices.Repeat([]*media.Entry{{Duration: duration, TargetDuration: 4 * time.Second}}, feed.WindowLength)
-		if entryCount := len(ClipLiveWindow(recent)); entryCount != expected {
+		if entryCount := len(presentation.SelectLive(recent).Entries); entryCount != expected {
 			t.Errorf("entries of %v with a target of 4s: the window has %d, expected %d", duration, entryCount, expected)
 		}
 	}

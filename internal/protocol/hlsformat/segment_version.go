@@ -1,12 +1,15 @@
 package hlsformat
 
 import (
+	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
-// SegmentVersionParameter is the query parameter of a segment's URL on the CDN that holds its FormatSegmentVersion.
+// SegmentVersionParameter is the query parameter that distinguishes the segments with one name. It holds FormatSegmentVersion on the CDN, and then fillerVersion.
 // It is not part of the file name, because hls.js rejects a playlist in which a listed name has changed, as that of a lost entry would.
 const SegmentVersionParameter = "v"
 
@@ -16,9 +19,35 @@ func FormatSegmentVersion(entry *media.Entry) string {
 	return strconv.FormatUint(uint64(entry.SavedAt.UnixMicro()), 36)
 }
 
-func (p *MediaPlaylist) formatSegmentQuery(entry *media.Entry) string {
-	if !p.HasSegmentVersions {
+// fillerVersion gives filler another URI than the late media that can replace it in a replay.
+const fillerVersion = "filler"
+
+// formatSegmentQuery returns what follows the name of segment in its URI.
+func (p *MediaPlaylist) formatSegmentQuery(segment *presentation.Segment) string {
+	version := ""
+	if p.HasSegmentVersions {
+		version = FormatSegmentVersion(segment.Entry)
+	}
+	if segment.Content == presentation.ContentFiller {
+		version += fillerVersion
+	}
+	if version == "" {
 		return ""
 	}
-	return "?" + SegmentVersionParameter + "=" + FormatSegmentVersion(entry)
+	return "?" + SegmentVersionParameter + "=" + version
+}
+
+// ReadVersion sets f.Version and f.IsFiller from the URL of a segment.
+func (f *File) ReadVersion(address *url.URL) {
+	if strings.Contains(address.RawQuery, SegmentVersionParameter+"=") {
+		f.Version, f.IsFiller = strings.CutSuffix(address.Query().Get(SegmentVersionParameter), fillerVersion)
+	}
+}
+
+// SelectRevision returns the form of entry that has the bytes of f.
+func (f *File) SelectRevision(entry *media.Entry) *media.Entry {
+	if f.IsFiller {
+		return entry.RestoreFiller()
+	}
+	return entry
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ import (
 type Route struct {
 	Ticket       string
 	ReplayOffset time.Duration
-	// LiveEnd is the media time from which ReplayOffset counts back. 0 stands for the present live point.
+	// LiveEnd is the media time from which ReplayOffset counts back. The replay ends with the stream that reaches it. 0 stands for the present live point.
 	LiveEnd    time.Duration
 	IsBlocking bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
@@ -228,7 +229,7 @@ func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionC
 	directories := r.TrackDirectories
 	for _, track := range tracks {
 		if r.TrackDirectories == nil && !track.IsEmbedded {
-			directories = append(directories, FormatTrackID(&track))
+			directories = append(directories, presentation.FormatTrackID(&track))
 		}
 	}
 	clone.Replacement.TrackURIs = map[string]string{}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 var (
@@ -15,7 +16,7 @@ var (
 // ChooseSubstitute returns the rendition whose segment of entry the playlist of renditionIndex should list for a viewer that is
 // limited to maxIndex. Among those that the player can decode there, it is the highest within that limit, or else the lowest.
 func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
-	chosenIndex, ownIndex := renditionIndex, ClampRenditionIndex(entry, renditionIndex)
+	chosenIndex, ownIndex := renditionIndex, presentation.ClampRenditionIndex(entry, renditionIndex)
 	for index := ownIndex - 1; index >= 0 && min(chosenIndex, ownIndex) > maxIndex; index-- {
 		if canSubstitute(&entry.Renditions[index], &entry.Renditions[ownIndex]) {
 			chosenIndex = index
@@ -24,12 +25,12 @@ func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
 	return chosenIndex
 }
 
-// ChooseGapSubstitute is ChooseSubstitute for the last of entries, but also replaces a gap of renditionIndex.
+// ChooseGapSubstitute is ChooseSubstitute for the last of entries, but also replaces a gap or filler of renditionIndex.
 // A gap has no layout or keys, so an earlier entry with a segment of that rendition shows what the player can decode.
 func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) int {
 	entry := entries[len(entries)-1]
-	ownIndex := ClampRenditionIndex(entry, renditionIndex)
-	if own := &entry.Renditions[ownIndex]; !own.IsGap() && !own.Late {
+	ownIndex := presentation.ClampRenditionIndex(entry, renditionIndex)
+	if own := &entry.Renditions[ownIndex]; own.HasMedia() && !own.Late {
 		return ChooseSubstitute(entry, renditionIndex, maxIndex)
 	}
 	chosenIndex := renditionIndex
@@ -38,7 +39,7 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 			return earlier.Discontinuity == entry.Discontinuity && ownIndex < len(earlier.Renditions) &&
 				!earlier.Renditions[ownIndex].IsGap() && !earlier.Renditions[ownIndex].Late && canSubstitute(&earlier.Renditions[index], &earlier.Renditions[ownIndex])
 		})
-		if substitute := &entry.Renditions[index]; isDecodable && !substitute.IsGap() && !substitute.Late && (index <= maxIndex || chosenIndex == renditionIndex) {
+		if substitute := &entry.Renditions[index]; isDecodable && substitute.HasMedia() && !substitute.Late && (index <= maxIndex || chosenIndex == renditionIndex) {
 			chosenIndex = index
 		}
 	}
@@ -48,7 +49,7 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 // canSubstitute reports whether a player needs no other decoder, display mode or licence for substitute than for own.
 func canSubstitute(substitute, own *media.Rendition) bool {
 	isLayoutHidden := own.Layout == 0 && own.Keys != ""
-	return !substitute.IsGap() && !substitute.Late && !isLayoutHidden && substitute.Layout == own.Layout &&
+	return substitute.HasMedia() && !substitute.Late && !isLayoutHidden && substitute.Layout == own.Layout &&
 		videoRangeAttribute.FindString(substitute.Attributes) == videoRangeAttribute.FindString(own.Attributes) &&
 		ivAttribute.ReplaceAllString(substitute.Keys, "") == ivAttribute.ReplaceAllString(own.Keys, "")
 }

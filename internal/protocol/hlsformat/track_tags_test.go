@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 func TestCueTagsPrecedeTheNextFileOfATrack(t *testing.T) {
@@ -17,7 +18,7 @@ func TestCueTagsPrecedeTheNextFileOfATrack(t *testing.T) {
 		entries = append(entries, &media.Entry{Sequence: uint64(index + 1), Duration: file.Duration, Renditions: []media.Rendition{{}}, Program: media.Program{Tracks: []media.Track{track}}})
 	}
 	entries[0].Tags = "#EXT-X-DATERANGE:ID=\"1\"\n#EXT-X-CUE-OUT:4\n"
-	playlist := MediaPlaylist{Entries: entries, Stream: Stream{TrackID: FormatTrackID(&entries[0].Tracks[0])}}
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}}
 	names := regexp.MustCompile(`DATERANGE|CUE-OUT|EXTINF`).FindAllString(string(playlist.Render()), -1)
 	if expected := []string{"CUE-OUT", "EXTINF", "EXTINF"}; !slices.Equal(names, expected) {
 		t.Errorf("the playlist has the tags %q, expected %q", names, expected)

@@ -1,24 +1,26 @@
 package hlsformat
 
 import (
-	"net/url"
 	"slices"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 )
 
-// maxDeferredGapCount leaves a live playlist of minLiveWindowLength among the 16 entries that the origin pushes.
+// maxDeferredGapCount leaves a live playlist of 6 entries among the 16 entries that the origin pushes.
 const maxDeferredGapCount = 10
 
-// NeedsDeferredGaps reports whether ClipTrailingGaps and DefersFirstGap apply to the media playlist with query.
-// A blocking reload must list the entry for which it has waited.
-func (p Player) NeedsDeferredGaps(query url.Values) bool {
-	return p.FailsAtGap && query.Get("reload") != "blocking" && !query.Has("_HLS_msn")
+// ClipTimeline returns the entries from which a playlist of kind is selected. Shaka Player reports a critical error if a playlist ends with a gap.
+func (p Profile) ClipTimeline(entries []*media.Entry, kind PlaylistKind) []*media.Entry {
+	if p != ProfileScript {
+		return entries
+	}
+	return clipTrailingGaps(entries, kind)
 }
 
-// ClipTrailingGaps removes the last entries while a playlist of kind would list them as gaps in every rendition.
+// clipTrailingGaps removes the last entries while a playlist of kind would list them as gaps in every rendition.
 // It removes nothing if the stream has ended, if entries has no media of that stream, or beyond maxDeferredGapCount.
-func ClipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry {
+func clipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry {
 	for index, entry := range slices.Backward(entries) {
 		if entry.IsEnd || len(entries)-1-index > maxDeferredGapCount {
 			break
@@ -32,16 +34,29 @@ func ClipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry 
 	return entries
 }
 
-// findFinalGapIndex returns the index of the first entry that ClipTrailingGaps has withheld until the end of the stream, or len(p.Entries).
-// Its gaps stay unlisted, because hls.js and Shaka Player do not end at a gap.
-func (p *MediaPlaylist) findFinalGapIndex() int {
-	if lastIndex := len(p.Entries) - 1; p.DefersFirstGap && p.Entries[lastIndex].IsEnd {
-		return len(ClipTrailingGaps(p.Entries[:lastIndex], p.Kind))
+// removeTrailingGaps removes the last gaps of items that p.Profile lists only once something follows them.
+func (p *MediaPlaylist) removeTrailingGaps(items []hlsplaylist.Item) []hlsplaylist.Item {
+	gapIndex := len(items)
+	for gapIndex > 0 && !items[gapIndex-1].HasData() {
+		gapIndex--
 	}
-	return len(p.Entries)
-}
-
-// defersGap reports whether a gap is omitted while it is the last file. followsMedia is set if the previous file is no gap.
-func (p *MediaPlaylist) defersGap(followsMedia bool) bool {
-	return p.DefersGaps || p.DefersFirstGap && followsMedia && p.Kind == LivePlaylist
+	// VLC takes a gap with no media after it for the end of the stream.
+	if p.Profile == ProfileVLC && !p.HasEnded() {
+		return items[:gapIndex]
+	}
+	if p.Profile != ProfileScript {
+		return items
+	}
+	// hls.js and Shaka Player do not end at a gap, so what clipTrailingGaps has withheld until the end of the stream stays unlisted.
+	if lastIndex := len(p.Entries) - 1; p.Entries[lastIndex].IsEnd {
+		firstWithheld := p.Entries[len(clipTrailingGaps(p.Entries[:lastIndex], p.Kind))]
+		for len(items) > gapIndex && items[len(items)-1].Entry.Sequence >= firstWithheld.Sequence {
+			items = items[:len(items)-1]
+		}
+	}
+	// A player still learns of a longer outage of its track.
+	if p.Kind == LivePlaylist && gapIndex > 0 && len(items) == gapIndex+1 {
+		return items[:gapIndex]
+	}
+	return items
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -24,11 +23,6 @@ func AppendMediaTag(text []byte, track *media.Track, group string) []byte {
 		text = append(text, ","+track.Attributes...)
 	}
 	return text
-}
-
-// AppendProgramTime appends an EXT-X-PROGRAM-DATE-TIME line.
-func AppendProgramTime(text []byte, programTime time.Time) []byte {
-	return programTime.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 }
 
 // QuoteString returns a quoted-string of HLS, which has no escape sequences.
@@ -72,11 +66,4 @@ func GetFileFormat(track *media.Track) (extension, contentType string) {
 	default:
 		return ".bin", "application/octet-stream"
 	}
-}
-
-// RoundInterval rounds the start and the end of a segment to the milliseconds of a playlist, so that each date plus its duration is the next date.
-// At a difference of 1 ms Shaka Player loses its position in the playlist, and then shifts that stream at each reload with a discontinuity.
-func RoundInterval(programTime time.Time, duration time.Duration) (time.Time, time.Duration) {
-	start := programTime.Round(time.Millisecond)
-	return start, programTime.Add(duration).Round(time.Millisecond).Sub(start)
 }

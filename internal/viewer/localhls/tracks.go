@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
@@ -24,9 +25,9 @@ type fileGroup struct {
 	omittedCues []byte
 }
 
-// file is a gap if it has no data.
+// file is a segment or an initialization section.
 type file struct {
-	media.File
+	presentation.Segment
 	name string
 	data []byte
 }
@@ -73,7 +74,7 @@ func (w *Window) AddRemainder(remainder Segment) *Entry {
 			continue
 		}
 		for _, next := range added.files {
-			next.StartOffset += entry.Duration
+			next.Entry, next.StartOffset = entry.newStoredEntry(), next.StartOffset+entry.Duration
 			group.files = append(group.files, next)
 		}
 	}
@@ -95,38 +96,46 @@ func (w *Window) addGroup(entry, previous *Entry, playlistName string, group *fi
 			group.init.name = last.init.name
 		}
 		if entry.IsForBrowser && entry.Discontinuity == previous.Discontinuity {
-			group.omitRepeatedCues(last, entry.discontinuitySequence != previous.discontinuitySequence && len(entry.skips) == 0)
+			group.omitRepeatedCues(last, entry.period != previous.period && len(entry.skips) == 0)
 		}
 	}
 	entry.groups[playlistName], w.nextIndexes[playlistName] = group, group.firstIndex+uint64(len(group.files))
 }
 
+// newStoredEntry returns the timeline entry that stores the rendition of s.
+func (s *Segment) newStoredEntry() *media.Entry {
+	rendition := s.Rendition
+	rendition.Length, rendition.InitLength = len(s.Data), s.InitLength
+	return &media.Entry{Sequence: s.Sequence, Duration: s.Duration, Renditions: []media.Rendition{rendition}, Program: media.Program{ProgramTime: s.ProgramTime}}
+}
+
 func newRenditionFiles(segment *Segment) *fileGroup {
-	description := media.File{Duration: segment.Duration, Keys: segment.Rendition.Keys}
 	return &fileGroup{
-		init:  newInitFile(fmt.Sprintf("init-%d.mp4", segment.Sequence), segment.Data[:segment.InitLength], segment.Rendition.InitKeys),
-		files: []file{{description, fmt.Sprint(segment.Sequence, segment.Extension), segment.Data[segment.InitLength:]}},
+		init:  newInitFile(fmt.Sprintf("init-%d.mp4", segment.Sequence), segment.Data[:segment.InitLength]),
+		files: []file{{presentation.Track{}.ListStoredSegments(segment.newStoredEntry())[0], fmt.Sprint(segment.Sequence, segment.Extension), segment.Data[segment.InitLength:]}},
 	}
 }
 
 // newInitFile returns the zero value if data is empty.
-func newInitFile(name string, data []byte, keys string) file {
+func newInitFile(name string, data []byte) file {
 	if len(data) == 0 {
 		return file{}
 	}
-	return file{media.File{Keys: keys}, name, data}
+	return file{name: name, data: data}
 }
 
 func newTrackFiles(entry *Entry, track *bundle.Track) *fileGroup {
 	prefix := fmt.Sprintf("%s-%d-", formatTrackID(&track.Track), entry.Sequence)
-	group := &fileGroup{init: newInitFile(prefix+"init.mp4", track.Data[:track.InitLength], track.InitKeys)}
+	group := &fileGroup{init: newInitFile(prefix+"init.mp4", track.Data[:track.InitLength])}
 	extension, _ := hlstag.GetFileFormat(&track.Track)
-	for offset, description := range track.ListFiles(entry.Duration) {
-		next := file{File: description, name: fmt.Sprint(prefix, len(group.files), extension)}
-		if description.Length > 0 {
-			next.data = track.Data[offset : offset+description.Length]
+	stored := entry.newStoredEntry()
+	stored.Tracks = []media.Track{track.Track}
+	for _, segment := range (presentation.Track{TrackID: presentation.FormatTrackID(&track.Track)}).ListStoredSegments(stored) {
+		next := file{Segment: segment, name: fmt.Sprint(prefix, segment.FileIndex, extension)}
+		if segment.HasData() {
+			next.data = track.Data[segment.Offset:][:segment.Length]
 		} else if track.Container == media.ContainerWebVTT {
-			next.data, next.Keys = []byte(emptySubtitles), ""
+			next.data, next.Keys, next.Content = []byte(emptySubtitles), "", presentation.ContentFiller
 		}
 		group.files = append(group.files, next)
 	}

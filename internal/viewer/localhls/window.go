@@ -59,8 +59,9 @@ type Entry struct {
 	// Index is the entry's media sequence number.
 	Index uint64
 
-	skips                 []Skip
-	discontinuitySequence uint64
+	skips []Skip
+	// period rises at each discontinuity of the playlists.
+	period uint32
 	// remainderSequence is that of the last argument of AddRemainder that has continued the entry, or 0.
 	remainderSequence uint64
 	// groups is indexed by the name of the playlist.
@@ -90,10 +91,10 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	entry := &Entry{Segment: segment, skips: w.pendingSkips, groups: map[string]*fileGroup{}}
 	previous := w.GetNewestEntry()
 	if previous != nil {
-		entry.Index, entry.discontinuitySequence = previous.Index+1, previous.discontinuitySequence
+		entry.Index, entry.period = previous.Index+1, previous.period
 		isSameRendition := previous.Bitrate == segment.Bitrate && bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
 		if !isSameRendition && !segment.HidesRenditionChange || len(entry.skips) > 0 || previous.Discontinuity != segment.Discontinuity {
-			entry.discontinuitySequence++
+			entry.period++
 		}
 	}
 	w.addGroup(entry, previous, MediaPlaylistName, newRenditionFiles(&segment))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -45,7 +46,7 @@ func TestInlineAudioIsAttributedToItsOwnEntry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			entries := listAudioEntries(test.sequenceOffset, test.deferredSequence)
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				playlist := hlsformat.MediaPlaylist{Entries: entries, Stream: hlsformat.Stream{TrackID: hlsformat.FormatTrackID(&entries[0].Tracks[0])}}
+				playlist := hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}}
 				if request.URL.Query().Has(hlsformat.PositionParameter) {
 					playlist.Inline = hlsformat.InlineSegment{Entry: entries[test.inlineSequence-10], Data: formatAudio(test.inlineSequence)}
 				}

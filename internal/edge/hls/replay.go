@@ -1,0 +1,121 @@
+package hls
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+// buildReplayPlaylist returns the playlist of the stream that route names.
+func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route) (playlist hlsformat.MediaPlaylist, err error) {
+	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return route.LiveEnd > 0 && end.GetEnd() >= route.LiveEnd })
+	if err != nil {
+		return playlist, err
+	}
+	newest := r.getNewestEntry()
+	if route.LiveEnd == 0 {
+		return hlsformat.NewChannelPlaylist(history, presentation.FindStart(history, newest.GetEnd()-route.ReplayOffset), &r.file), nil
+	}
+	position := route.LiveEnd - route.ReplayOffset
+	if newest.IsEnd && position >= newest.GetEnd() {
+		return playlist, errStreamLate // Steering is ahead of this edge.
+	}
+	return hlsformat.NewReplayPlaylist(history, presentation.FindStart(history, position), presentation.FindPosition(history, route.LiveEnd-1), &r.file), nil
+}
+
+// buildPulledReplayPlaylist returns the playlist of the stream that the CDN's file names.
+func (h *Handler) buildPulledReplayPlaylist(ctx context.Context, r *mediaRequest) (playlist hlsformat.MediaPlaylist, err error) {
+	file := &r.file
+	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return file.HasStart && end.Discontinuity >= file.LiveDiscontinuity })
+	if err != nil {
+		return playlist, err
+	}
+	if !file.HasStart {
+		return hlsformat.NewChannelPlaylist(history, len(history)-1, file), nil
+	}
+	findPeriod := func(number uint64) int {
+		return sort.Search(len(history), func(index int) bool { return uint64(history[index].Discontinuity) >= number })
+	}
+	// Steering can be one discontinuity ahead of this edge.
+	firstIndex := findPeriod(file.Number)
+	if firstIndex == len(history) || file.LiveDiscontinuity > r.getNewestEntry().Discontinuity+1 {
+		return playlist, errNotFound
+	}
+	playlist = hlsformat.NewReplayPlaylist(history, firstIndex, min(findPeriod(uint64(file.LiveDiscontinuity)), len(history)-1), file)
+	if file.Epoch != 0 {
+		playhead := time.Since(time.Unix(file.Epoch, 0))
+		position := playhead
+		if file.JoinTime != 0 {
+			position = time.Unix(file.JoinTime, 0).Sub(time.Unix(file.Epoch, 0))
+		}
+		playlist.ClipStart(playlist.Entries[max(0, presentation.FindStart(playlist.Entries, position)-media.MaxLiveLagSegments)].Start)
+		playlist.ClipEnd(playhead, media.MaxLiveLagSegments)
+	}
+	return playlist, nil
+}
+
+// listReplayHistory returns the entries from which the replay playlist of r is selected. The error is media.ErrExpired
+// if all of its stream has expired, which is when followsStream holds for an end that precedes the replay window.
+func (h *Handler) listReplayHistory(ctx context.Context, r *mediaRequest, followsStream func(end *media.Entry) bool) ([]*media.Entry, error) {
+	channel := r.getNewestEntry().Channel
+	history, err := h.store.listHistory(ctx, channel)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(h.options.Timeline.GetWindow().ListStreamEnds(channel), func(end *media.Entry) bool { return end.Sequence < history[0].Sequence && followsStream(end) }) {
+		return nil, media.ErrExpired
+	}
+	return r.file.Profile.ClipTimeline(history, hlsformat.ReplayPlaylist), nil
+}
+
+// clipToPlayhead makes a player that ignores EXT-X-START begin at the position of route. Such a player begins at the first entry of a playlist
+// that has ended, and otherwise at the last three. Chromium's own player also skips to those whenever it has requested all that it knew.
+func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route hlsformat.Route, player hlsformat.Player) {
+	position := route.LiveEnd - route.ReplayOffset
+	// A stream that ends after the join stays live for the player.
+	if playlist.ClipStart(position); playlist.HasEnded() && playlist.GetEnd() <= route.LiveEnd {
+		return
+	}
+	if !r.session.hasStarted(r.file.Track) && !r.URL.Query().Has(startedParameter) {
+		playlist.ClipEnd(position, media.MaxLiveLagSegments)
+	} else if player.NeedsNewEntry {
+		// The first reload must have a new entry too.
+		playlist.ClipEnd(r.getReplayPlayhead(position), media.MaxLiveLagSegments+1)
+	}
+	if player.NeedsNewEntry {
+		r.session.replayClock.recordListing(playlist.GetLastEntry())
+	}
+}
+
+// hasStarted reports whether the player has chosen its first segment of a track, if track is one, or else of a rendition.
+func (s *session) hasStarted(track presentation.Track) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasRequested := s.requestedSequence != 0
+	if track.TrackID != "" {
+		hasRequested = s.hasRequestedTrack.Load()
+	}
+	return hasRequested || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
+}
+
+// waitForPlayhead blocks a reload that would repeat a replay playlist which clipToPlayhead has clipped.
+// The next entry of that is due by the clock, also while the live stream is late or has ended.
+func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hlsformat.Route) {
+	if r.file.Playlist != hlsformat.ReplayPlaylist || route.LiveEnd == 0 {
+		return
+	}
+	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
+	if err != nil {
+		return
+	}
+	playhead := r.getReplayPlayhead(route.LiveEnd - route.ReplayOffset)
+	entries := history[presentation.FindStart(history, playhead):]
+	if len(entries) > media.MaxLiveLagSegments+1 && r.session.hasListed(r.file.Track, entries[media.MaxLiveLagSegments].Sequence) {
+		time.Sleep(min(entries[1].Start-playhead, r.getNewestEntry().TargetDuration))
+	}
+}

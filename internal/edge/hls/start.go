@@ -1,0 +1,35 @@
+package hls
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+// startTag is the EXT-X-START line of the session's playlists whose URLs have replayOffset and liveEnd.
+type startTag struct {
+	replayOffset, liveEnd time.Duration
+	line                  string
+}
+
+// getStartTag returns the EXT-X-START line of playlist, or "". It counts from the end of the first playlist
+// that the player loads, and then stays, because section 6.2.1 of RFC 8216 does not let a reload change it.
+func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist, route hlsformat.Route, player hlsformat.Player) string {
+	for {
+		stored := r.session.startTag.Load()
+		if stored != nil && stored.replayOffset == route.ReplayOffset && stored.liveEnd == route.LiveEnd {
+			return stored.line
+		}
+		tag, newest := &startTag{replayOffset: route.ReplayOffset, liveEnd: route.LiveEnd}, r.getNewestEntry()
+		if route.ReplayOffset > 0 {
+			position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
+			tag.line = hlsformat.FormatStartTag(max(playlist.GetEnd()-position, time.Millisecond))
+		} else if !player.IsApple {
+			tag.line = hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
+		}
+		if tag.line == "" || r.session.startTag.CompareAndSwap(stored, tag) {
+			return tag.line
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package presentation
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// SelectStream returns the stream of the entry at index, as far as timeline has it. A stream ends with an
+// entry that has IsEnd, or where fMP4 changes to another container, which no player can follow.
+func SelectStream(timeline []*media.Entry, index int) Presentation {
+	return SelectStreams(timeline, index, index)
+}
+
+// SelectStreams is SelectStream for firstIndex, but continues up to the end of the stream at lastIndex. It ends earlier
+// at a stream that a player cannot reach without a new join: after fMP4, or with another layout of the audio.
+func SelectStreams(timeline []*media.Entry, firstIndex, lastIndex int) Presentation {
+	startIndex, endIndex := findPeriodStart(timeline, firstIndex), findPeriodEnd(timeline, firstIndex)
+	for startIndex > 0 && !beginsStream(timeline, startIndex) {
+		startIndex = findPeriodStart(timeline, startIndex-1)
+	}
+	for ; endIndex < len(timeline) && !dropsInitSection(timeline, endIndex); endIndex = findPeriodEnd(timeline, endIndex) {
+		if last := timeline[endIndex-1]; last.IsEnd && (endIndex > lastIndex || hasSeparateAudio(last) != hasSeparateAudio(timeline[endIndex])) {
+			break
+		}
+	}
+	return selectEntries(timeline, startIndex, endIndex)
+}
+
+// SelectChannel returns all streams around the entry at index that one playlist can list.
+func SelectChannel(timeline []*media.Entry, index int) Presentation {
+	streams := SelectStreams(timeline, index, len(timeline)-1)
+	startIndex := len(streams.earlier)
+	for startIndex > 0 && !dropsInitSection(timeline, startIndex) {
+		startIndex = findPeriodStart(timeline, startIndex-1)
+	}
+	return selectEntries(timeline, startIndex, len(streams.earlier)+len(streams.Entries))
+}
+
+// HasPicture reports whether a rendition of entry has media or filler.
+func HasPicture(entry *media.Entry) bool {
+	_, hasMedia := getVideoContainer(entry)
+	return hasMedia
+}
+
+// findPeriodStart returns the index of the first entry in the period of the one at entryIndex. Every stream begins with a new period.
+func findPeriodStart(timeline []*media.Entry, entryIndex int) int {
+	return sort.Search(entryIndex, func(index int) bool { return timeline[index].Discontinuity == timeline[entryIndex].Discontinuity })
+}
+
+// findPeriodEnd returns the index after the last entry in that period.
+func findPeriodEnd(timeline []*media.Entry, entryIndex int) int {
+	rest := timeline[entryIndex:]
+	return entryIndex + sort.Search(len(rest), func(index int) bool { return rest[index].Discontinuity != rest[0].Discontinuity })
+}
+
+// beginsStream reports whether the entry at index, which is not 0, is the first of a stream.
+func beginsStream(timeline []*media.Entry, index int) bool {
+	return timeline[index-1].IsEnd || dropsInitSection(timeline, index)
+}
+
+// dropsInitSection reports whether the entry at index begins a period whose video or audio follows fMP4 in another
+// container. No tag ends the scope of an EXT-X-MAP, so no playlist can list both.
+func dropsInitSection(timeline []*media.Entry, index int) bool {
+	if timeline[index-1].Discontinuity == timeline[index].Discontinuity {
+		return false
+	}
+	period := timeline[index:findPeriodEnd(timeline, index)]
+	isDropped := func(searched []*media.Entry, getContainer containerGetter) bool {
+		if container, hasMedia := findContainer(slices.All(searched), getContainer); !hasMedia || container == media.ContainerFMP4 {
+			return false
+		}
+		previous, _ := findContainer(slices.Backward(timeline[:index]), getContainer)
+		return previous == media.ContainerFMP4
+	}
+	return isDropped(period, getVideoContainer) || isDropped(period[:min(len(period), 1+maxFollowingCount)], getAudioContainer)
+}
+
+// containerGetter returns the container of the video or of the audio in an entry. That of a gap means nothing.
+type containerGetter func(*media.Entry) (container media.Container, hasMedia bool)
+
+// findContainer returns the container of the first of entries that has media.
+func findContainer(entries iter.Seq2[int, *media.Entry], getContainer containerGetter) (container media.Container, hasMedia bool) {
+	for _, entry := range entries {
+		if container, hasMedia = getContainer(entry); hasMedia {
+			break
+		}
+	}
+	return container, hasMedia
+}
+
+func getVideoContainer(entry *media.Entry) (container media.Container, hasMedia bool) {
+	for index := range entry.Renditions {
+		if !entry.Renditions[index].IsGap() {
+			return entry.Container, true
+		}
+	}
+	return 0, false
+}
+
+func getAudioContainer(entry *media.Entry) (container media.Container, hasMedia bool) {
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; track.Kind == media.TrackAudio && !track.IsGap() {
+			return track.Container, true
+		}
+	}
+	return 0, false
+}
+
+func hasSeparateAudio(entry *media.Entry) bool {
+	return slices.ContainsFunc(entry.Tracks, IsSeparateAudio)
+}

@@ -1,0 +1,62 @@
+package hlsformat
+
+import "strings"
+
+// Profile is the form of media playlist that a kind of player needs. Apart from the dates, they differ only at gaps and discontinuities.
+type Profile uint8
+
+const (
+	// ProfilePlain lists the presentation as it is.
+	ProfilePlain Profile = iota
+	// ProfileScript never ends with a short gap.
+	ProfileScript
+	// ProfileChromium has no dates, and has a discontinuity after each gap in MPEG-TS.
+	ProfileChromium
+	// ProfileVLC never ends with a gap, and repeats the initialization section after one and after a discontinuity.
+	ProfileVLC
+)
+
+// A pull of the CDN has no header that shows the player, so the name of a playlist states its Profile there.
+const scriptPlaylistName, vlcPlaylistName, undatedPrefix = "live-script.m3u8", "live-vlc.m3u8", "undated-"
+
+// GetProfile returns the Profile of p. A blocking reload must list the entry for which it has waited.
+func (p Player) GetProfile(isBlocking bool) Profile {
+	switch {
+	case p.RepeatsDatedSegment:
+		return ProfileChromium
+	case p.LosesInit:
+		return ProfileVLC
+	case p.FailsAtGap && !isBlocking:
+		return ProfileScript
+	default:
+		return ProfilePlain
+	}
+}
+
+// formatName returns the name on the CDN of the playlist that is called name in ProfilePlain.
+func (p Profile) formatName(name string) string {
+	switch {
+	case p == ProfileChromium:
+		return undatedPrefix + name
+	case p == ProfileScript && name == string(LivePlaylist):
+		return scriptPlaylistName
+	case p == ProfileVLC && name == string(LivePlaylist):
+		return vlcPlaylistName
+	default:
+		return name
+	}
+}
+
+// parseProfileName is the inverse of formatName.
+func parseProfileName(name string) (string, Profile) {
+	switch rest, isUndated := strings.CutPrefix(name, undatedPrefix); {
+	case isUndated && strings.HasSuffix(name, ".m3u8"):
+		return rest, ProfileChromium
+	case name == scriptPlaylistName:
+		return string(LivePlaylist), ProfileScript
+	case name == vlcPlaylistName:
+		return string(LivePlaylist), ProfileVLC
+	default:
+		return name, ProfilePlain
+	}
+}

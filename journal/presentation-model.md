@@ -1,0 +1,43 @@
+# One presentation and one renderer
+
+## Problem
+
+Two renderers and four places that assembled playlists each read `media.Entry`, a storage record, by themselves. `MediaPlaylist` had six switches, which its cache key copied by hand.
+Three faults followed from that:
+
+- A playlist was cut at entries. With audio 1.5 s late, Chromium's three audio files began 2 s before its three video files, and it failed.
+- One replay URL had `EXT-X-ENDLIST`, and later continued into the next stream. One edge hid that with the session's memory; other edges and the CDN did not.
+- `EXT-X-START` was computed for each reload, which section 6.2.1 of RFC 8216 does not allow.
+
+## The model
+
+| Option | Outcome |
+|---|---|
+| A mutable index of segments for each channel, updated by the feed | Not built. It needs locks, and rules for revisions, restores and expiry, which the slices of entries already have. |
+| **A view of the immutable entries** | A request selects a stream by one binary search for each period. Segments are listed only when the text is not cached. |
+
+A file belongs to the side of a cut on which most of it lies. `chromium_fails_replay_after_restart_with_late_audio`, whose cause had not been traced, passed with that rule alone.
+
+## The stream in a replay's URL
+
+| Option | Outcome |
+|---|---|
+| A new path element or parameter | Not built. A second form would have to be served beside that of 0.5.1, and the CDN can pull a new name from an old edge. |
+| **Count the position from the end of the replay's own stream** | `live_end`, and the CDN's second number, already named the stream with the origin's numbers. They now also name the last one. Old and new edges number both forms alike. |
+
+A URL of 0.5.1 therefore still spans the streams up to the one of its join. It loses those before its start, and those that began after its join.
+
+The cost: a stock player no longer runs from the first half into the second.
+
+## `EXT-X-START`
+
+| Option | Outcome |
+|---|---|
+| Fix it at the join, in the URL | Not built. A save between the join and the first playlist would move the start by a segment, past the audio that the start pathway has put inside its playlist. Scripts also expect that a plain variant's URL ends in `live.m3u8`. |
+| The same in the ticket | Not built. Its optional fields are positional, so 0.5.1 would read an absent session end as a past one. |
+| A positive offset, from the first segment | It changes as soon as entries expire. |
+| **Each node keeps the tag of a session's first playlist** | Starts are exactly as before. Another edge has another value, which a player that has started ignores. |
+
+## Filler's URI
+
+Late media replaces filler in a replay, and a URI must keep its bytes. hls.js rejects a reload in which a listed file name has changed, so filler differs in its query, as the CDN's versions do.
