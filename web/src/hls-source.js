@@ -3,7 +3,7 @@ import { decodeText, Transfer } from "./loader.js";
 import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, listTracks, listVariants, parseMediaPlaylist, removeAudio } from "./playlist.js";
 import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, locatePosition, locateReplayRequest } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -124,7 +124,7 @@ export class HLSSource {
         await route.reloadPlacement(this.#hasTrackChange());
         hasReloaded = true;
       } else {
-        const needsSubstitute = this.#isLive && selectedTimeline && isInterrupted(selectedTimeline, timeline);
+        const needsSubstitute = this.#isLive && selectedTimeline && this.#isInterrupted(selectedTimeline, timeline);
         const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio() : { audioName: undefined, audioTimeline: selectedTimeline };
         const multivariant = needsSubstitute && !audioName ? removeAudio(this.#multivariant) : this.#multivariant;
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry, followsEnd });
@@ -158,11 +158,19 @@ export class HLSSource {
     return this.#newestTrackIDs !== undefined && hasTrackChange(this.#multivariant, this.#newestTrackIDs);
   }
 
-  /** Finds an audio track whose newest segment is no gap. */
+  /**
+   * @param {Timeline} audioTimeline
+   * @param {Timeline} videoTimeline
+   */
+  #isInterrupted(audioTimeline, videoTimeline) {
+    return isInterrupted(audioTimeline, videoTimeline, listTracks(this.#multivariant, "audio").length > 1);
+  }
+
+  /** Finds an audio track whose newest segment has sound. */
   async #findSubstituteAudio() {
     for (const { name, uri } of listTracks(this.#multivariant, "audio")) {
       const audioTimeline = uri ? await this.#fetchTimeline(uri) : undefined;
-      if (!uri || audioTimeline?.fragments.slice(-1)[0].gap === false) {
+      if (!uri || audioTimeline?.fragments.slice(-1).some(lacksMedia) === false) {
         return { audioName: name, audioTimeline };
       }
     }
@@ -283,11 +291,11 @@ export class HLSSource {
    */
   async #hasAudioStopped(audioTimeline, signal) {
     const video = this.#videoPlaylist;
-    if (!video || !isInterrupted(audioTimeline, video.timeline)) {
+    if (!video || !this.#isInterrupted(audioTimeline, video.timeline)) {
       return false;
     }
     const { status, body } = await this.#fetchFile(video.url, new Transfer(), signal);
-    return status === 200 && isInterrupted(audioTimeline, parseMediaPlaylist(decodeText(body), video.url));
+    return status === 200 && this.#isInterrupted(audioTimeline, parseMediaPlaylist(decodeText(body), video.url));
   }
 
   /** The engine does not reload a playlist that has ended, but the channel can start again. */
@@ -307,7 +315,7 @@ export class HLSSource {
       const { body } = await this.#fetchFile(track.uri, new Transfer(), this.#signal);
       const { fragments, edge, targetduration } = parseMediaPlaylist(decodeText(body), track.uri);
       // The picture has passed the gap by then.
-      this.#hasAudioResumed = edge > 0 && fragments.every(({ gap, start }) => !gap || start < edge - FORWARD_BUFFER_SEGMENTS * targetduration);
+      this.#hasAudioResumed = edge > 0 && fragments.every((fragment) => !lacksMedia(fragment) || fragment.start < edge - FORWARD_BUFFER_SEGMENTS * targetduration);
     }
   }
 

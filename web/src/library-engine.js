@@ -4,7 +4,7 @@ import { PlaybackError, TrackChangeError } from "./errors.js";
 import { decodeText, defineLoader } from "./loader.js";
 import { findTrack, identifyTrack } from "./playlist.js";
 import { adjustTimestampMap } from "./subtitles.js";
-import { chooseSpeed, convertTime, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, locatePosition, measureBufferedGaps, measureOmittedTime, TOLERANCE_SECONDS } from "./timeline.js";
+import { chooseSpeed, convertTime, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, isFiller, locatePosition, measureBufferedGaps, measureOmittedTime, TOLERANCE_SECONDS } from "./timeline.js";
 import { deriveController } from "./wait.js";
 import { WebVTTExtractor } from "./webvtt-mp4.js";
 
@@ -171,6 +171,7 @@ export class LibraryEngine {
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
     hls.once(Events.MANIFEST_PARSED, (_, { levels }) => (hls.startLevel = Math.max(0, levels.findIndex(({ uri }) => uri === start.variantURL))));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
+    hls.on(Events.FRAG_CHANGED, (_, { frag }) => isFiller(frag) && this.#skipFiller(frag));
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.INIT_PTS_FOUND, (_, { timestampOffsets }) => (this.#timestampOffsets = timestampOffsets));
     hls.on(Events.FRAG_BUFFERED, (_, { frag }) => this.#addEventMessages(frag));
@@ -448,6 +449,19 @@ export class LibraryEngine {
     const gapEnd = this.#findGapEnd(variants, time);
     if (gapEnd > 0) {
       this.#jumpTo(gapEnd);
+    }
+  }
+
+  /**
+   * Live playback shows the held picture, because the media after it is not due yet. A replay jumps to that media.
+   * @param {Fragment} first
+   */
+  #skipFiller(first) {
+    const fragments = this.#context.isLive ? [] : (this.#hls.levels[first.level]?.details ?? this.#hls.latestLevelDetails)?.fragments;
+    const next = fragments?.find((fragment) => Number(fragment.sn) > Number(first.sn) && !isFiller(fragment));
+    this.#context.reportNotice({ kind: "skip", first: Number(first.sn), last: next ? Number(next.sn) - 1 : Number(first.sn) });
+    if (next) {
+      this.#jumpTo(next.start + TOLERANCE_SECONDS);
     }
   }
 

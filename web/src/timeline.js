@@ -3,7 +3,7 @@
 /**
  * The part of a media playlist that these rules need. The names are those of LevelDetails in hls.js.
  * @typedef {object} Timeline
- * @property {{sn: number, start: number, duration: number, gap?: boolean, programDateTime?: number | null}[]} fragments Not empty.
+ * @property {{sn: number, start: number, duration: number, gap?: boolean, tagList?: string[][], programDateTime?: number | null}[]} fragments Not empty.
  * @property {number} edge The end of the newest segment.
  * @property {number} targetduration
  * @property {boolean} live False once the stream has ended.
@@ -87,13 +87,27 @@ export function findGapEnd(timelines, time) {
 }
 
 /**
+ * Reports whether the publisher has generated a segment in place of missing media.
+ * @param {Timeline["fragments"][number]} fragment
+ */
+export function isFiller({ tagList = [] }) {
+  return tagList.some(([name]) => name === "EXT-X-SPILLWAY-FILLER");
+}
+
+/** @param {Timeline["fragments"][number]} fragment */
+export function lacksMedia(fragment) {
+  return Boolean(fragment.gap) || isFiller(fragment);
+}
+
+/**
  * Reports whether a live audio track has stopped while the video continues. One missing segment is only a gap.
  * @param {Timeline} audioTimeline
  * @param {Timeline} videoTimeline
+ * @param {boolean} hasOtherTrack Without another audio track, silent filler is the best that can play.
  */
-export function isInterrupted({ fragments, edge, live }, videoTimeline) {
+export function isInterrupted({ fragments, edge, live }, videoTimeline, hasOtherTrack) {
   const newest = fragments.filter(({ start, duration }) => start + duration > edge - 1.5 * videoTimeline.targetduration);
-  if (!live || newest.length < 2 || !newest.every(({ gap }) => gap) || videoTimeline.fragments.slice(-2).some(({ gap }) => gap)) {
+  if (!live || newest.length < 2 || !newest.every(hasOtherTrack ? lacksMedia : ({ gap }) => gap) || videoTimeline.fragments.slice(-2).some(lacksMedia)) {
     return false;
   }
   // A video playlist that ends before these gaps cannot show whether the video has them too.

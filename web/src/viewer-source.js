@@ -1,5 +1,5 @@
 import { TokenChangeError, TrackChangeError } from "./errors.js";
-import { checkTracks, findTrack, listVariants, parseMediaPlaylist } from "./playlist.js";
+import { checkTracks, findTrack, listTracks, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
 import { estimateReplayWindow, getBufferedSeconds, isInterrupted, locatePosition } from "./timeline.js";
 import { getSharedTime } from "./workers/messages.js";
@@ -159,7 +159,8 @@ export class ViewerSource extends EventTarget {
       });
       checkTracks(this.#start?.multivariant ?? "", this.#playlists["index.m3u8"]);
       const videoName = listVariants(this.#playlists["index.m3u8"])[0];
-      if (name.startsWith("audio-") && isInterrupted(parseMediaPlaylist(this.#playlists[name] ?? "", url), parseMediaPlaylist(this.#playlists[videoName], url))) {
+      const hasOtherTrack = listTracks(this.#start?.multivariant ?? "", "audio").length > 1;
+      if (name.startsWith("audio-") && isInterrupted(parseMediaPlaylist(this.#playlists[name] ?? "", url), parseMediaPlaylist(this.#playlists[videoName], url), hasOtherTrack)) {
         // The viewer receives only the selected track, so HLS has to supply another.
         this.#context.hasAudioStopped = true;
         throw new TrackChangeError("the audio track has stopped");

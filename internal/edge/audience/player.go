@@ -2,6 +2,7 @@ package audience
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,8 @@ type StockPlayer struct {
 	// bufferedDuration ends at the timeline position deliveredEnd. newestEnd is the end of the newest saved segment.
 	bufferedDuration, deliveredEnd, newestEnd time.Duration
 	deliveredSequence                         uint64
+	// fillerDuration is the delivered filler that stallDuration lacks. fillerEnd is its timeline position.
+	fillerDuration, fillerEnd time.Duration
 
 	pendingCount, pendingSegmentCount int
 	latest                            CMCD
@@ -196,6 +199,11 @@ func (p *StockPlayer) addSegment(now time.Duration, delivery *Delivery, isStart 
 		p.report.SkippedSegmentCount += uint32(entry.Sequence - p.deliveredSequence - 1)
 	}
 	p.bufferedDuration += entry.Duration
+	if slices.ContainsFunc(entry.Renditions, func(sent media.Rendition) bool { return sent.IsFiller && sent.Bitrate == delivery.Bitrate }) {
+		p.report.SkippedSegmentCount++
+		p.report.StallCount += uint32(countIf(p.fillerEnd != entry.Start && !p.report.IsFrozen))
+		p.fillerDuration, p.fillerEnd = p.fillerDuration+entry.Duration, end
+	}
 	p.deliveredSequence, p.deliveredEnd, p.report.IsFrozen = entry.Sequence, end, false
 }
 
@@ -253,6 +261,8 @@ func (p *StockPlayer) advanceModel(now time.Duration) {
 	played := min(elapsed, p.bufferedDuration)
 	p.bufferedDuration -= played
 	p.watchDuration += played
+	heldDuration := min(played, p.fillerDuration)
+	p.stallDuration, p.fillerDuration = p.stallDuration+heldDuration, p.fillerDuration-heldDuration
 	isWaiting := p.pendingSegmentCount > 0 || p.hasFailedSegment || p.deliveredEnd >= p.newestEnd || p.latest.IsRebuffering
 	// A longer gap in the observations means that the player was elsewhere.
 	isObserved := elapsed-played <= p.absenceTimeout || p.report.IsFrozen || p.hasFailedSegment

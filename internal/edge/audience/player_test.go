@@ -64,6 +64,20 @@ func TestSteadyPlayerHasAStartAndNoStall(t *testing.T) {
 	}
 }
 
+func TestFillerCountsAsAStall(t *testing.T) {
+	s := startPlayer("")
+	for range 8 {
+		s.newest, s.now = s.newest+1, s.now+segmentDuration
+		request := &Request{Newest: newEntry(s.newest), IsSegment: true}
+		request.Newest.Renditions = []media.Rendition{{Bitrate: 1e6, IsFiller: s.newest == 12 || s.newest == 13}, {Bitrate: 2e6, IsFiller: true}}
+		s.BeginRequest(s.now, request)
+		s.EndRequest(s.now, request, &Delivery{Entry: request.Newest, Bitrate: 1e6})
+	}
+	if sum := sumCumulative(&s.collector, s.now); sum.StallCount != 1 || sum.StallMilliseconds != 4000 {
+		t.Errorf("got %d stalls of %d ms, expected one of 4000 ms", sum.StallCount, sum.StallMilliseconds)
+	}
+}
+
 func TestPlayerFreezesDuringABlockingReload(t *testing.T) {
 	s := startPlayer("")
 	s.BeginRequest(s.now, &Request{Newest: newEntry(10)})

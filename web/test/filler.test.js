@@ -1,0 +1,26 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import Hls from "hls.js";
+import { parseMediaPlaylist } from "../src/playlist.js";
+import { isInterrupted } from "../src/timeline.js";
+import { createLibraryEnvironment } from "./library.js";
+
+for (const [name, options, skippedCount, jumpCount] of [["live playback", {}, 1, 0], ["a replay", { replaySeconds: 40 }, 2, 1]]) {
+  test(`${name} reports filler as a skip`, async (t) => {
+    const { startPlayer, waitForEngine, events, listJumps, video } = createLibraryEnvironment(t);
+    startPlayer(options);
+    const { hls, sequence } = await waitForEngine();
+    const filler = hls.latestLevelDetails.fragments.filter(({ sn }) => sn === sequence + 1 || sn === sequence + 2);
+    filler.forEach((fragment) => (fragment.tagList = [["EXT-X-SPILLWAY-FILLER"]]));
+    Object.assign(video, { currentTime: filler[0].start, duration: Infinity });
+    hls.emit(Hls.Events.FRAG_CHANGED, "", { frag: filler[0] });
+    assert.deepEqual(events.notice.filter(({ kind }) => kind === "skip"), [{ kind: "skip", first: sequence + 1, last: sequence + skippedCount }]);
+    assert.deepEqual(listJumps().map(Math.round), Array(jumpCount).fill(4));
+  });
+}
+
+test("silent filler interrupts a track only if there is another", () => {
+  const parse = (tag) => parseMediaPlaylist(`#EXT-X-TARGETDURATION:2\n${`${tag}#EXTINF:2,\n1.ts\n`.repeat(3)}`, "https://e1/");
+  const [filler, media] = [parse("#EXT-X-SPILLWAY-FILLER\n"), parse("")];
+  assert.deepEqual([isInterrupted(filler, media, true), isInterrupted(filler, media, false), isInterrupted(filler, filler, true)], [true, false, false]);
+});
