@@ -116,18 +116,19 @@ func (r *recorder) updateCueDelay(segment *client.Segment) {
 		return
 	}
 	skippedDuration := time.Duration(max(segment.Sequence, previous.Sequence+1)-previous.Sequence-1) * previous.Duration
-	if r.cueClock.advanceSegment(segment.Duration, skippedDuration, previous.Discontinuity != segment.Discontinuity); previous.Discontinuity == segment.Discontinuity {
+	isDiscontinuity := previous.Discontinuity != segment.Discontinuity
+	if r.cueClock.advanceSegment(segment.Duration, skippedDuration, isDiscontinuity); !isDiscontinuity && skippedDuration == 0 {
 		return
 	}
 	before, beforeErr := parseClip(previous)
 	after, afterErr := parseClip(segment)
 	if beforeErr != nil || afterErr != nil {
-		r.cueClock.hasUnknownStep = true
+		r.cueClock.hasUnknownStep = r.cueClock.hasUnknownStep || isDiscontinuity
 		return
 	}
-	// MPEG-TS is recorded with the encoder's timestamps, so the time of skipped segments remains a hole in it.
+	// MPEG-TS is recorded with the encoder's timestamps, so the time of skipped segments remains a hole in it, unless ffmpeg closes that.
 	step := after.GetStart() - before.GetStart() - before.GetDuration()
-	if r.writer.IsMP4() || step < 0 || step > skippedDuration+maxTimestampHole {
+	if isMP4 := r.writer.IsMP4(); isMP4 && isDiscontinuity || !isMP4 && (step < 0 || step > maxTimestampHole) {
 		r.cueDelay -= step
 	}
 }

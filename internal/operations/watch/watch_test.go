@@ -182,6 +182,7 @@ func TestSubtitlesFollowTheTimestampsOfTheRecordedVideo(t *testing.T) {
 	}
 	for name, inputs := range map[string][]input{
 		"gaps before a discontinuity": {{1, 0, 60, 2, 0}, {4, 1, 66, 2, 6}},
+		"skip that ffmpeg closes":     {{1, 0, 60, 2, 0}, {3, 0, 64, 2, 4}, {20, 0, 98, 2, 6}},
 		"splice to later timestamps":  {{1, 0, 60, 2, 0}, {2, 1, 1000, 2, 2}},
 		"old encoder":                 {{1, 0, 14 * hour, 2, 0}},
 		"long recording":              {{1, 0, hour, 10 * hour, 0}, {2, 0, 11 * hour, 10 * hour, 10 * hour}, {3, 0, 28 * hour, 2, 27 * hour}},
