@@ -109,7 +109,7 @@ func (s *session) forkSession(id uint64) *session {
 	fork.ID, fork.Continuation, fork.Streams = id, nil, make(map[string]*stream)
 	for name, original := range s.Streams {
 		fork.Streams[name] = new(*original)
-		fork.Streams[name].counters = maps.Clone(original.counters)
+		fork.Streams[name].Counters = maps.Clone(original.Counters)
 	}
 	return &fork
 }

@@ -289,3 +289,18 @@ func TestRestartWithSharedTimestampsOnlyGetsFiller(t *testing.T) {
 	f.expectNoDiscontinuity()
 	f.expectContiguousStreams()
 }
+
+func TestCleanRestartOfThePublisherIsADiscontinuityOnlyWithAStep(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, false, "")
+	for index, first := range run {
+		runFixture(t, func(f *fixture) {
+			f.submitLive(1, run[0])
+			f.sink.Close()
+			f.openSink()
+			first.Discontinuity, first.ResumesSource = true, true
+			if saved := f.submitLive(1, first); saved.Discontinuity != (index != 1) {
+				t.Errorf("segment %d after segment 0 has discontinuity %t", index, saved.Discontinuity)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -45,8 +46,8 @@ type stream struct {
 	// End is the position at which the last file or gap ends.
 	End          time.Duration `json:"end"`
 	EndsInFiller bool          `json:"ends_in_filler,omitempty"`
-	// counters lacks the packets of uncountedBody.
-	counters      remux.Counters
+	// Counters lacks the packets of uncountedBody.
+	Counters      remux.Counters `json:"counters,omitempty"`
 	uncountedBody []byte
 }
 
@@ -62,9 +63,27 @@ func (s *session) addEntry(submission *publisher.Submission) (*entry, error) {
 	if s.Continuation != nil && !s.Continuation.isActive() && s.Continuation.LastIndex == s.LastIndex || shiftErr != nil {
 		e.Discontinuity, s.ClockStream = true, ""
 	}
+	if e.ResumesSource && e.Discontinuity && s.isContinuedBy(e) {
+		e.Discontinuity = false
+	}
 	s.resumeClock(e)
 	s.updateClock(e)
 	return e, errors.Join(shiftErr, s.completeEntry(e, nil))
+}
+
+// isContinuedBy reports whether e, the first entry after a restart of the publisher, has the encoding and the next timestamps of every stream.
+func (s *session) isContinuedBy(e *entry) bool {
+	if s.isStale || e.describeLadder() != s.Ladder || e.findRendition() == nil {
+		return false
+	}
+	return !slices.ContainsFunc(e.parts, func(p *part) bool {
+		if p.findMedia(0) == nil || p.track != nil && !p.isAudio() {
+			return false
+		}
+		_, first, err := s.joinStream(p, 0)
+		expected, expectedErr := s.getTime(s.Streams[p.stream].End)
+		return err != nil || expectedErr != nil || (first.Start-expected).Abs() > clockTolerance
+	})
 }
 
 // resumeClock forgets what does not apply to e.
@@ -162,11 +181,11 @@ func (s *session) recordFile(current *stream, owner *part, next *file) {
 
 // renumberPackets makes the continuity counters of body follow those of the previous file. ffmpeg and VLC take a step in them for packet loss.
 func (s *stream) renumberPackets(body []byte) {
-	if s.counters == nil {
-		s.counters = remux.Counters{}
+	if s.Counters == nil {
+		s.Counters = remux.Counters{}
 	}
-	s.counters.Advance(s.uncountedBody)
-	s.counters.Renumber(body)
+	s.Counters.Advance(s.uncountedBody)
+	s.Counters.Renumber(body)
 	s.uncountedBody = nil
 }
 
