@@ -18,6 +18,24 @@ type metrics struct {
 	requested      requestedSegments
 }
 
+var missedSecondsDescription = prometheus.NewDesc("spillway_origin_missed_seconds",
+	"Retained media that was saved after the channel's timeline had passed its time.", []string{"channel"}, nil)
+
+// missedMediaCollector has a sample for each channel in Status.Missed.
+type missedMediaCollector func() Status
+
+// Describe implements prometheus.Collector.
+func (missedMediaCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- missedSecondsDescription
+}
+
+// Collect implements prometheus.Collector.
+func (getStatus missedMediaCollector) Collect(samples chan<- prometheus.Metric) {
+	for channel, missed := range getStatus().Missed {
+		samples <- prometheus.MustNewConstMetric(missedSecondsDescription, prometheus.GaugeValue, missed.Duration.Seconds(), channel)
+	}
+}
+
 func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("spillway_origin_", registerer))
 	addGauge := func(name, help string, getValue func(Status) int64) {
@@ -42,6 +60,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 	addGauge("missing_bytes", "Size of the missing segments.", func(s Status) int64 { return s.MissingBytes })
 	addGauge("lost_files", "Missing segments that both peers lack too.", func(s Status) int64 { return int64(s.LostFileCount) })
 	addGauge("lost_entries", "Saved entries that the log has recently lost.", func(s Status) int64 { return int64(s.LostEntryCount) })
+	registerer.MustRegister(missedMediaCollector(getStatus))
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

@@ -1,11 +1,19 @@
 package origin
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/selection"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
-// maxOmissionChannelCount bounds Status.Omissions.
-const maxOmissionChannelCount = 64
+// These bound the channels in Status.Omissions and Status.Sessions.
+const (
+	maxOmissionChannelCount = 64
+	maxSessionChannelCount  = 256
+)
 
 // Status is the "details" field of a replica's status.
 type Status struct {
@@ -29,6 +37,22 @@ type Status struct {
 	LostEntryCount uint64 `json:"lost_entry_count"`
 	// Omissions holds, by channel, what the encoder sends and its publisher cannot carry.
 	Omissions map[string][]string `json:"not_carried,omitempty"`
+	// Sessions holds the recent encoder sessions by channel.
+	Sessions map[string][]selection.SessionStatus `json:"sessions,omitempty"`
+	// Missed holds, by channel, the media that was saved after the timeline had passed its time.
+	Missed map[string]timeline.MissedMedia `json:"missed,omitempty"`
+}
+
+func (s *Status) describeSelections(timelines *timeline.State) {
+	s.Sessions, s.Missed = make(map[string][]selection.SessionStatus), make(map[string]timeline.MissedMedia)
+	for _, name := range slices.Sorted(maps.Keys(timelines.Selections)) {
+		if sessions := timelines.Selections[name].ListSessions(timelines.Clock); len(sessions) > 0 && len(s.Sessions) < maxSessionChannelCount {
+			s.Sessions[name] = sessions
+		}
+		if missed := timelines.DescribeMissedMedia(name); len(missed.Streams) > 0 {
+			s.Missed[name] = missed
+		}
+	}
 }
 
 func (s *server) getStatus() (status Status) {
@@ -40,6 +64,7 @@ func (s *server) getStatus() (status Status) {
 		}
 		if timelines := s.replica.GetServedTimelines(); timelines != nil {
 			status.ChannelCount, status.LostEntryCount = len(timelines.Channels), timelines.LostCount
+			status.describeSelections(timelines)
 			status.Omissions = make(map[string][]string)
 			for name, channel := range timelines.Channels {
 				status.EntryCount += len(channel.Entries)

@@ -1,9 +1,11 @@
 package timeline
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/selection"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
@@ -57,4 +59,40 @@ func (s *State) endMissedStream(name string, command *Command, change *Change) {
 	end.Revision, end.Duration, end.SavedAt = 0, minGapDuration, command.SavedAt
 	end.Discontinuity, end.IsEncrypted, end.IsEnd = previous.Discontinuity, previous.IsEncrypted, true
 	missed.storeEntry(end, s.Clock+saveClockMargin, change)
+}
+
+// MissedMedia describes the retained missed media of a channel to an operator.
+type MissedMedia struct {
+	// Channel is the name by which viewers play it.
+	Channel  string        `json:"channel"`
+	Duration time.Duration `json:"duration"`
+	// Streams holds the newest streams of Channel, oldest first.
+	Streams []MissedStream `json:"streams"`
+}
+
+// MissedStream is missed media that was saved without a pause of missedEndDelay.
+type MissedStream struct {
+	FirstSequence uint64        `json:"first_sequence"`
+	Duration      time.Duration `json:"duration"`
+	// ReplayOffset is the media time from its start to the channel's end.
+	ReplayOffset time.Duration `json:"replay_offset"`
+}
+
+// DescribeMissedMedia returns the missed media of the channel name. It has no Streams if none is retained.
+func (s *State) DescribeMissedMedia(name string) MissedMedia {
+	described := MissedMedia{Channel: name + media.MissedSuffix}
+	missed, isOpen := cmp.Or(s.Channels[described.Channel], &s.Retired), false
+	for _, entry := range missed.Entries {
+		if entry.IsEnd || entry.Revision == lostRevision {
+			isOpen = false
+			continue
+		}
+		if !isOpen {
+			described.Streams, isOpen = append(described.Streams, MissedStream{FirstSequence: entry.Sequence, ReplayOffset: missed.End - entry.Start}), true
+		}
+		described.Duration += entry.Duration
+		described.Streams[len(described.Streams)-1].Duration += entry.Duration
+	}
+	described.Streams = described.Streams[max(0, len(described.Streams)-feed.MaxStreamEndCount):]
+	return described
 }
