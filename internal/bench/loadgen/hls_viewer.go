@@ -96,7 +96,7 @@ func (v *hlsViewer) play(ctx context.Context) {
 	}
 	hlsplayer.Play(ctx, hlsplayer.Config{
 		JoinURLs: v.joinURLs, LocalURLCount: v.localURLCount, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial, join.Profile.IsPlatform),
-		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform,
+		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform, PlatformKind: join.Profile.PlatformKind,
 		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
 	})
 	<-ctx.Done()
