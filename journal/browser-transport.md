@@ -88,3 +88,13 @@ That would be a second implementation of QUIC's packet protection, key updates a
 - **Packets of 1,252 bytes did not fit IPv6 at an MTU of 1,280.** They now have 1,232 there.
 
 The library had also marked its packets as ECN-capable, while the fixed window ignored the marks. On our socket it does not.
+
+## Faults of the QUIC library
+
+The fork lacks three later fixes of its upstream. Each reproduced on loopback, and is worked around here, because a patched copy would break `go install`.
+
+| Fault | Without the workaround | Workaround |
+|---|---|---|
+| Version 2 gets version 1's key update. | A client that prefers version 2 got it. | Offer only version 1. |
+| Retired connection IDs are not bounded. | One connection without a token had 3,000 replaced in 2.7 s. | Above 100 a second, 1 in 128 replacements fails, which closes its connection. A count per connection would need a qlog tracer, which allocates for every packet. Failing all would let one peer stop every handshake. |
+| A connection can sleep behind a send queue that has just got room. | 3 of 320,000 bursts waited 28 ms, for the probe timeout. With a sleep of 50 µs inserted into the race, 97 of 100 did. | Wake it in every 8 packets: 0 of 160,000, and 0 of 100. Client and server together took 1% more CPU time, in one run. `BenchmarkBurstDelay` counts such bursts. |

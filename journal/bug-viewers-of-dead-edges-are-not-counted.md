@@ -1,8 +1,27 @@
 # The dashboard hid the viewers of dead edges
 
-- **Found by** a model that compared the dashboard with benchmark reports.
-- **How it showed.** With 50 of 150 viewers frozen after a region lost its edges, it said "11 of 111". With 50 of 120 HLS viewers lost for good, it said "Resolved after 8s".
-- **Cause.** A viewer without an edge counts only while some node refuses it. One that waits for a dead edge, or has given up, reaches no node.
-- **Fix.** An app returns to steering, which adds the time for which it will wait on a ticket of dead edges. That was first thought to need a change of the protocol. From 20 s after the loss, 60 frozen apps now read as 58 to 63, against 17 to 19. No server sees an HLS player that has given up, so that part stays open. Subtracting failovers from the dead edge's audience would not give it: an edge does not learn where an arrival comes from, an HLS player that joins again is a new viewer, and `status` has no history. So the tools say what they know: the frozen count has "At least" or `≥`, the headline gives the missing edges' last audience, and a viewers' alarm that ends meanwhile is "No longer observed", in amber.
-- **Cost.** Those sentences also appear after a complete failover, until the edge returns or is removed. The column `FROZEN` of `status` can begin with `≥`.
-- **Test.** `TestViewersOfADeadEdgeMakeTheFrozenCountALowerBound`, `TestViewerWithATicketForUnreachableEdgesCountsAsDetached`; expected to fail: `TestViewersOfADeadEdgeCountAsFrozenUntilTheyResume`
+## Problem
+
+A model compared the dashboard with benchmark reports. A viewer without an edge counted only while some node refused it, and each edge's last audience was summed by itself.
+
+| Run with 120 viewers | True | Before | After |
+|---|---|---|---|
+| Two of three edges die under HLS players. | 50 never resume. | Amber: "70 viewers are playing smoothly" | Red: 50 of 120 frozen |
+| An edge dies, and then the one to which its viewers moved. | 120 frozen | "Missing edges had 181 viewers" | 120 of 120 |
+| Room returns after 20 s. | 120 play. | 35 of 153 frozen | 5 of 120, and 2 s later none |
+| Two edges die 3 s apart. | The second has about 60. | 41 | "60 to 100" |
+
+## Options
+
+1. **Steering counts the apps that wait for dead edges.** 60 frozen apps then read as 58 to 63, against 17 to 19. This stays, but no node sees an HLS player that has given up.
+2. **State each missing edge's last audience.** That sentence also appeared after a complete failover, and counted a viewer once for each of its edges.
+3. **Subtract the failovers.** We first rejected this: an edge does not learn where an arrival comes from, a player that joins again is a new viewer, and `status` has no history.
+   None of that matters for a lower bound on the whole deployment. Every failover is credited, and so is growth, which covers those that join again. Steering keeps the history, 2 minutes of
+   differences between reports, so `status` and a dashboard that has just started agree.
+4. **Follow each session ID.** Not built. It would be exact, but reports would grow with the audience.
+
+## Limits
+
+- Joins and routine HLS moves hide a small loss in a large audience.
+- A viewer that leaves during its failover looks frozen, so 5% of a loss is ignored. No server learns when a frozen one leaves, so we assume 2 minutes. Neither value was measured.
+- An edge that only steering has lost would look like a total freeze, so the dashboard asks such an edge itself.

@@ -126,6 +126,8 @@ func (s *server) drainBeforeExit(ctx context.Context) {
 		case <-ticker.C:
 		}
 		if s.shared.Ledger.GetLoad().ViewerCount == 0 && !s.https.handler.HasManifestViewers() && s.https.handler.CountPinnedViewers() == 0 {
+			s.requestReport() // It tells operators that no viewer was cut off.
+			<-ticker.C
 			return
 		}
 	}

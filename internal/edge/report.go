@@ -105,6 +105,7 @@ func (s *server) buildReport() loadreport.Report {
 	}
 	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
 	report.HasStalledFetches = s.relay.HasStalledFetches(time.Now())
+	report.ResumeCount = s.shared.Audience.ResumeCount.Load()
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {
 		report.MeanDemand = s.estimateUnmeasuredDemand()

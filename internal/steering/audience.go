@@ -26,6 +26,10 @@ type AudienceStatus struct {
 	Joins []qoe.Group `json:"joins,omitempty"`
 	// Channels lists every channel, because any may go off air. The origin bounds their number.
 	Channels []ChannelStatus `json:"channels,omitempty"`
+	// Changes covers AudienceLogDuration.
+	Changes []AudienceChange `json:"changes,omitempty"`
+	// HasCDN says that stock players can resume on the overflow CDN, where no node counts them.
+	HasCDN bool `json:"has_cdn,omitempty"`
 }
 
 // ChannelStatus describes the newest segment of a channel that has reached the region's shields.
@@ -57,8 +61,11 @@ func SummarizePlayback(edges []placement.EdgeStatus) []qoe.Group {
 }
 
 func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus {
-	playback := SummarizePlayback(edges)
-	return AudienceStatus{Playback: playback, Joins: s.joins.ListRecent(time.Since(s.startTime)), Channels: s.listChannels()}
+	now := time.Since(s.startTime)
+	return AudienceStatus{
+		Playback: SummarizePlayback(edges), Joins: s.joins.ListRecent(now), Channels: s.listChannels(),
+		Changes: s.audienceLog.listChanges(now), HasCDN: s.workingCDN.Load() != nil,
+	}
 }
 
 func (s *server) listChannels() (channels []ChannelStatus) {

@@ -39,6 +39,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	s.counters.reports.Add(1)
+	s.audienceLog.recordReport(time.Since(s.startTime), &report)
 	s.yields.recordReport(time.Now(), &report)
 	reply.HasCDNFailed, reply.HasCurrentCDNNames = s.hasCDNFailed.Load(), true
 	httpcall.WriteJSON(writer, reply)

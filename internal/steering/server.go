@@ -51,6 +51,8 @@ type server struct {
 	hasCDNFailed atomic.Bool
 	// joins holds the refusals and starts of this node, for operators.
 	joins qoe.Table
+
+	audienceLog audienceLog
 	// relay mirrors the timeline, for the media that steering sends itself.
 	relay *relay.Relay
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.

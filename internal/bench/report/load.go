@@ -27,7 +27,17 @@ func (b *builder) computeReferenceFactors() []float64 {
 	return factors
 }
 
+// computeBitrateRatio returns nil if viewers had no working edge at some time. That time has no reference, so the ratio would omit their freeze.
 func (b *builder) computeBitrateRatio(played, references history.Series, start, end time.Duration) *float64 {
+	for tick := history.GetNextTick(start); tick < min(history.GetNextTick(end), len(b.referenceFactors)); tick++ {
+		if references[tick] > 0 && b.referenceFactors[tick] == 0 {
+			return nil
+		}
+	}
+	return b.divideByLimitedReferences(played, references, start, end)
+}
+
+func (b *builder) divideByLimitedReferences(played, references history.Series, start, end time.Duration) *float64 {
 	var playedSum, referenceSum float64
 	for tick := history.GetNextTick(start); tick < min(history.GetNextTick(end), len(b.referenceFactors)); tick++ {
 		playedSum += float64(played[tick])
@@ -39,7 +49,7 @@ func (b *builder) computeBitrateRatio(played, references history.Series, start, 
 // computeCapacityRatio returns the share of the references that fits the edges' capacity.
 func (b *builder) computeCapacityRatio(start, end time.Duration) *float64 {
 	references := b.all.ReferenceChanges.ComputeLevels()
-	if demandRatio := b.computeBitrateRatio(references, references, start, end); demandRatio != nil {
+	if demandRatio := b.divideByLimitedReferences(references, references, start, end); demandRatio != nil {
 		return computeRatio(1, *demandRatio)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/bench/checker"
+	"github.com/bolero-sports/spillway/internal/bench/history"
 )
 
 // The quality that viewers are meant to get. Unlike a promise, a miss does not fail a run, because a scenario may overload the cluster on purpose.
@@ -118,9 +119,9 @@ func (r *Report) describePromise(checks *checker.Result, kind checker.Kind) prom
 		result.Status, result.Result = "failed", fmt.Sprintf("Violated (%d)", count)
 	} else if slices.Contains(checks.Checked, kind) {
 		result.Status, result.Result = "passed", "Kept"
-		if (kind == checker.Failover || kind == checker.LiveLag) && r.hasUnfinishedFailover() {
+		if outcome := r.describeLateFailover(); outcome != "" && (kind == checker.Failover || kind == checker.LiveLag) {
 			result.Status, result.Result = "warning", "Kept where it applies"
-			result.Examples = append(result.Examples, "Some viewers lost their edge and never resumed. The promise excludes those that left first, and those for whom the cluster had no room or no stream.")
+			result.Examples = append(result.Examples, "Some viewers lost their edge and "+outcome+". The promise excludes those that left first, and those for whom the cluster had no room or no stream.")
 		}
 	}
 	for _, example := range checks.Examples[kind] {
@@ -129,9 +130,16 @@ func (r *Report) describePromise(checks *checker.Result, kind checker.Kind) prom
 	return result
 }
 
-func (r *Report) hasUnfinishedFailover() bool {
-	failover := r.Windows[WholeRun].Failover
-	return failover != nil && failover.Max >= UnfinishedMilliseconds
+// describeLateFailover returns "" if every failover has met its limit.
+func (r *Report) describeLateFailover() string {
+	switch failover := r.Windows[WholeRun].Failover; {
+	case failover == nil || failover.Max <= float64(history.FailoverLimit.Milliseconds()):
+		return ""
+	case failover.Max >= UnfinishedMilliseconds:
+		return "never resumed"
+	default:
+		return fmt.Sprintf("resumed only after up to %.1f s", failover.Max/1000)
+	}
 }
 
 // ListQualityFindings describes each way in which the whole run's viewers fared badly.

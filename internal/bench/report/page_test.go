@@ -24,6 +24,9 @@ func TestPageStatesWhatViewersGot(t *testing.T) {
 		{func(r *Report) {
 			r.Unchecked, r.Windows[WholeRun].Failover = nil, &Distribution{Max: UnfinishedMilliseconds}
 		}, []string{"Kept where it applies</td><td>When an edge dies", "Kept where it applies</td><td>A viewer trails", "never resumed"}},
+		{func(r *Report) {
+			r.Unchecked, r.Windows[WholeRun].Failover = nil, &Distribution{Max: 21_000}
+		}, []string{"Kept where it applies</td><td>When an edge dies", "resumed only after up to 21.0 s", "no room"}},
 		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "Violated (2)</td><td>Segments arrive in order"}},
 		{func(r *Report) { r.Invalidate("the generator was late") }, []string{`verdict failed`, "the generator was late"}},
 		{func(r *Report) {

@@ -164,6 +164,11 @@ func TestBitrateRatio(t *testing.T) {
 	script.AddFault(scenario.Fault{Action: scenario.ActionKill}, 1, 2, 3)
 	script.AddFault(scenario.Fault{Action: scenario.ActionLimitCapacity, Duration: time.Minute, CapacityFactor: 0.004}, 0)
 	expectNear(t, "bitrate_ratio at 4 Mbit/s of capacity", buildReport(script).Windows["all"].BitrateRatio, (1+1+4+4)/(0.85*16))
+
+	script.AddFault(scenario.Fault{At: 12 * second, Action: scenario.ActionKill}, 0)
+	if all := buildReport(script).Windows["all"]; all.BitrateRatio != nil || all.CapacityRatio == nil {
+		t.Errorf("without any edge, bitrate_ratio is %v and capacity_ratio %v, expected only the latter", all.BitrateRatio, all.CapacityRatio)
+	}
 }
 
 func TestMaxLoadRatio(t *testing.T) {

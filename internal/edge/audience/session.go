@@ -5,6 +5,7 @@ package audience
 import (
 	"math"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
@@ -31,6 +32,8 @@ type Collector struct {
 	qoe.Table
 	detached detachedPlayers
 	Clock    *admission.Clock
+	// ResumeCount counts the arrivals from failed and draining edges.
+	ResumeCount atomic.Int64
 	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
 	HandleRecord func(*Record)
 }
@@ -125,6 +128,7 @@ func (s *Session) acceptFirstReport(now time.Duration, report *wire.PlaybackRepo
 	change.FailoverCount = int64(countIf(report.Reason == wire.ReasonFailover))
 	change.LeaveCount = int64(countIf(report.Reason == wire.ReasonLeave))
 	change.RebalanceCount = int64(countIf(report.Reason == wire.ReasonRebalance))
+	s.collector.ResumeCount.Add(change.FailoverCount + change.LeaveCount)
 }
 
 // acceptCounters counts the increase of the reported counters, as far as the time since the previous report allows.

@@ -30,6 +30,10 @@ type eventLog struct {
 	nodes     map[string]nodeRecord
 	incidents []*incident
 	moves     moveCounter
+	// movingCount viewers have lost their edges in a run of close failures, of which the last was at lossTime.
+	// overlapTime is the last failure that was not the first of its run.
+	movingCount           int
+	lossTime, overlapTime time.Time
 }
 
 type nodeRecord struct {
@@ -49,10 +53,19 @@ type nodeChange struct {
 }
 
 func (l *eventLog) addOverview(now time.Time, latest *overview.Overview, verdict *overview.Verdict) {
+	if now.Sub(l.lossTime) > overview.FailoverReportDelay {
+		l.movingCount = 0
+	}
+	earlierCount := l.movingCount
 	for _, change := range l.compareNodes(latest.ListNodeStates()) {
 		text := fmt.Sprintf("%s: %s.", overview.FormatNodes(change.names, change.Region), change.state)
 		if change.viewerCount > 0 {
-			text += fmt.Sprintf(" This affects %s.", overview.FormatViewers(change.viewerCount))
+			affected := overview.FormatViewers(change.viewerCount + earlierCount)
+			if earlierCount > 0 { // The edge's last report may lack the viewers that had just moved to it.
+				affected, l.overlapTime = overview.FormatCount(change.viewerCount)+" to "+affected, now
+			}
+			text += " This affects " + affected + "."
+			l.movingCount, l.lossTime = l.movingCount+change.viewerCount, now
 		}
 		l.addEvent(now, event{Severity: change.severity, Text: text, Location: change.Location})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
 
@@ -30,8 +31,9 @@ func (s *simulation) expectEvents(t *testing.T, expected ...string) {
 func TestEachMoveIsCountedOnceHoweverLate(t *testing.T) {
 	s := newSimulation(1, 3)
 	s.runPoll()
+	s.editSteering = func(_ string, status *steering.Status) { status.Audience.HasCDN = true } // This keeps an alarm out of the events.
 	s.stopEdges("region-1-edge-1")
-	s.runPolls(6)
+	s.runPolls(10)
 	s.stopEdges("region-1-edge-1", "region-1-edge-2")
 	s.runPolls(30)
 	expected := []string{"region-1-edge-1 in region-1: down. This affects 1,000 viewers.", "region-1-edge-2 in region-1: down. This affects 1,000 viewers."}
@@ -70,5 +72,32 @@ func TestChannelThatStaysOffAirIsNeverResolved(t *testing.T) {
 		s.addChannel("second", age)
 		s.runPolls(10)
 		s.expectEvents(t, alarm)
+	}
+}
+
+func TestCountsOfCloseFailuresAreBounds(t *testing.T) {
+	s := newSimulation(1, 3)
+	s.runPoll()
+	s.stopEdges("region-1-edge-1")
+	s.runPolls(3)
+	s.stopEdges("region-1-edge-1", "region-1-edge-2")
+	s.editSteering = func(_ string, status *steering.Status) { status.Edges[2].Playback[0].FailoverCount = 800 }
+	s.runPoll()
+	s.expectEvents(t, "region-1-edge-1 in region-1: down. This affects 1,000 viewers.", "region-1-edge-2 in region-1: down. This affects 1,000 to 2,000 viewers.",
+		"At least 800 viewers resumed on an edge after a failure or drain.")
+}
+
+func TestIncidentNamesEachLastingCause(t *testing.T) {
+	s := newSimulation(1, 1)
+	s.addChannel("second", time.Minute)
+	s.stopNodesWithPrefix("origin")
+	s.runPolls(30)
+	s.editStatus = nil
+	s.runPolls(10)
+	s.editSteering = nil
+	s.runPolls(10)
+	const expected = "Resolved after 40s. At the peak: No new segment of second arrives. The origin has no quorum. Later: Check the publisher and its encoder."
+	if actual := s.runPoll().Events[0].Text; actual != expected {
+		t.Errorf("got the event %q, expected %q", actual, expected)
 	}
 }

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"fmt"
 	"math"
 	"regexp"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/operations/overview"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -28,10 +28,10 @@ func TestViewersOfADeadEdgeMakeTheFrozenCountALowerBound(t *testing.T) {
 		s.runPoll()
 		s.stopEdges(deadEdges...)
 		s.refuseViewers(qoe.Totals{DetachedMilliseconds: 100 * qoe.Window.Milliseconds()})
-		s.expectVerdict(t, overview.SeverityCritical, "At least 600 of")
+		s.expectVerdict(t, overview.SeverityCritical, "At least 600 of 4,000")
 		s.editSteering = nil // The viewers give up.
-		s.runPolls(10)
-		s.expectVerdict(t, overview.SeverityWarning, "Missing edges had "+count+" viewers; any that have not resumed are not counted.")
+		s.runPolls(6)
+		s.expectVerdict(t, overview.SeverityWarning, "Missing edges had "+count+" viewers that no other edge reports.")
 		built := s.runPoll()
 		if newest := built.Events[0]; !built.getLatest().IsIncomplete || newest.Severity != overview.SeverityWarning || !strings.Contains(newest.Text, "may not have resumed") {
 			t.Errorf("got the event %+v, expected a warning and an incomplete sample", newest)
@@ -131,11 +131,27 @@ func TestViewersOfADeadEdgeCountAsFrozenUntilTheyResume(t *testing.T) {
 		s.runPoll()
 		s.stopEdges(deadEdges...)
 		s.runPolls(10)
-		testutil.ExpectFailure(t, "viewers-without-room-are-not-frozen", `^0 viewers count as frozen`, func() error {
-			if actual, expected := int(s.runPoll().getLatest().Frozen), len(deadEdges)*s.viewerCount; actual < expected {
-				return fmt.Errorf("%d viewers count as frozen, expected the %d that have not resumed", actual, expected)
-			}
-			return nil
-		})
+		if actual, expected := int(s.runPoll().getLatest().Frozen), len(deadEdges)*s.viewerCount; actual != expected {
+			t.Errorf("%d viewers count as frozen, expected the %d that have not resumed", actual, expected)
+		}
+		s.runPolls(int(steering.AudienceLogDuration / pollInterval))
+		if built := s.runPoll(); built.getLatest().Frozen != 0 || !strings.Contains(built.Events[0].Text, "may not have resumed") {
+			t.Errorf("got %v frozen viewers and the event %+v, expected none and no resolution", built.getLatest().Frozen, built.Events[0])
+		}
+	}
+}
+
+func TestDemandOfLimitedStockPlayersIsALowerBound(t *testing.T) {
+	for _, test := range []struct {
+		percentage, modelledMilliseconds int64
+		expected                         bool
+	}{{134, 200, true}, {134, 0, false}, {50, 200, false}} {
+		s := newSimulation(1, 1)
+		s.editEdge = func(edge *placement.EdgeStatus) {
+			edge.Demand, edge.Playback[1].ModelledMilliseconds = edge.Capacity*test.percentage/100, test.modelledMilliseconds
+		}
+		if built := s.runPoll(); built.getLatest().IsDemandBound != test.expected || built.Edges[0].IsDemandBound != test.expected {
+			t.Errorf("%+v: the demand of the deployment or its edge has the wrong mark", test)
+		}
 	}
 }

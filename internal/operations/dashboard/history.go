@@ -21,6 +21,8 @@ type sample struct {
 	overview.Figures
 	// IsIncomplete says that the figures omit at least one edge.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// IsDemandBound says that Demand is a lower bound.
+	IsDemandBound bool `json:"demand_is_bound,omitempty"`
 
 	MaxViewers overview.Figure `json:"max_viewers"`
 	Egress     overview.Figure `json:"egress"`
@@ -41,7 +43,7 @@ func newSample(now time.Time, scope *overview.Scope) sample {
 	created := sample{
 		UnixMilliseconds: now.UnixMilli(), Figures: overview.ComputeFigures(&scope.Summary, scope.IsUnknown()), IsIncomplete: scope.MissingEdgeCount > 0,
 		MaxViewers: toFigure(int64(scope.MaxViewers)), Egress: toFigure(scope.Egress), Demand: toFigure(scope.Demand), Capacity: toFigure(scope.Capacity),
-		RepairShare: overview.Divide(float64(scope.RepairEgress), float64(scope.Egress)),
+		RepairShare: overview.Divide(float64(scope.RepairEgress), float64(scope.Egress)), IsDemandBound: scope.IsDemandBound(),
 	}
 	for index, viewerCount := range scope.RenditionViewerCounts {
 		created.RenditionViewerCounts[index] = int32(viewerCount)

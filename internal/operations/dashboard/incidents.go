@@ -3,10 +3,17 @@ package dashboard
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/overview"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+)
+
+const (
+	// minCausePollCount is more polls than one stage needs to recover after the one before it.
+	minCausePollCount = 5
+	maxCauseCount     = 4
 )
 
 // incident follows one alarm from its first poll until it is resolved.
@@ -15,9 +22,13 @@ type incident struct {
 	peak     overview.Alarm
 	event    *event
 	lastTime time.Time
+	// hasExpiredLoss is set if viewers ceased to count as frozen without having resumed.
+	hasExpiredLoss bool
 	// lastText has been the same for repeatCount polls, and that of peak was for peakRepeatCount.
 	lastText                     string
 	repeatCount, peakRepeatCount int
+	// causes lists those that have lasted for minCausePollCount polls, in order.
+	causes []string
 }
 
 // updatePeak keeps the worst alarm, and among equally bad ones the text that has lasted longest.
@@ -26,10 +37,21 @@ func (i *incident) updatePeak(alarm overview.Alarm) {
 		i.lastText, i.repeatCount = alarm.Text, 0
 	}
 	i.repeatCount++
+	if i.repeatCount == minCausePollCount && alarm.Cause != "" && !slices.Contains(i.causes, alarm.Cause) {
+		i.causes = appendBounded(i.causes, alarm.Cause, maxCauseCount)
+	}
 	alarm, i.peak = alarm.MergeLongestWait(i.peak), i.peak.MergeLongestWait(alarm)
 	if alarm.IsWorseThan(i.peak) || !i.peak.IsWorseThan(alarm) && i.repeatCount > i.peakRepeatCount {
 		i.peak, i.peakRepeatCount = alarm, i.repeatCount
 	}
+}
+
+// describePeak returns the text of the peak, with every cause of the incident.
+func (i *incident) describePeak() string {
+	if len(i.causes) == 0 {
+		return i.peak.Text
+	}
+	return strings.TrimSuffix(i.peak.Text, i.peak.Cause) + strings.Join(i.causes, " Later: ")
 }
 
 func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, verdict *overview.Verdict) {
@@ -43,7 +65,8 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 		}
 		open := l.incidents[index]
 		open.updatePeak(alarm)
-		open.event.Severity, open.event.Text, open.event.Location, open.lastTime = open.peak.Severity, open.peak.Text, open.peak.Location, now
+		open.event.Severity, open.event.Text, open.event.Location, open.lastTime = open.peak.Severity, open.describePeak(), open.peak.Location, now
+		open.hasExpiredLoss = open.hasExpiredLoss || latest.HasExpiringLoss()
 	}
 	// During an outage an alarm also ends because viewers give up, or because their figures are missing.
 	if verdict.Severity == overview.SeverityCritical {
@@ -55,10 +78,10 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 		}
 		duration := open.lastTime.Sub(time.UnixMilli(open.event.UnixMilliseconds)) + pollInterval
 		severity, format := overview.SeverityGood, "Resolved after %v. At the peak: %s"
-		if open.peak.IsAboutViewers() && latest.MissingViewerCount > 0 {
+		if open.peak.IsAboutViewers() && (latest.MissingViewerCount > 0 || open.hasExpiredLoss) {
 			severity, format = overview.SeverityWarning, "No longer observed after %v, but viewers of missing edges may not have resumed. At the peak: %s"
 		}
-		l.addEvent(now, event{Severity: severity, Text: fmt.Sprintf(format, duration.Round(time.Second), open.peak.Text), Location: open.peak.Location})
+		l.addEvent(now, event{Severity: severity, Text: fmt.Sprintf(format, duration.Round(time.Second), open.describePeak()), Location: open.peak.Location})
 		return true
 	})
 }
@@ -84,4 +107,7 @@ func (l *eventLog) countMoves(now time.Time, windowCount int64) {
 	counter.sum += windowCount
 	counter.count = max(counter.count, windowCount, counter.sum/int64(qoe.Window/pollInterval))
 	counter.event.Text = overview.FormatViewers(int(counter.count)) + " resumed on an edge after a failure or drain."
+	if l.overlapTime.Add(overview.FailoverReportDelay).UnixMilli() > counter.event.UnixMilliseconds {
+		counter.event.Text = "At least " + counter.event.Text
+	}
 }

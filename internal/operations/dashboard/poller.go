@@ -20,6 +20,8 @@ const (
 	responseTimeout = 600 * time.Millisecond
 	// maxStatusAge is how long a status stands in for a response that has not arrived.
 	maxStatusAge = 2500 * time.Millisecond
+	// maxPolledEdgeCount covers the edges of a few regions.
+	maxPolledEdgeCount = 256
 )
 
 // poller keeps the latest status of each node, with at most one request in flight to it.
@@ -66,10 +68,13 @@ func (p *poller) reloadConfig() error {
 	return nil
 }
 
-// pollNodes returns the status of every node but the edges, within responseTimeout except for a node's first one.
-func (p *poller) pollNodes(ctx context.Context) []overview.Node {
+// pollNodes returns the status of every node but the edges outside edgeNames, within responseTimeout except for a node's first one.
+func (p *poller) pollNodes(ctx context.Context, edgeNames []string) []overview.Node {
 	p.configError = p.reloadConfig()
-	entries := slices.DeleteFunc(p.deployment.ListNodes(), func(entry config.Node) bool { return entry.Role == pki.RoleEdge })
+	edgeNames = edgeNames[:min(len(edgeNames), maxPolledEdgeCount)]
+	entries := slices.DeleteFunc(p.deployment.ListNodes(), func(entry config.Node) bool {
+		return entry.Role == pki.RoleEdge && !slices.Contains(edgeNames, entry.Name)
+	})
 	timeout := responseTimeout
 	if p.targets == nil {
 		timeout = maxStatusAge // The first poll includes the handshakes.

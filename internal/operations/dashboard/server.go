@@ -1,6 +1,6 @@
 // Package dashboard serves a live web page about a deployment.
 //
-// It polls the origin replicas, shields and steering nodes, and no edge: steering already holds each edge's
+// It polls the origin replicas, shields and steering nodes, and only the edges that steering has lost, since it holds each other's
 // load report. The load on the deployment does not depend on the number of open pages.
 package dashboard
 
@@ -66,11 +66,12 @@ func Serve(ctx context.Context, listener net.Listener, configPath string) error 
 func pollDeployment(ctx context.Context, nodes *poller, page *pageHandler) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for {
+	for latest := new(overview.Overview); ; {
 		pollTime := time.Now()
-		statuses := nodes.pollNodes(ctx)
+		statuses := nodes.pollNodes(ctx, latest.LostEdgeNames)
 		if ctx.Err() == nil {
-			page.addOverview(pollTime, overview.Build(nodes.deployment.Regions, statuses), nodes.configError)
+			latest = overview.Build(nodes.deployment.Regions, statuses)
+			page.addOverview(pollTime, latest, nodes.configError)
 		}
 		select {
 		case <-ctx.Done():

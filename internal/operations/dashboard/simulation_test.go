@@ -128,9 +128,10 @@ func makeUnreachable(status *operations.NodeStatus) {
 }
 
 func (s *simulation) stopEdges(names ...string) {
+	stopPollCount := s.pollCount
 	s.editEdge = func(edge *placement.EdgeStatus) {
 		if slices.Contains(names, edge.Name) {
-			edge.State = placement.EdgeUnreachable
+			edge.State, edge.ReportAge = placement.EdgeUnreachable, time.Duration(s.pollCount-stopPollCount)*pollInterval
 		}
 	}
 }

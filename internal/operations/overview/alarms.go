@@ -57,6 +57,8 @@ type Alarm struct {
 	Location
 	// Channels lists the channels that are off air.
 	Channels []string `json:"-"`
+	// Cause, if not empty, is the diagnosis with which Text ends.
+	Cause string `json:"-"`
 	// magnitude is the figure in Text that orders the alarms of one Name and Severity.
 	magnitude Figure
 	// longestWait, if not 0, is the figure in milliseconds with which Text ends, after finding.
@@ -112,7 +114,7 @@ func (o *Overview) Assess() Verdict {
 	if !isComplete && !o.IsUnknown() {
 		audience += " The figures are incomplete."
 		if !hasFinding && o.MissingViewerCount > 0 {
-			audience += fmt.Sprintf(" Missing edges had %s; any that have not resumed are not counted.", FormatViewers(o.MissingViewerCount))
+			audience += fmt.Sprintf(" Missing edges had %s that no other edge reports.", FormatViewers(o.MissingViewerCount))
 		}
 	}
 	verdict.Headline = stream + " " + audience
@@ -137,16 +139,16 @@ func (o *Overview) assessChannels(verdict *Verdict) string {
 		}
 	}
 	o.assessRegionalChannels(verdict, onAir)
-	switch alarm := (Alarm{Name: "off air", Severity: SeverityWarning, Channels: offAir, magnitude: Figure(len(offAir))}); {
+	switch alarm := (Alarm{Name: "off air", Severity: SeverityWarning, Channels: offAir, Cause: o.diagnoseSource(), magnitude: Figure(len(offAir))}); {
 	case len(watchedOffAir) > 0:
 		alarm.Severity = SeverityCritical
-		verdict.AddAlarm(alarm, "No new segment of %s arrives, so viewers are frozen once their buffers are empty. %s", FormatNames(offAir), o.diagnoseSource())
+		verdict.AddAlarm(alarm, "No new segment of %s arrives, so viewers are frozen once their buffers are empty. %s", FormatNames(offAir), alarm.Cause)
 	case len(offAir) > 0:
-		verdict.AddAlarm(alarm, "No new segment of %s arrives. %s", FormatNames(offAir), o.diagnoseSource())
+		verdict.AddAlarm(alarm, "No new segment of %s arrives. %s", FormatNames(offAir), alarm.Cause)
 	case len(onAir) > 0:
 		return formatChannelSubject(onAir) + " on air."
 	default:
-		verdict.AddAlarm(alarm, "No channel receives segments. %s", o.diagnoseSource())
+		verdict.AddAlarm(alarm, "No channel receives segments. %s", alarm.Cause)
 		return "Nothing is on air."
 	}
 	return formatChannelSubject(offAir) + " off air."

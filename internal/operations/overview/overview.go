@@ -21,6 +21,8 @@ const (
 	EdgeUnknown placement.EdgeState = "unknown"
 	// EdgeDown is the state of an edge that neither reports nor answers steering's probes.
 	EdgeDown placement.EdgeState = "down"
+	// EdgeStopped is the state of an edge whose reports have ended during a drain.
+	EdgeStopped placement.EdgeState = "stopped"
 	// EdgeInvalidCertificate is the state of an edge that can serve only UDP viewers.
 	EdgeInvalidCertificate placement.EdgeState = "invalid viewer.crt"
 )
@@ -38,6 +40,16 @@ type Overview struct {
 	Regions []Region
 	// Nodes holds the origin replicas, shields and steering nodes.
 	Nodes []Node
+	// MissingViewerCount viewers of edges without a current report have not appeared on another.
+	MissingViewerCount int
+	// LostEdgeNames lists the edges with viewers that steering has recently lost. Their own statuses would show whether they still serve those.
+	LostEdgeNames []string
+	// movingCount viewers have lost their edge, and count neither on another nor as frozen.
+	movingCount int
+	// hadDetachedViewers covers all of qoe.Window, as the refusals do.
+	hadDetachedViewers bool
+	// oldestLossAge is that of the oldest failure whose viewers have not all resumed.
+	oldestLossAge time.Duration
 }
 
 // CountWaits counts the refusals after which a viewer waits. An app that an edge refuses tries its next one at once.
@@ -63,6 +75,8 @@ type Audience struct {
 	Scope
 	Groups   []qoe.Group
 	Channels []steering.ChannelStatus
+	// unseenCount of the frozen viewers reach no node.
+	unseenCount int
 }
 
 // Region is the state of one region, as its steering nodes know it.
@@ -82,33 +96,75 @@ type Edge struct {
 	Status placement.EdgeStatus
 }
 
-// Build combines nodes into the state of regions. It ignores the statuses of edges, which steering also holds.
+// Build combines nodes into the state of regions. It needs the status of an edge only if steering has lost it.
 func Build(regions []config.Region, nodes []Node) *Overview {
 	overview := &Overview{Nodes: slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Role == pki.RoleEdge })}
+	servedCounts := map[string]int{}
+	for _, node := range nodes {
+		if node.Edge != nil {
+			servedCounts[node.Name] = qoe.SumGroups(node.Edge.Playback).ViewerCount
+		}
+	}
 	steeringByRegion := map[string][]*Node{}
 	for index := range overview.Nodes {
 		if node := &overview.Nodes[index]; node.Steering != nil {
 			steeringByRegion[node.Region] = append(steeringByRegion[node.Region], node)
 		}
 	}
+	var account audienceAccount
 	for index := range regions {
-		region := buildRegion(&regions[index], steeringByRegion[regions[index].Name])
+		steeringNodes := steeringByRegion[regions[index].Name]
+		source := &steering.Status{}
+		if len(steeringNodes) > 0 {
+			source = slices.MaxFunc(steeringNodes, compareSteering).Steering
+		}
+		account.addStatus(regions[index].Name, &source.Audience)
+		edges := overview.accountForEdges(&account, &regions[index], source.Edges, servedCounts)
+		region := buildRegion(&regions[index], steeringNodes, edges, source.Audience.Playback)
 		overview.Regions = append(overview.Regions, region)
 		overview.addScope(&region.Scope)
 		overview.Groups = append(overview.Groups, region.Groups...)
 		overview.Channels = append(overview.Channels, region.Channels...)
 	}
 	overview.mergeLists()
+	overview.applyAccount(&account)
 	return overview
 }
 
-func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
-	region := Region{Name: configured.Name, HasSteering: len(steeringNodes) > 0, servesViewers: len(configured.Steering)+len(configured.Edges) > 0}
-	var edges []placement.EdgeStatus
-	if region.HasSteering {
-		source := slices.MaxFunc(steeringNodes, func(a, b *Node) int { return cmp.Compare(rankSteering(a), rankSteering(b)) }).Steering
-		edges, region.Groups = slices.Clone(source.Edges), slices.Clone(source.Audience.Playback)
+// accountForEdges adds the viewers of failed and stopped edges to account. servedCounts holds the viewers of each edge that
+// has answered for itself. The result is edges with EdgeStopped, and without the stopped ones that region does not list.
+func (o *Overview) accountForEdges(account *audienceAccount, region *config.Region, edges []placement.EdgeStatus, servedCounts map[string]int) []placement.EdgeStatus {
+	edges = slices.Clone(edges)
+	for index := range edges {
+		edge := &edges[index]
+		if steering.HasCurrentReport(edge) {
+			continue
+		}
+		viewerCount := qoe.SumGroups(edge.Playback).ViewerCount
+		// A draining edge fails every probe, so only its reports show that it runs.
+		hasStopped := edge.Draining && edge.HasPlayback
+		if !hasStopped && edge.State != placement.EdgeUnreachable {
+			o.MissingViewerCount += viewerCount
+			continue
+		}
+		servedCount, isRunning := servedCounts[edge.Name]
+		o.MissingViewerCount += servedCount
+		account.addLoss(region.Name, edge.ReportAge, viewerCount-servedCount)
+		if viewerCount > 0 && edge.ReportAge <= steering.AudienceLogDuration || isRunning {
+			o.LostEdgeNames = append(o.LostEdgeNames, edge.Name)
+		}
+		if hasStopped && !isRunning {
+			edge.State = EdgeStopped
+		}
 	}
+	return slices.DeleteFunc(edges, func(edge placement.EdgeStatus) bool {
+		return edge.State == EdgeStopped && !slices.ContainsFunc(region.Edges, func(entry config.EdgeNode) bool { return entry.Name == edge.Name })
+	})
+}
+
+func buildRegion(configured *config.Region, steeringNodes []*Node, edges []placement.EdgeStatus, playback []qoe.Group) Region {
+	region := Region{Name: configured.Name, HasSteering: len(steeringNodes) > 0, servesViewers: len(configured.Steering)+len(configured.Edges) > 0}
+	region.Groups = slices.Clone(playback)
 	for _, node := range steeringNodes {
 		for _, group := range node.Steering.Audience.Joins {
 			// A refused viewer that has lost its edge counts as frozen, and so not as waiting.
@@ -131,6 +187,11 @@ func buildRegion(configured *config.Region, steeringNodes []*Node) Region {
 	}
 	region.mergeLists()
 	return region
+}
+
+// compareSteering prefers the higher rank, and then the longer history.
+func compareSteering(a, b *Node) int {
+	return cmp.Or(cmp.Compare(rankSteering(a), rankSteering(b)), b.StartTime.Compare(a.StartTime))
 }
 
 // rankSteering prefers the node with the most current load reports, and then one that has just responded.

@@ -18,16 +18,14 @@ type Scope struct {
 	RenditionViewerCounts                  [media.MaxRenditionCount]int
 	// EdgeCount includes MissingEdgeCount, the edges without a current report, which the other fields omit.
 	EdgeCount, MissingEdgeCount int
-	// MissingViewerCount is from the last reports of those edges. No server learns which of these viewers have resumed.
-	MissingViewerCount int
 }
 
 func newEdgeScope(edge *placement.EdgeStatus) Scope {
 	if !steering.HasCurrentReport(edge) {
-		if edge.Draining && edge.ViewerCount == 0 {
-			return Scope{EdgeCount: 1} // It was empty and admitted nobody.
+		if edge.State == EdgeStopped {
+			return Scope{EdgeCount: 1}
 		}
-		return Scope{EdgeCount: 1, MissingEdgeCount: 1, MissingViewerCount: qoe.SumGroups(edge.Playback).ViewerCount}
+		return Scope{EdgeCount: 1, MissingEdgeCount: 1}
 	}
 	return Scope{
 		Summary: qoe.SumGroups(edge.Playback), MaxViewers: edge.MaxViewers, RenditionViewerCounts: edge.RenditionViewerCounts, EdgeCount: 1,
@@ -44,7 +42,6 @@ func (s *Scope) addScope(other *Scope) {
 	s.Capacity += other.Capacity
 	s.EdgeCount += other.EdgeCount
 	s.MissingEdgeCount += other.MissingEdgeCount
-	s.MissingViewerCount += other.MissingViewerCount
 	for index, viewerCount := range other.RenditionViewerCounts {
 		s.RenditionViewerCounts[index] += viewerCount
 	}
@@ -52,6 +49,11 @@ func (s *Scope) addScope(other *Scope) {
 
 // IsUnknown reports whether no edge of the scope has a current report.
 func (s *Scope) IsUnknown() bool { return s.MissingEdgeCount > 0 && s.MissingEdgeCount == s.EdgeCount }
+
+// IsDemandBound reports whether Demand is a lower bound: edges know neither the demand of refused viewers, nor what the link of a limited stock player could carry.
+func (s *Scope) IsDemandBound() bool {
+	return float64(s.Demand) > minGrantedShare*float64(s.Capacity) && s.ModelledMilliseconds+s.RefusalCount > 0
+}
 
 // GetFullness returns the higher of the edge's sessions and its demand, each as a fraction of its limit.
 func (e *Edge) GetFullness() Figure {

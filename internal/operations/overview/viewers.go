@@ -23,7 +23,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 	isFrozen := len(names) > 0 || hasManyFrozen(&o.Summary) || o.hasDetachedViewers()
 	if isFrozen {
 		addFinding(Alarm{Name: "stalls", Severity: SeverityCritical, Location: location, magnitude: Figure(frozenCount)},
-			fmt.Sprintf("%s of %s frozen.", addMark("At least ", o.MissingEdgeCount > 0, FormatCount(frozenCount)), formatViewerSubject(viewerCount)), o.describeFrozenViewers(names))
+			fmt.Sprintf("%s of %s frozen.", addMark("At least ", o.MissingEdgeCount > 0, FormatCount(frozenCount)), formatViewerSubject(viewerCount+o.movingCount)), o.describeFrozenViewers(names))
 	}
 	if figures.Waiting >= 0.5 {
 		details := fmt.Sprintf("They are told to retry %.1f times a second.", figures.Refusals)
@@ -32,7 +32,7 @@ func (o *Overview) assessViewers(verdict *Verdict) string {
 			alarm.longestWait, details = longestWait, describeWait(longestWait)
 		}
 		addFinding(alarm, fmt.Sprintf("About %s cannot get in.", FormatViewers(int(math.Round(float64(figures.Waiting))))), details)
-	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) && !o.hasDetachedViewers() {
+	} else if figures.Refusals > max(figures.Joins+figures.Moves, 1) && !o.hadDetachedViewers {
 		addFinding(Alarm{Name: "refused", Severity: SeverityWarning, magnitude: figures.Refusals}, fmt.Sprintf("Edges refuse %.0f viewers a second.", figures.Refusals), "")
 	}
 	if figures.StallRatio >= stallRatioThreshold && !isFrozen {
@@ -120,8 +120,10 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 	}
 	switch count := o.EstimateDetachedCount(); {
 	case count == 0:
+	case 2*o.unseenCount > count:
+		text += fmt.Sprintf("About %s lost their edge, and have not resumed.", FormatCount(count))
 	// Steering then names its dead edges as a last resort, and no node counts the stock players that wait for those.
-	case o.MissingViewerCount > 0 && slices.ContainsFunc(o.Regions, func(region Region) bool { return region.IsUnknown() }):
+	case o.MissingViewerCount > count && slices.ContainsFunc(o.Regions, func(region Region) bool { return region.IsUnknown() }):
 		text += fmt.Sprintf("Missing edges had %s, and no other has room.", FormatViewers(o.MissingViewerCount))
 	default:
 		text += fmt.Sprintf("About %s lost their edge, and no other has room.", FormatCount(count))
@@ -154,7 +156,7 @@ func (o *Overview) listOverloadedEdges() (names []string, first Location, demand
 
 func (s *Scope) isOverloaded() bool { return minGrantedShare*float64(s.Demand) > float64(s.Capacity) }
 
-// describeDemand states a lower bound: edges know neither the demand of refused viewers, nor what the link of a limited stock player could carry.
+// describeDemand states a lower bound; see Scope.IsDemandBound.
 func describeDemand(demandRatio Figure) string {
 	return fmt.Sprintf("Their demand is %.1f times the edges' capacity or more.", demandRatio)
 }

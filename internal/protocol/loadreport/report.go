@@ -80,6 +80,8 @@ type Report struct {
 	ArrivalCount uint64 `json:"arrival_count"`
 	// DepartureCount is the number of admitted viewers that have left since the edge's start.
 	DepartureCount uint64 `json:"departure_count,omitempty"`
+	// ResumeCount is the number of viewers that have arrived from a failed or draining edge since the edge's start.
+	ResumeCount int64 `json:"resume_count,omitempty"`
 	// RenditionViewerCounts is the number of viewers on each rendition index.
 	RenditionViewerCounts [media.MaxRenditionCount]int `json:"rendition_viewer_counts"`
 	// RepairShare is the fraction of recent egress that was repair or retransmission.

@@ -1,5 +1,5 @@
 import {
-  formatCompact, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage,
+  formatCompact, formatDemand, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatSmallPercentage,
   formatStallRatio, formatStartTime, markLowerBound,
 } from "./format.js";
 
@@ -42,8 +42,9 @@ function describeStartTime(latest) {
  * Names the limit on bits per second once the demand exceeds it, and otherwise that on viewers.
  * @param {Sample} sample
  */
-function describeLimit({ demand, capacity, max_viewers }) {
-  return demand && capacity && demand > capacity ? `need ${formatPercentage(demand / capacity)} of capacity` : `of at most ${formatInteger(max_viewers)}`;
+function describeLimit(sample) {
+  const { demand, capacity, max_viewers } = sample;
+  return demand && capacity && demand > capacity ? `need ${formatDemand(sample, demand / capacity)} of capacity` : `of at most ${formatInteger(max_viewers)}`;
 }
 
 /** @type {ChartDefinition[]} */

@@ -52,3 +52,9 @@ export const formatCoverage = (coverage) => (coverage && coverage < 1 ? " in app
 /** @param {{stall_is_bound?: boolean, stall_ratio: Figure, stall_coverage: Figure}} figures */
 export const formatStallRatio = ({ stall_is_bound, stall_ratio, stall_coverage }) =>
   (stall_is_bound ? "≈ " : "") + formatSmallPercentage(stall_ratio) + formatCoverage(stall_coverage);
+
+/**
+ * @param {{demand_is_bound?: boolean}} sample
+ * @param {Figure} fraction
+ */
+export const formatDemand = ({ demand_is_bound }, fraction) => (demand_is_bound && fraction !== null ? "≥ " : "") + formatPercentage(fraction);

@@ -1,7 +1,7 @@
 import { createElement } from "./dom.js";
 import {
-  formatCoverage, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime, formatTime,
-  markLowerBound,
+  formatCoverage, formatDemand, formatInteger, formatMilliseconds, formatPercentage, formatPerSecond, formatRate, formatStallRatio, formatStartTime,
+  formatTime, markLowerBound,
 } from "./format.js";
 import { describeAlarm, formatLink } from "./regions.js";
 
@@ -66,9 +66,9 @@ export function createEdgesPanel({ edges, region, edge: edgeName }) {
   return createTablePanel("edges", edgeName ? "Edge" : region ? "Edges, fullest first" : "Fullest edges", [
     ["Edge", (edge) => createElement("a", { href: formatLink(edge.region, edge.name) }, edge.name)],
     ["State", (edge) => createState(edge.state)],
-    ["Full", (edge) => formatPercentage(edge.fullness)],
+    ["Full", (edge) => formatDemand(edge, edge.fullness)],
     ["Sessions", (edge) => (edge.viewers === null ? "–" : `${formatInteger(edge.sessions)} of ${formatInteger(edge.max_viewers)}`)],
-    ["Demand", (edge) => formatPercentage(edge.capacity ? (edge.demand ?? 0) / edge.capacity : null)],
+    ["Demand", (edge) => formatDemand(edge, edge.capacity ? (edge.demand ?? 0) / edge.capacity : null)],
     ["Bound", (edge) => formatPercentage(edge.bound)],
     ...playbackColumns.slice(0, region ? playbackColumns.length : 2),
   ], edges);

@@ -12,7 +12,7 @@
 
 /**
  * @typedef {Figures & Record<"max_viewers" | "egress" | "demand" | "capacity" | "repair_share", Figure>
- *   & {time: number, incomplete?: boolean, renditions: number[]}} Sample
+ *   & {time: number, incomplete?: boolean, demand_is_bound?: boolean, renditions: number[]}} Sample
  */
 
 /** @typedef {Sample & {name: string, region: string, state: string, fullness: Figure, bound: Figure, sessions: number}} Edge */
