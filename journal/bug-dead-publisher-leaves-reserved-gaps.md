@@ -5,5 +5,6 @@
   A replay in video.js stayed frozen at them for the remaining 28 s, and one in Chromium waited 4 or 20 s. Live, Shaka Player froze a second time, for 10 s or for the remaining 23 s.
   Without reservations, the pause of 26 s left only a discontinuity, which all replays passed at once.
 - **Cause.** The origin cannot tell a dead publisher from one whose uplink is cut, so the takeover reserves gaps that nobody fills. The players treat them like any other gap.
-- **Not fixed.** Reservations stay, because without them a publisher that returns loses accepted segments. Unfilled gaps cannot be shortened later, because the start times of saved entries depend on them. Hiding them in playlists was not tried.
-- **Test.** `TestReplacementOfADeadPublisherLeavesNoGaps`, which is expected to fail.
+- **At first not fixed.** Reservations stayed, because without them a publisher that returned lost accepted segments. Unfilled gaps cannot be shortened later, because the start times of saved entries depend on them. Hiding them in playlists was not tried.
+- **Fix.** [Candidates](candidate-uploads.md) reserve nothing, and a backlog that returns becomes missed media.
+- **Test.** `TestReplacementOfADeadPublisherLeavesNoGaps`.

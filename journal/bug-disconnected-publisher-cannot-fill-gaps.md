@@ -8,4 +8,5 @@
 - **Attempt.** Gaps that are saved while another publisher is disconnected got both discontinuities in advance, and that publisher filled them by source time. Two runs with MPEG-TS on real processes filled all five gaps.
   It passed 300 seeds of `TestRandomTakeovers`, but is not part of the product, because those discontinuities also surround gaps that nobody fills.
   With a dead standby and a dropout of 4 s in MPEG-TS, live VLC played 14 of 36 s instead of 26, in both of two runs. GStreamer and mpv were not affected. It also covered neither the first gap of that dropout nor a restart of the encoder.
-- **Test.** `TestBacklogWithAShortSegmentFillsReservedGaps`. `TestSegmentsOfAPublisherThatIsDisconnectedDuringASkip` and `TestBacklogWithMoreSegmentsThanReservedGaps` are expected to fail.
+- **Fix.** With [candidates](candidate-uploads.md), the whole backlog is saved as missed media. It cannot enter the channel itself without stalling live viewers for the outage, or renumbering what they have played.
+- **Test.** `TestBacklogWithShortSegmentsIsSavedWhole`, `TestSkipLeavesRoomForAnotherPublisher`.

@@ -1,9 +1,9 @@
-# A spool disk that takes no write leaves no gaps (open)
+# A spool disk that takes no write leaves no gaps
 
 - **Found by** the model that fixed restarts on a full disk, by reading.
 - **Symptom.** The disk refuses every write, the origin is unreachable, and the publisher and its encoder restart. A discontinuity follows the lost segments, but no gaps.
 - **What works.** If the encoder continues, ingest finds the lost segments from its numbers, as after any downtime. On real processes with a read-only spool and paused replicas, all six lost segments became gaps, in clear MPEG-TS and with AES-128. With a new encoder, none did.
 - **Why no exact fix is possible.** Compare a run in which the encoder stopped when the disk failed, and so nothing was lost. The disk, the origin, the clock and the new encoder's uploads are the same in both runs, so the next process cannot tell them apart.
-  Gaps by the wall clock would therefore follow every stop of a publisher and its encoder. They would bring no media back, and some stock players freeze at gaps that they pass as a discontinuity (`dead-publisher-leaves-reserved-gaps`).
+  Gaps by the wall clock would therefore follow every stop of a publisher and its encoder. They would bring no media back, and some stock players freeze at gaps that they pass as a discontinuity.
   The first process reports each affected segment in the ingest status.
-- **Test.** `TestRestartAfterASpoolDiskRefusedEveryWrite` is expected to fail. `TestSegmentsSkippedDuringDowntimeBecomeGaps` covers an encoder that continues.
+- **Test.** The manual states the limit. `TestSpoolDiskThatRefusesEveryWriteReportsEachSegment` requires the errors and the discontinuity. `TestSegmentsSkippedDuringDowntimeBecomeGaps` covers an encoder that continues.

@@ -164,8 +164,9 @@ func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io
 	switch {
 	case err != nil:
 	case result.Outcome == upload.Saved:
+		earlierDecisions := result.Decisions
 		result, err = s.saveEntries(ctx, entries[lastIndex:], body, startTime, onStored)
-		result.SavedCount += lastIndex
+		result.SavedCount, result.Decisions = lastIndex+result.SavedCount, append(earlierDecisions, result.Decisions...)
 	default:
 		_, err = io.Copy(io.Discard, body)
 	}

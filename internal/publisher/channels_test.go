@@ -41,7 +41,7 @@ func (o *limitedOrigin) RoundTrip(request *http.Request) (*http.Response, error)
 		if entries[0].Channel == o.refusedChannel {
 			result.Outcome = upload.TooManyChannels
 		} else {
-			result.SavedCount = len(entries)
+			result = newAppendedResult(entries)
 			o.savedCounts[entries[0].Channel] += len(upload.ListSegments(entries))
 		}
 	}

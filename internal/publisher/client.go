@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,82 +28,86 @@ type originClient struct {
 	addresses  []string
 	httpClient *http.Client
 	logger     *slog.Logger
-	// getProbePath returns the path and query of a health probe.
-	getProbePath func() string
 	// preferredIndex selects the replica at which calls begin.
 	preferredIndex atomic.Int64
 	healthStates   []atomic.Uint32
 	healthChanged  wait.Signal
 	hedges         hedgeLimiter
 	failureLog     rate.Sometimes
-	// reconnectTime is nil, or when a replica last became healthy after all had failed.
-	reconnectTime atomic.Pointer[time.Time]
+	outage         outageTracker
 }
 
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
-		getProbePath: func() string { return upload.HealthPath },
 		healthStates: make([]atomic.Uint32, len(options.OriginAddresses)),
 		failureLog:   rate.Sometimes{Interval: failureLogInterval},
 	}
 }
 
-// channelReply is a replica's reply, with the start of the attempt that got it.
-type channelReply struct {
-	upload.ChannelReply
-	requestTime time.Time
-}
-
-func (c *originClient) getChannelStatus(ctx context.Context, channel string) (upload.ChannelStatus, error) {
-	reply, err := c.getChannelReply(ctx, channel, nil)
-	return reply.ChannelStatus, err
-}
-
-// getChannelReply calls newOffer for each attempt, unless it is nil.
-func (c *originClient) getChannelReply(ctx context.Context, channel string, newOffer func() upload.Offer) (channelReply, error) {
-	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply channelReply, err error) {
-		reply.requestTime = time.Now()
-		path := upload.ChannelsPath + channel
-		if newOffer != nil {
-			document, err := json.Marshal(newOffer())
-			if err != nil {
-				return reply, err
-			}
-			path += "?" + url.Values{upload.OfferParameter: {string(document)}}.Encode()
-		}
-		err = c.sendRequest(ctx, http.MethodGet, address, path, nil, &reply)
+func (c *originClient) getChannelReply(ctx context.Context, channel string) (upload.ChannelReply, error) {
+	return callReplicas(ctx, c, func(ctx context.Context, address string) (reply upload.ChannelReply, err error) {
+		err = c.sendRequest(ctx, http.MethodGet, address, upload.ChannelsPath+channel, nil, &reply)
 		return reply, err
 	})
 }
 
-// encodeManifest returns the manifest of entries for an attempt that begins elapsed after their Source.Age was measured.
-func encodeManifest(entries []upload.Entry, elapsed time.Duration) ([]byte, error) {
-	entries = slices.Clone(entries)
-	for index := range entries {
-		entries[index].Source.Age += elapsed
+// fetchDecisions returns the state of the candidate of each of events.
+func (c *originClient) fetchDecisions(ctx context.Context, channel string, events []Event) ([]upload.Decision, error) {
+	query := upload.DecisionQuery{Channel: channel}
+	for index := range events {
+		query.Keys = append(query.Keys, upload.CandidateKey{Session: events[index].Session, Index: events[index].Index})
 	}
-	return upload.EncodeManifest(entries)
+	document, err := json.Marshal(query)
+	if err != nil {
+		return nil, err
+	}
+	return callReplicas(ctx, c, func(ctx context.Context, address string) ([]upload.Decision, error) {
+		var reply upload.DecisionReply
+		err := c.sendRequest(ctx, http.MethodPost, address, upload.DecisionsPath, [][]byte{document}, &reply)
+		if err == nil && len(reply.Decisions) != len(events) {
+			err = fmt.Errorf("reply must have %d decisions, got %d", len(events), len(reply.Decisions))
+		}
+		return reply.Decisions, err
+	})
 }
 
-func (c *originClient) uploadEntries(ctx context.Context, entries []upload.Entry, segments [][]byte) (upload.Result, error) {
-	startTime := time.Now()
+// addAge returns entries as they are elapsed after their ages were measured.
+func addAge(entries []upload.Entry, elapsed time.Duration) []upload.Entry {
+	entries = slices.Clone(entries)
+	for index := range entries {
+		if candidate := &entries[index].Candidate; entries[index].IsCandidate() {
+			candidate.MinEndAge, candidate.MaxEndAge, candidate.SpoolDelay = candidate.MinEndAge+elapsed, candidate.MaxEndAge+elapsed, candidate.SpoolDelay+elapsed
+		} else {
+			entries[index].Source.Age += elapsed
+		}
+	}
+	return entries
+}
+
+// uploadEntries takes entries whose ages were measured at startTime.
+func (c *originClient) uploadEntries(ctx context.Context, entries []upload.Entry, segments [][]byte, startTime time.Time) (upload.Result, error) {
+	path := upload.EntriesPath
+	if entries[0].IsCandidate() {
+		path = upload.CandidatesPath
+	}
 	var mediaDuration time.Duration
 	for index := range entries {
 		mediaDuration += entries[index].Duration
 	}
 	return callWithHedge(ctx, c, max(mediaDuration/2, minHedgeDelay), func(ctx context.Context, address string) (upload.Result, error) {
-		manifest, err := encodeManifest(entries, time.Since(startTime))
+		manifest, err := upload.EncodeManifest(addAge(entries, time.Since(startTime)))
 		if err != nil {
 			return upload.Result{}, err
 		}
 		body := append([][]byte{manifest}, segments...)
 		var result upload.Result
-		if err := c.sendRequest(ctx, http.MethodPost, address, upload.EntriesPath, body, &result); err != nil {
+		if err := c.sendRequest(ctx, http.MethodPost, address, path, body, &result); err != nil {
 			return result, err
 		}
 		isComplete := result.SavedCount == len(entries)
-		if result.SavedCount < 0 || result.SavedCount > len(entries) || isComplete != (result.Outcome == upload.Saved) {
+		if result.SavedCount < 0 || result.SavedCount > len(entries) || isComplete != (result.Outcome == upload.Saved) ||
+			entries[0].IsCandidate() && len(result.Decisions) != result.SavedCount {
 			return result, fmt.Errorf("result %+v is inconsistent with an upload of %d entries", result, len(entries))
 		}
 		return result, nil

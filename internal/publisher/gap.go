@@ -28,9 +28,15 @@ func convertToGap(entry *upload.Entry) {
 // newGapRecord returns a gap with the tracks of neighbor that begins at offset from the start of neighbor.
 func newGapRecord(neighbor *record, offset, duration time.Duration) *record {
 	sourceTime := neighbor.SourceTime.Add(offset + duration - neighbor.Entry.Duration)
-	gap := &record{Version: spoolVersion, Entry: neighbor.Entry, SubmitTime: sourceTime, SourceTime: sourceTime}
+	gap := &record{
+		Version: spoolVersion, Session: neighbor.Session, SessionName: neighbor.SessionName, Entry: neighbor.Entry,
+		SubmitTime: sourceTime, SourceTime: sourceTime, session: neighbor.session,
+	}
 	entry := &gap.Entry
 	convertToGap(entry)
+	for descriptions, index := detachSegments(entry), 0; index < descriptions.CountSegments(); index++ {
+		descriptions.GetSegment(index).FirstTimestamp, descriptions.GetSegment(index).TimeScale = 0, 0
+	}
 	// The lost record may have had a discontinuity.
 	entry.Duration, entry.Discontinuity, entry.Tags, entry.IsEnd, entry.IsLate, entry.BeginsEncoder = duration, true, "", false, false, false
 	if !entry.ProgramTime.IsZero() {
@@ -39,7 +45,7 @@ func newGapRecord(neighbor *record, offset, duration time.Duration) *record {
 	return gap
 }
 
-// listGapsBefore returns count gaps that precede next. previous is the intact record before them, or nil.
+// listGapsBefore returns count gaps that precede next. previous is the session's intact record before them, or nil.
 func listGapsBefore(previous, next *record, count uint64) (gaps []*record) {
 	duration := next.Entry.TargetDuration
 	if previous != nil && count > 0 {
@@ -50,56 +56,67 @@ func listGapsBefore(previous, next *record, count uint64) (gaps []*record) {
 	}
 	for distance := min(count, maxGapCount); distance > 0; distance-- {
 		gap := newGapRecord(next, -time.Duration(distance)*duration, duration)
-		gap.Index = next.getPreviousIndex() + 1 - distance
+		gap.Index, gap.Ordinal = next.PreviousIndex+1-distance, next.getPreviousOrdinal()+1-distance
+		gap.PreviousIndex = gap.Index - 1
 		gaps = append(gaps, gap)
 	}
 	return gaps
 }
 
-// fillLostRecords returns intact, which is not empty, with a gap for each lost record that has an index above savedIndex.
+// countLostRecords returns the number of records that the session of next lacks before it. lastOrdinal is
+// that of its last intact or removed record, or 0. fileCount counts the damaged files before next.
+func countLostRecords(next *record, lastOrdinal uint64, fileCount int) uint64 {
+	lostCount := next.getPreviousOrdinal() - min(max(lastOrdinal, next.RemovedOrdinal), next.getPreviousOrdinal())
+	if lastOrdinal == 0 && next.Version < firstSessionVersion {
+		return min(lostCount, uint64(fileCount)+next.UnspooledCount)
+	}
+	return lostCount
+}
+
+// fillLostRecords returns intact, which is not empty, with a gap for each lost record. The source generates a pinned one again.
 // A gap takes one of damagedSerials, so that the file remains until the gap is saved. The others are returned.
-func fillLostRecords(intact []*record, damagedSerials []uint64, savedIndex uint64) (records []*record, unusedSerials []uint64) {
+func fillLostRecords(intact []*record, damagedSerials []uint64) (records []*record, unusedSerials []uint64) {
 	appendGaps := func(gaps []*record, fileCount int) {
-		for index, serial := range damagedSerials[:fileCount] {
-			if index < len(gaps) {
-				gaps[index].serial = serial
-			} else {
-				unusedSerials = append(unusedSerials, serial)
+		for _, gap := range gaps[:min(len(gaps), fileCount)] {
+			gap.serial, damagedSerials = damagedSerials[0], damagedSerials[1:]
+		}
+		records = append(records, gaps...)
+	}
+	predecessors, lastOrdinals := map[uint64]*record{}, map[uint64]uint64{}
+	for _, next := range intact {
+		if !next.IsPinned {
+			fileCount, _ := slices.BinarySearch(damagedSerials, next.serial)
+			lastOrdinal := max(lastOrdinals[next.Session], next.session.RemovedOrdinal)
+			appendGaps(listGapsBefore(predecessors[next.Session], next, countLostRecords(next, lastOrdinal, fileCount)), fileCount)
+			if lastOrdinals[next.Session] = max(lastOrdinal, next.Ordinal); predecessors[next.Session] == nil || !next.Entry.IsLate {
+				predecessors[next.Session] = next
 			}
 		}
-		records, damagedSerials = append(records, gaps...), damagedSerials[fileCount:]
+		records = append(records, next)
 	}
-	var previous *record
-	lastIndex := savedIndex
-	for _, next := range intact {
-		fileCount, _ := slices.BinarySearch(damagedSerials, next.serial)
-		lostCount := next.getPreviousIndex() - min(max(lastIndex, next.RemovedIndex), next.getPreviousIndex())
-		if next.IsPinned {
-			// The source generates a pinned record again.
-			lostCount = 0
-		} else if previous == nil && savedIndex == 0 {
-			lostCount = min(lostCount, uint64(fileCount)+next.UnspooledCount)
-		}
-		appendGaps(listGapsBefore(previous, next, lostCount), fileCount)
-		records, lastIndex = append(records, next), max(lastIndex, next.Index, next.LastIndex)
-		if previous == nil || !next.Entry.IsLate {
-			previous = next
-		}
+	// No successor names the session of the last files, so they count towards that of the last intact record.
+	if last := intact[len(intact)-1]; !last.IsPinned {
+		earlierCount, _ := slices.BinarySearch(damagedSerials, last.serial)
+		unusedSerials, damagedSerials = slices.Clip(damagedSerials[:earlierCount]), damagedSerials[earlierCount:]
+		appendGaps(listGapsAfter(predecessors[last.Session], max(last.Index, last.PreviousIndex), lastOrdinals[last.Session], len(damagedSerials)), len(damagedSerials))
 	}
-	var gaps []*record
-	for len(gaps) < min(len(damagedSerials), maxGapCount) && !previous.IsPinned {
+	return records, append(unusedSerials, damagedSerials...)
+}
+
+// listGapsAfter returns count gaps that follow previous, in a session that has reached lastIndex and lastOrdinal.
+func listGapsAfter(previous *record, lastIndex, lastOrdinal uint64, count int) (gaps []*record) {
+	for offset := range uint64(min(count, maxGapCount)) {
 		previous = newGapRecord(previous, previous.Entry.Duration, previous.Entry.TargetDuration)
+		previous.PreviousIndex, previous.Index, previous.Ordinal = lastIndex+offset, lastIndex+offset+1, lastOrdinal+offset+1
 		gaps = append(gaps, previous)
-		previous.Index = lastIndex + uint64(len(gaps))
 	}
-	appendGaps(gaps, len(damagedSerials))
-	return records, unusedSerials
+	return gaps
 }
 
 // enqueueUnspooled queues a record that the spool has not taken, as a gap unless its contents are in memory. The caller holds appendMutex.
 func (q *channelQueue) enqueueUnspooled(stored *record) {
 	if stored.contents == nil {
-		if q.unspooledCount >= maxGapCount && !stored.Entry.IsEnd {
+		if stored.session.unspooledCount >= maxGapCount && !stored.Entry.IsEnd {
 			return
 		}
 		convertToGap(&stored.Entry)
@@ -108,13 +125,13 @@ func (q *channelQueue) enqueueUnspooled(stored *record) {
 		q.createEmptyFile(stored)
 	}
 	stored.fileLength = 0
-	q.unspooledCount++
+	stored.session.unspooledCount++
 	q.enqueueRecord(stored)
 }
 
 // replaceGapFile writes the header of gap regardless of the spool's limit. It counts the gaps before it, so their file is removed.
 func (q *channelQueue) replaceGapFile(gap *record) {
-	gap.UnspooledCount, gap.RemovedIndex = q.unspooledCount, q.removedIndex.Load()
+	q.describePredecessors(gap)
 	parts, err := encodeFrames(gap)
 	if err == nil {
 		err = q.writeFile(gap, parts)
@@ -124,9 +141,9 @@ func (q *channelQueue) replaceGapFile(gap *record) {
 		q.createEmptyFile(gap)
 		return
 	}
-	q.removeFile(q.gapSerial)
-	if q.gapSerial = gap.serial; gap.Entry.IsEnd {
-		q.gapSerial = 0
+	q.removeFile(gap.session.gapSerial)
+	if gap.session.gapSerial = gap.serial; gap.Entry.IsEnd {
+		gap.session.gapSerial = 0
 	}
 }
 

@@ -154,7 +154,6 @@ func TestSegmentsBeyondTheMemoryLimitBecomeGaps(t *testing.T) {
 		testutil.RequireSuccess(origin, os.Mkdir(a.spool.GetPath("tmp"), 0o700))
 		a.setLinkCut(true)
 		a.submitLabels("a5")
-		testutil.RequireSuccess(origin, os.Remove(a.spool.getNumberingPath("match")))
 		a.restartAfter(0)
 		origin.requireLabels("a0 a1 gap a3 a4 a5")
 	})
@@ -178,8 +177,8 @@ func TestGapsOfAFullSpoolSurviveARestart(t *testing.T) {
 		p.setLinkCut(true)
 		p.submitLabels(listSegmentLabels("a", 1, 2)...)
 		p.submitWithError(ErrSpoolFull, listSegmentLabels("a", 2, 5)...)
-		if files := testutil.RequireValue(os.ReadDir(p.spool.GetPath(channelsName, "match"))); len(files) > 3 {
-			t.Errorf("expected at most the numbering, one segment and one gap, got %v", files)
+		if files := testutil.RequireValue(os.ReadDir(p.spool.GetPath(channelsName, "match"))); len(files) > 2 {
+			t.Errorf("expected at most one segment and one gap, got %v", files)
 		}
 		p.restartAfter(0).submitLabels("a5")
 		origin.requireLabels("a0 a1 gap gap gap a5")

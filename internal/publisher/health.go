@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -21,6 +20,8 @@ const (
 	// trip of 100 ms. A more distant replica gets twice its last probe's duration.
 	minSuspicionDelay = 350 * time.Millisecond
 	probeTimeout      = 3 * time.Second
+	// maxReconnectDelay is the time from the end of an outage until a publisher has noticed it and uploads again.
+	maxReconnectDelay = probeTimeout + maxRetryDelay
 )
 
 // health is the result of a replica's last probe. A replica counts as healthy before its first one.
@@ -65,7 +66,7 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 	defer cancel()
 	result := make(chan error, 1)
 	go func() {
-		result <- c.sendRequest(ctx, http.MethodGet, c.addresses[replicaIndex], c.getProbePath(), nil, nil)
+		result <- c.sendRequest(ctx, http.MethodGet, c.addresses[replicaIndex], upload.HealthPath, nil, nil)
 	}()
 	select {
 	case err := <-result:
@@ -77,10 +78,10 @@ func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspi
 }
 
 func (c *originClient) reportHealth(replicaIndex int, state health, cause error) {
-	if state == healthy && c.haveAllFailed() {
-		c.reconnectTime.Store(new(time.Now()))
-	}
 	previous := health(c.healthStates[replicaIndex].Swap(uint32(state)))
+	if state == healthy {
+		c.outage.recordAnswer()
+	}
 	if previous != state {
 		c.healthChanged.Notify()
 	}
@@ -92,31 +93,29 @@ func (c *originClient) reportHealth(replicaIndex int, state health, cause error)
 	}
 }
 
-func (c *originClient) haveAllFailed() bool {
-	for index := range c.addresses {
-		if c.getHealth(index) != failed {
-			return false
-		}
-	}
-	return true
-}
-
-// getReconnectTime returns the end of the last outage, or zero.
-func (c *originClient) getReconnectTime() time.Time {
-	return *cmp.Or(c.reconnectTime.Load(), &time.Time{})
-}
-
-// getProbePath tells the replicas if the spool is empty, so that a takeover reserves no gaps for this publisher.
-func (p *Publisher) getProbePath() string {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	path := fmt.Sprintf("%s?%s=%d", upload.HealthPath, upload.PublisherParameter, p.publisherID)
-	if p.recordCount == 0 {
-		path += "&" + upload.IdleParameter
-	}
-	return path
-}
-
 func (c *originClient) getHealth(replicaIndex int) health {
 	return health(c.healthStates[replicaIndex].Load())
+}
+
+// outageTracker measures the last time in which no replica has answered.
+type outageTracker struct {
+	mutex                          sync.Mutex
+	answerTime, startTime, endTime time.Time
+}
+
+func (o *outageTracker) recordAnswer() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := time.Now()
+	if !o.answerTime.IsZero() && now.Sub(o.answerTime) > probeTimeout {
+		o.startTime, o.endTime = o.answerTime, now
+	}
+	o.answerTime = now
+}
+
+// getReconnectDelay returns how much longer another publisher can need to return from the same outage.
+func (o *outageTracker) getReconnectDelay() time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return max(0, min(o.endTime.Sub(o.startTime), maxReconnectDelay)-time.Since(o.endTime))
 }

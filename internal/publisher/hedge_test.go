@@ -70,7 +70,8 @@ func TestFirstUploadIsHedgedAfterItsMediaDuration(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": time.Minute} })
 		a.submitBurst("a0")
-		origin.requireSavesWithin(segmentDuration+probeInterval, 1, 1)
+		a.requireFlushWithin(segmentDuration + probeInterval)
+		origin.requireLabels("a0")
 	})
 }
 

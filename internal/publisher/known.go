@@ -2,9 +2,7 @@ package publisher
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"time"
 
@@ -15,49 +13,21 @@ import (
 // The spool remembers where each channel ended, and every upload repeats that. An origin that has lost entries
 // then skips their sequence numbers. See journal/origin-loss.md.
 
-// maxCadenceOffset bounds the random offset of a process's source times from those of its predecessor.
-const maxCadenceOffset = time.Millisecond
+// maxKnownLength exceeds the JSON of any knownState.
+const maxKnownLength = maxHeaderLength + maxSessionCount*MaxSourceStateLength
+
+// maxAwaitedSilence exceeds the time for which the origin waits for an unreachable session.
+const maxAwaitedSilence = time.Hour
 
 // knownState is the file knownName/CHANNEL.
 type knownState struct {
 	upload.ChannelStatus
-	// Lag and the times are those of the newest record, which they outlive.
-	Lag        time.Duration `json:"lag,omitempty"`
-	SubmitTime time.Time     `json:"submit_time,omitzero"`
-	SourceTime time.Time     `json:"source_time,omitzero"`
+	// Sessions is set only while the file is read or written.
+	Sessions []sessionState `json:"sessions,omitempty"`
 	// WaitingCount is set only by earlier versions, in place of countsName.
 	WaitingCount uint64 `json:"waiting_count,omitempty"`
-	lagComparison
-	// RemovedIndex is the highest index that has left the queue. Numbering is that of the acknowledged indexes up to SavedIndex.
-	RemovedIndex uint64    `json:"removed_index,omitempty"`
-	SavedIndex   uint64    `json:"saved_index,omitempty"`
-	Numbering    numbering `json:"numbering,omitzero"`
-	// SourceState is that of the newest queued record that has one.
-	SourceState json.RawMessage `json:"source_state,omitempty"`
-}
-
-// timeRecord is assignSourceTime for the successor of q.lastRecord, or of an earlier process's last record.
-func (q *channelQueue) timeRecord(stored *record) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	previous := q.lastRecord
-	switch {
-	case previous != nil && !q.hasTimedRecord && !stored.resumesSource:
-		// A new encoder does not inherit the lag of a spooled record.
-		previous = &record{Entry: upload.Entry{Program: previous.Entry.Program}, SubmitTime: previous.SubmitTime, SourceTime: previous.SourceTime.Add(previous.Lag)}
-	case previous != nil || stored.Entry.BeginsEncoder || q.known.SubmitTime.After(stored.SubmitTime):
-	case stored.resumesSource && !q.known.SourceTime.IsZero():
-		previous = &record{SubmitTime: q.known.SubmitTime, SourceTime: q.known.SourceTime, Lag: discardJitter(q.known.Lag, stored)}
-	}
-	assignSourceTime(previous, stored)
-	// Source times identify records, and another process may have continued the same cadence from a newer copy of the spool.
-	if !q.hasTimedRecord && previous != nil {
-		stored.SourceTime = stored.SourceTime.Add(1 + rand.N(maxCadenceOffset))
-	}
-	q.hasTimedRecord = true
-	if q.known.Lag, q.known.SubmitTime, q.known.SourceTime = stored.Lag, stored.SubmitTime, stored.SourceTime; stored.Entry.IsEnd {
-		q.known.Lag, q.known.SourceTime = 0, time.Time{}
-	}
+	channelSource
+	savedNumbering
 }
 
 // countWaitingEntries returns the number of entries that are not saved yet.
@@ -65,7 +35,7 @@ func (q *channelQueue) countWaitingEntries() (count uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, stored := range q.records {
-		if stored.Index > q.acknowledgedIndex && !stored.IsPinned && !stored.Entry.IsLate && !stored.Entry.IsEnd {
+		if !stored.IsPinned && stored.Ordinal > stored.session.RemovedOrdinal && !stored.Entry.IsLate && !stored.Entry.IsEnd {
 			count++
 		}
 	}
@@ -99,23 +69,44 @@ func (q *channelQueue) syncKnownState() {
 	q.recordWaitingCount(0)
 	q.mutex.Lock()
 	q.known.WaitingCount = 0
-	q.known.RemovedIndex = max(q.known.RemovedIndex, q.acknowledgedIndex, q.removedIndex.Load())
 	state := q.known
+	for _, source := range q.sessions {
+		state.Sessions = append(state.Sessions, source.sessionState)
+	}
 	q.mutex.Unlock()
-	q.writeKnownState(state)
+	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), state); err != nil {
+		q.options.Logger.Warn("the last sequence number was not spooled", "channel", q.name, "error", err)
+	}
 }
 
-func (q *channelQueue) loadKnownStatus() {
-	if err := readHeader(q.spool.GetPath(knownName, q.name), &q.known); err != nil && !errors.Is(err, os.ErrNotExist) {
-		q.reportDamage(err)
+// loadKnownState returns the zero value if the channel's file is absent or damaged.
+func (p *Publisher) loadKnownState(channel string) (state knownState) {
+	if err := readFrame(p.spool.GetPath(knownName, channel), maxKnownLength, &state); err != nil && !errors.Is(err, os.ErrNotExist) {
+		p.reportDamage(err)
 	}
 	// An earlier release could report a status for which the origin would now refuse every upload.
-	if q.known.Validate() != nil {
-		q.known = knownState{}
+	if state.Validate() != nil {
+		return knownState{}
 	}
-	q.loadTime, q.loadedSourceTime = time.Now(), q.known.SourceTime
-	// The source can keep an index for SubmitLate through a restart.
-	q.lastIndex, q.savedIndex, q.savedNumbering = q.known.RemovedIndex, q.known.SavedIndex, q.known.Numbering
+	migrateKnownState(&state)
+	return state
+}
+
+// wasRunning reports whether the origin may still wait for the session, after a restart of the publisher.
+func (s sessionState) wasRunning() bool {
+	return !s.HasEnded && s.TargetDuration > 0 && time.Since(s.SubmitTime) < maxAwaitedSilence
+}
+
+func (q *channelQueue) restoreKnownState() {
+	q.known, q.loadTime = q.loadKnownState(q.name), time.Now()
+	for _, state := range q.known.Sessions {
+		state.SubmitTime, state.SourceTime = restoreTime(state.SubmitTime), restoreTime(state.SourceTime)
+		source := &session{sessionState: state, lastOrdinal: state.RemovedOrdinal}
+		if q.sessions = append(q.sessions, source); state.wasRunning() {
+			q.startIdleTimer(source, getIdleTimeout(state.TargetDuration))
+		}
+	}
+	q.known.Sessions = nil
 }
 
 func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
@@ -124,63 +115,46 @@ func (q *channelQueue) getKnownStatus() upload.ChannelStatus {
 	return q.known.ChannelStatus
 }
 
-// recordKnownStatus syncs status if it is the latest, or from a new log. Only uploadRecords calls it, before it removes the acknowledged records.
-func (q *channelQueue) recordKnownStatus(status upload.ChannelStatus, acknowledged ...*record) {
-	known := q.getKnownStatus()
-	// A log that has never had the channel takes over the known numbering.
-	isNewLog := status.LastSequence > 0 && (status.TimelineID != known.TimelineID || status.LogID != known.LogID)
-	if status.LastSequence <= known.LastSequence && !isNewLog || status.Validate() != nil {
-		return
-	}
+// updateKnownStatus takes status if it is the latest, or from a new log, and reports whether it has.
+func (q *channelQueue) updateKnownStatus(status upload.ChannelStatus) bool {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	// A log that has never had the channel takes over the known numbering.
+	isNewLog := status.LastSequence > 0 && (status.TimelineID != q.known.TimelineID || status.LogID != q.known.LogID)
+	if status.LastSequence <= q.known.LastSequence && !isNewLog || status.Validate() != nil {
+		return false
+	}
 	q.known.ChannelStatus = status
-	for _, saved := range acknowledged {
-		q.acknowledgedIndex = max(q.acknowledgedIndex, saved.Index)
-		if !saved.Entry.IsLate && !saved.IsPinned {
-			q.known.SavedIndex, q.known.Numbering = saved.Index, q.known.Numbering.selectEarliest(q.known.SavedIndex, q.numbering)
+	return true
+}
+
+// recordAcknowledgement syncs what outlives the saved records. uploadRecords calls it before it removes them.
+func (q *channelQueue) recordAcknowledgement(status upload.ChannelStatus, saved []*record) {
+	hasChanged := q.updateKnownStatus(status)
+	q.mutex.Lock()
+	for _, stored := range saved {
+		if stored.IsPinned || stored.isIdle || stored.Entry.IsLate {
+			continue
+		}
+		hasChanged, stored.session.RemovedOrdinal = true, max(stored.session.RemovedOrdinal, stored.Ordinal)
+		if q.numbering.hasIndex(stored.Index) {
+			q.known.recordSave(q.numbering, stored.Index)
 		}
 	}
 	q.mutex.Unlock()
-	q.syncKnownState()
-}
-
-func (q *channelQueue) writeKnownState(state knownState) {
-	if err := q.spool.writeFrames(q.spool.GetPath(knownName, q.name), state); err != nil {
-		q.options.Logger.Warn("the last sequence number was not spooled", "channel", q.name, "error", err)
+	if hasChanged {
+		q.syncKnownState()
 	}
 }
 
 // fetchChannelStatus returns what precedes the channel's next entry.
 func (q *channelQueue) fetchChannelStatus(ctx context.Context) (upload.ChannelStatus, error) {
-	status, err := q.origin.getChannelStatus(ctx, q.name)
-	return status.SelectLater(q.getKnownStatus()), err
+	reply, err := q.origin.getChannelReply(ctx, q.name)
+	return reply.SelectLater(q.getKnownStatus()), err
 }
 
 // IsStreamOpen reports whether the newest saved entry of channel that this spool knows of is not the end of a stream.
-func (p *Publisher) IsStreamOpen(channel string) bool {
-	queue, err := p.acquireChannel(channel)
-	if err != nil {
-		return false
-	}
-	defer p.releaseChannel(queue)
-	known := queue.getKnownStatus()
-	return known.LastSequence > known.StreamEndSequence
-}
-
-// GetLastSubmission returns the highest index that the spool knows to have been used for a session of channel, and its newest Submission.SourceState.
-// The spool attributes all submissions to session 0.
-func (p *Publisher) GetLastSubmission(channel string, session uint64) (index uint64, sourceState json.RawMessage) {
-	if session != 0 {
-		return 0, nil
-	}
-	queue, err := p.acquireChannel(channel)
-	if err != nil {
-		return 0, nil
-	}
-	defer p.releaseChannel(queue)
-	queue.appendMutex.Lock()
-	defer queue.appendMutex.Unlock()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return queue.lastIndex, queue.known.SourceState
+func (p *Publisher) IsStreamOpen(channel string) (isOpen bool) {
+	p.inspectChannel(channel, func(queue *channelQueue) { isOpen = queue.known.LastSequence > queue.known.StreamEndSequence })
+	return isOpen
 }

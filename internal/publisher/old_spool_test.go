@@ -86,3 +86,16 @@ func TestOlderCopyOfTheSpoolLosesNoSegmentOfABurst(t *testing.T) {
 		origin.requireLabels("a0 a1 a2 a3 a4 a5 a6")
 	})
 }
+
+func TestOlderCopyOfTheSpoolLosesNoSegmentAfterTheClockIsSetBack(t *testing.T) {
+	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		a.submitLabels("a0")
+		directory := a.copySpool()
+		// These indexes are those of a process whose clock is an hour ahead.
+		a.inspectChannel("match", func(queue *channelQueue) { queue.sessions[0].Index += uint64(time.Hour.Microseconds()) })
+		a.submitLabels("a1", "a2")
+		a.stop()
+		origin.startPublisher(directory, 0).submitWithDelays([]string{"a3", "a4", "a5"}, 0, newDelaySchedule())
+		origin.requireLabels("a0 a1 a2 a3 a4 a5")
+	})
+}

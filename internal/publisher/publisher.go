@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +88,6 @@ func Open(options Options) (*Publisher, error) {
 		newChannels:   make(chan *channelQueue, feed.MaxChannelCount),
 		channels:      make(map[string]*channelQueue),
 	}
-	p.origin.getProbePath = p.getProbePath
 	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load spool: %w", err), directory.Close())
 	}
@@ -112,7 +112,19 @@ func (p *Publisher) loadSpool() (err error) {
 			}
 		}
 	}
+	p.loadRunningChannels()
 	return nil
+}
+
+// loadRunningChannels opens the channels whose sessions become idle unless their encoders return.
+func (p *Publisher) loadRunningChannels() {
+	// Without the directory, the origin waits for those sessions until its timeout.
+	files, _ := os.ReadDir(p.spool.GetPath(knownName))
+	for _, file := range files {
+		if len(p.channels) < cap(p.newChannels)/2 && slices.ContainsFunc(p.loadKnownState(file.Name()).Sessions, sessionState.wasRunning) {
+			p.inspectChannel(file.Name(), func(*channelQueue) {})
+		}
+	}
 }
 
 // Close unlocks the spool directory, after Run has returned.
@@ -161,7 +173,7 @@ func (p *Publisher) RunSource(ctx context.Context, source func(context.Context) 
 }
 
 // Submit returns once submission is synced in the spool. It follows the
-// channel's earlier submissions at the origin. The index identifies it in SubmitLate.
+// session's earlier submissions at the origin. The index identifies it in SubmitLate.
 // If the spool is full or fails, Submit returns an error. Unless that is ErrNotSynced, a gap replaces submission.
 func (p *Publisher) Submit(ctx context.Context, submission *Submission) (index uint64, err error) {
 	stored, err := submission.newRecord(p.publisherID)
@@ -172,7 +184,7 @@ func (p *Publisher) Submit(ctx context.Context, submission *Submission) (index u
 	return stored.Index, err
 }
 
-// SubmitLate fills gaps of the submission that had index. Only the late elements of Segments are set.
+// SubmitLate fills gaps of the submission of the same Session that had index. Only the late elements of Segments are set.
 func (p *Publisher) SubmitLate(ctx context.Context, index uint64, submission *Submission) error {
 	stored, err := submission.newRecord(p.publisherID)
 	if err != nil {
@@ -208,7 +220,8 @@ func (p *Publisher) acquireChannel(name string) (*channelQueue, error) {
 			return nil, fmt.Errorf("channel %s exceeds the limit of %d channels with unsaved segments", name, cap(p.newChannels))
 		}
 		p.channels[name] = &channelQueue{Publisher: p, name: name, wakeup: make(chan struct{}, 1), removed: make(chan struct{})}
-		p.channels[name].loadKnownStatus()
+		p.channels[name].events = eventReporter{origin: p.origin, onEvent: p.options.OnEvent}
+		p.channels[name].restoreKnownState()
 		p.newChannels <- p.channels[name]
 	}
 	p.channels[name].userCount++
@@ -219,6 +232,18 @@ func (p *Publisher) releaseChannel(queue *channelQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	queue.userCount, queue.lastUseTime = queue.userCount-1, time.Now()
+}
+
+// inspectChannel calls inspect under the mutex, unless the channel exceeds the limit.
+func (p *Publisher) inspectChannel(name string, inspect func(*channelQueue)) {
+	queue, err := p.acquireChannel(name)
+	if err != nil {
+		return
+	}
+	defer p.releaseChannel(queue)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	inspect(queue)
 }
 
 // removeIdleChannel removes the least recently used channel without records, and reports whether there was one. The caller holds the mutex.

@@ -26,15 +26,17 @@ import (
 
 func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
 	options := Options{SpoolDirectory: t.TempDir(), MaxSpoolSize: 100_000, Logger: slog.New(slog.DiscardHandler)}
+	var lastIndex uint64
 	for restartCount, expected := range []error{nil, nil, ErrSpoolFull} {
 		p, err := Open(options)
 		if err != nil {
 			t.Fatal(err)
 		}
 		index, err := p.Submit(t.Context(), newSubmission(strings.Repeat("four", 10_000)))
-		if !errors.Is(err, expected) || err == nil && index != uint64(restartCount+1) {
+		if !errors.Is(err, expected) || err == nil && index <= lastIndex {
 			t.Errorf("start %d: expected the error %v, got index %d and %v", restartCount, expected, index, err)
 		}
+		lastIndex = index
 		p.Close()
 	}
 }

@@ -3,7 +3,6 @@ package publisher
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -12,15 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/disk"
-)
-
-// An upload of several records amortizes the round trips of a backlog. But it is saved, or repeated
-// at another replica, as a whole, and each file costs time however small it is. See journal/backlog.md.
-const (
-	maxBatchLength = 32 << 20
-	maxBatchCount  = 16
 )
 
 // endReserveLength is the excess over the spool's limit in which streams can still end.
@@ -39,50 +30,31 @@ type channelQueue struct {
 	records     []*record
 	userCount   int
 	lastUseTime time.Time
-	// lastDiscarded is the last record that has left records without being saved.
-	lastDiscarded atomic.Pointer[record]
-	// removedIndex is the highest index that has left records.
-	removedIndex atomic.Uint64
+	// sessions is in the order of last use.
+	sessions []*session
+	// known has the latest end of the channel that the origin has reported to this spool. Only uploadRecords changes it.
+	known    knownState
+	loadTime time.Time
 
-	// appendMutex orders appends, and guards the fields of this group.
-	appendMutex               sync.Mutex
-	lastSerial, lastIndex     uint64
-	hasAppended, hasDirectory bool
-	// lastRecord is the newest record that is not late.
-	lastRecord *record
-	// unspooledCount counts the queued records since the last one that the spool has taken.
-	unspooledCount uint64
-	// gapSerial is 0, or names the one file from which a later process restores those records as gaps.
-	gapSerial uint64
+	// appendMutex orders appends, and guards the fields of this group. It is locked before countMutex.
+	appendMutex  sync.Mutex
+	lastSerial   uint64
+	hasDirectory bool
 	// damagedCount counts lost records whose gaps need the tracks of the next submission.
 	damagedCount uint64
 
-	// numbering belongs to uploadRecords. It is zero until the end of the origin's timeline is known.
-	numbering numbering
-	// savedNumbering is the numbering of the acknowledged indexes up to savedIndex. Their late records need it after a takeover.
-	savedNumbering numbering
-	savedIndex     uint64
-	// yieldTime is when yieldLease last waited.
-	yieldTime time.Time
-	// deferral belongs to uploadRecords.
-	deferral skipDeferral
-	// firstNewIndex is that of this process's first submission, until its number is checked. It is 0 if the spool held no records.
-	firstNewIndex uint64
-	// refusal and progress also belong to uploadRecords. refusal is the outcome of the last upload until pollChannel permits another.
-	refusal  upload.Outcome
-	progress channelProgress
-	// batchCountLimit also belongs to uploadRecords. It is 0 until a takeover.
+	// The fields of this group belong to uploadRecords.
+	events eventReporter
+	// batchCountLimit bounds the candidates of an upload. It is 0 before the first.
 	batchCountLimit int
-	// refusalDelay also belongs to uploadRecords. It is 0 unless the origin has no room for the channel.
+	// refusalDelay is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
-	// known is the latest end of the channel that the origin has reported to this spool. The Publisher's mutex guards it.
-	known knownState
-	// loadedSourceTime is that of the newest record that the spool knew of at loadTime.
-	loadTime, loadedSourceTime time.Time
-	// hasTimedRecord is false until this process's first submission.
-	hasTimedRecord bool
-	// acknowledgedIndex is the highest index that known includes, even while its record is still queued.
-	acknowledgedIndex uint64
+	// isAwaitingLease is true from the refusal of a pinned record until pollLease permits another upload.
+	isAwaitingLease bool
+	// numbering and mayHoldSavedRecords concern the records of an earlier version.
+	numbering           numbering
+	mayHoldSavedRecords bool
+
 	// countMutex orders the calls of recordWaitingCount. It is locked before the Publisher's mutex.
 	countMutex sync.Mutex
 	// isAheadOfOrigin tells the synthetic source that records were discarded because the origin lacks their predecessors.
@@ -112,65 +84,75 @@ func (p *Publisher) loadChannel(name string) error {
 		return err
 	}
 	defer p.releaseChannel(queue)
+	queue.appendMutex.Lock()
+	defer queue.appendMutex.Unlock()
 	if len(records) == 0 {
 		queue.damagedCount = cmp.Or(uint64(len(damagedSerials)), queue.loadWaitingCount())
 		return nil
 	}
-	if err := readHeader(p.spool.getNumberingPath(name), &queue.numbering); err != nil && !isAbsentOrDamaged(err) {
+	if err := queue.loadNumbering(); err != nil {
 		return err
 	}
-	if queue.lastIndex = 0; queue.numbering != (numbering{}) {
-		queue.savedNumbering, queue.savedIndex = queue.numbering, queue.getSavedIndex()
-	}
-	records, damagedSerials = fillLostRecords(records, damagedSerials, queue.getSavedIndex())
-	for _, stored := range records {
-		p.spoolLength += stored.fileLength
-		queue.enqueueRecord(stored)
-		queue.loadedSourceTime = selectLatest(queue.loadedSourceTime, stored.SourceTime)
-	}
-	queue.firstNewIndex = queue.lastIndex + 1
-	for _, serial := range damagedSerials {
-		queue.lastSerial = max(queue.lastSerial, serial)
-		queue.removeFile(serial)
-	}
+	queue.restoreRecords(records, damagedSerials)
 	return nil
 }
 
-// getSavedIndex returns the highest index whose sequence number is known to be saved, or 0.
-func (q *channelQueue) getSavedIndex() uint64 {
-	nextSequence := q.getKnownStatus().LastSequence + 1
-	if q.numbering == (numbering{}) || nextSequence == 1 || nextSequence < q.numbering.FirstSequence {
-		return 0
+// restoreRecords queues what an earlier process has spooled. intact is not empty.
+func (q *channelQueue) restoreRecords(intact []*record, damagedSerials []uint64) {
+	for _, stored := range intact {
+		if !stored.IsPinned {
+			stored.session = q.getOrCreateSession(stored.Session)
+			q.mayHoldSavedRecords = q.mayHoldSavedRecords || stored.Version < firstSessionVersion
+		}
 	}
-	return q.numbering.FirstIndex + nextSequence - q.numbering.FirstSequence - 1
+	records, unusedSerials := fillLostRecords(intact, damagedSerials)
+	for _, stored := range records {
+		q.mutex.Lock()
+		if q.spoolLength += stored.fileLength; stored.FollowsIdle {
+			q.pushRecord(q.newIdleRecord(stored.session, stored.PreviousIndex))
+		}
+		q.mutex.Unlock()
+		q.enqueueRecord(stored)
+	}
+	for _, serial := range unusedSerials {
+		q.lastSerial = max(q.lastSerial, serial)
+		q.removeFile(serial)
+	}
 }
 
-// appendRecord syncs a record. It assigns the next index unless the record is late or pinned.
-// If it cannot sync a record with such an index, it queues it in memory or as a gap.
+// appendRecord syncs and queues a record.
 func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	q.appendMutex.Lock()
 	defer q.appendMutex.Unlock()
-	q.unspooledCount = min(q.unspooledCount, uint64(q.countRecords()))
-	if stored.Entry.IsLate || stored.IsPinned {
-		stored.SourceTime = stored.SubmitTime
-		if stored.Entry.IsLate {
-			stored.LastIndex = q.lastIndex
-		}
-		err := q.writeRecord(stored, segments)
-		if errors.Is(err, ErrNotSynced) {
-			stored.fileLength = 0
-			q.enqueueRecord(stored)
-		}
-		return err
+	if stored.SourceTime = stored.SubmitTime; stored.IsPinned {
+		return q.writeRecord(stored, segments)
 	}
-	if stored.Entry.IsEnd && q.lastRecord != nil && q.lastRecord.Entry.IsEnd && q.lastRecord != q.lastDiscarded.Load() {
-		return nil
+	source := q.getOrCreateSession(stored.Session)
+	q.mutex.Lock()
+	source.unspooledCount = min(source.unspooledCount, source.lastOrdinal-source.RemovedOrdinal)
+	stored.session, stored.FollowsIdle = source, source.idleTimer == nil && source.Index > 0 && !source.HasEnded && !stored.Entry.IsLate
+	q.mutex.Unlock()
+	if !stored.Entry.IsLate {
+		return q.appendCandidate(stored, segments)
 	}
-	stored.Index = q.lastIndex + q.damagedCount + 1
-	stored.isRestored = stored.Entry.HoldDuration > 0 && stored.SubmitTime.Before(q.loadTime)
-	q.timeRecord(stored)
-	// The source has restarted with this process.
-	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !q.hasAppended
+	if stored.Ordinal, stored.PreviousIndex = source.lastOrdinal, source.Index; stored.Index >= minClockIndex {
+		stored.SourceTime = source.SourceTime.Add(-time.Duration(source.Index-min(stored.Index, source.Index)) * time.Microsecond)
+	}
+	err := q.writeRecord(stored, segments)
+	if errors.Is(err, ErrNotSynced) {
+		stored.fileLength = 0
+		q.enqueueRecord(stored)
+	}
+	return err
+}
+
+// appendCandidate makes stored the next record of its session. If it cannot sync it, it queues it in memory or as a gap.
+func (q *channelQueue) appendCandidate(stored *record, segments [][]byte) error {
+	source := stored.session
+	isContinuous := source.hasSpooled || stored.resumesSource || stored.ContinuedSession != 0 && source.Index == 0
+	source.assignTimes(stored)
+	source.assignIndex(stored, q.damagedCount, q.loadTime)
+	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !isContinuous
 	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {
 		q.enqueueUnspooled(gap)
 	}
@@ -180,7 +162,6 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	defer q.recordWaitingCount(0)
 	err := q.writeRecord(stored, segments)
 	if err != nil {
-		stored.yieldsLease = stored.yieldsLease || stored.contents == nil && !stored.Entry.IsEnd && q.unspooledCount == 0
 		q.enqueueUnspooled(stored)
 		if stored.Entry.IsEnd {
 			q.options.Logger.Warn("the end of the stream waits in memory", "channel", q.name, "error", err)
@@ -190,9 +171,18 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 	return err
 }
 
+// describePredecessors sets the fields from which a later process infers the lost records before stored.
+func (q *channelQueue) describePredecessors(stored *record) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !stored.IsPinned {
+		stored.UnspooledCount, stored.RemovedOrdinal = stored.session.unspooledCount, stored.session.RemovedOrdinal
+	}
+}
+
 // writeRecord syncs and queues a record. The caller holds appendMutex.
 func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
-	stored.UnspooledCount, stored.RemovedIndex = q.unspooledCount, q.removedIndex.Load()
+	q.describePredecessors(stored)
 	parts, err := encodeFrames(stored, segments...)
 	if err != nil {
 		return err
@@ -206,14 +196,15 @@ func (q *channelQueue) writeRecord(stored *record, segments [][]byte) error {
 	}
 	if err := q.writeFile(stored, parts); err != nil {
 		q.releaseSpace(stored)
-		// A gap would renew the lease, and make a standby discard its copy of the segments.
 		if !stored.IsPinned && q.unsyncedBytes.TryAcquire(stored.fileLength) {
 			stored.contents, err = bytes.Join(parts, nil), fmt.Errorf("%w: %w", ErrNotSynced, err)
-			q.hasAppended = true
+			stored.session.hasSpooled = stored.session.hasSubmitted
 		}
 		return fmt.Errorf("spool channel %s: %w", q.name, err)
 	}
-	q.hasAppended, q.unspooledCount, q.gapSerial = true, 0, 0
+	if source := stored.session; source != nil {
+		source.hasSpooled, source.unspooledCount, source.gapSerial = source.hasSubmitted, 0, 0
+	}
 	q.enqueueRecord(stored)
 	return nil
 }
@@ -260,16 +251,18 @@ func (p *Publisher) releaseSpace(stored *record) {
 }
 
 func (q *channelQueue) enqueueRecord(stored *record) {
-	q.lastSerial, q.lastIndex = max(q.lastSerial, stored.serial), max(q.lastIndex, stored.Index, stored.LastIndex)
-	if !stored.Entry.IsLate {
-		stored.maySkipTime = maySkipTime(q.lastRecord, stored)
-		q.lastRecord = stored
-	}
+	q.lastSerial = max(q.lastSerial, stored.serial)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if stored.SourceState != nil {
-		q.known.SourceState, stored.SourceState = stored.SourceState, nil
+	if !stored.IsPinned {
+		stored.session.recordEnqueue(stored)
+		q.updateIdleTimer(stored)
 	}
+	q.pushRecord(stored)
+}
+
+// pushRecord hands stored to uploadRecords. The caller holds the mutex.
+func (q *channelQueue) pushRecord(stored *record) {
 	q.records = append(q.records, stored)
 	q.recordCount++
 	select {
@@ -278,60 +271,10 @@ func (q *channelQueue) enqueueRecord(stored *record) {
 	}
 }
 
-// waitForBatch returns the oldest records that fit one upload, and their size.
-func (q *channelQueue) waitForBatch(ctx context.Context) (batch []*record, length int64, err error) {
-	for {
-		if batch, length = q.getBatch(); len(batch) > 0 {
-			return batch, length, nil
-		}
-		select {
-		case <-q.wakeup:
-		case <-q.removed:
-			return nil, 0, errQueueRemoved
-		case <-ctx.Done():
-			return nil, 0, ctx.Err()
-		}
-	}
-}
-
-func (q *channelQueue) getBatch() (batch []*record, length int64) {
+func (q *channelQueue) listOldestRecords(maxCount int) []*record {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, next := range q.records {
-		// A late record goes first in its batch, where an outdated numbering is detected.
-		// A record without a file waits until the files before it are removed, because a restart with those would reuse its index.
-		if len(batch) > 0 && (len(batch) == cmp.Or(q.batchCountLimit, maxBatchCount) || q.refusalDelay > 0 || length+next.getLength() > maxBatchLength ||
-			next.maySkipTime && (!isGap(next) || !isGap(batch[len(batch)-1])) ||
-			q.followsTakeover(batch[0]) || next.yieldsLease || next.Entry.IsLate || next.Index == q.firstNewIndex || next.IsPinned != batch[0].IsPinned || next.fileLength == 0 && batch[len(batch)-1].fileLength > 0) {
-			break
-		}
-		batch, length = append(batch, next), length+next.getLength()
-	}
-	return batch, length
-}
-
-// raiseBatchCountLimit lets the uploads after a takeover grow as far as they still renew the lease in time, or until they keep up with the source.
-func (q *channelQueue) raiseBatchCountLimit(batch []*record, uploadDuration time.Duration) {
-	if q.batchCountLimit == 0 {
-		return
-	}
-	limit, targetDuration := 2*len(batch), batch[0].Entry.TargetDuration
-	if entryDuration := max(1, uploadDuration/time.Duration(len(batch))); entryDuration < targetDuration {
-		limit = int(min(targetDuration*3/2/entryDuration, maxBatchCount))
-	}
-	q.batchCountLimit = min(max(q.batchCountLimit, limit), maxBatchCount)
-}
-
-func (q *channelQueue) countRecords() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.records)
-}
-
-func (q *channelQueue) listRecords() []*record {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return slices.Clone(q.records)
+	return slices.Clone(q.records[:min(len(q.records), maxCount)])
 }
 
 func (q *channelQueue) removeFile(serial uint64) {
@@ -346,11 +289,13 @@ func (q *channelQueue) removeOldest() {
 	oldest := q.records[0]
 	q.mutex.Unlock()
 	q.removeFile(oldest.serial)
-	q.removedIndex.Store(max(q.removedIndex.Load(), oldest.Index))
 	q.unsyncedBytes.Release(int64(len(oldest.contents)))
 	oldest.contents = nil
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !oldest.IsPinned {
+		oldest.session.RemovedOrdinal = max(oldest.session.RemovedOrdinal, oldest.Ordinal)
+	}
 	q.records[0], q.records = nil, q.records[1:]
 	q.spoolLength -= oldest.fileLength
 	q.recordCount--

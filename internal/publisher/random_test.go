@@ -34,20 +34,21 @@ func (o *simulatedOrigin) listReplay() (labels []string) {
 // runEncoder submits one segment per character of pattern, in real time. At 'x' the encoder is stopped. At '-' it
 // skips the segment, which ingest learns from the next one.
 func (p *simulatedPublisher) runEncoder(name, pattern string) {
-	skippedCount := 0
+	skippedCount, session := 0, uint64(0)
 	for index, state := range pattern {
 		switch state {
 		case 'x':
-			skippedCount = 0
+			skippedCount, session = 0, session+1
 		case '-':
 			skippedCount++
 		default:
 			for ; skippedCount > 0; skippedCount-- {
-				testutil.RequireValue(p.Submit(p.link.Context(), newLiveSubmission("")))
+				gap := newLiveSubmission("")
+				gap.Session = session
+				testutil.RequireValue(p.Submit(p.link.Context(), gap))
 			}
 			submission := newLiveSubmission(fmt.Sprint(name, index))
-			submission.BeginsEncoder = strings.HasSuffix(strings.TrimRight(pattern[:index], "-"), "x")
-			submission.Discontinuity = submission.BeginsEncoder
+			submission.Session = session
 			testutil.RequireValue(p.Submit(p.link.Context(), submission))
 		}
 		time.Sleep(segmentDuration)
@@ -64,8 +65,8 @@ func (s publisherSchedule) String() string {
 	return fmt.Sprintf("%s, delay %s, cut from %s to %s", s.pattern, s.delay, s.cutStart, s.cutEnd)
 }
 
-// simulatePublishers returns the replay.
-func simulatePublishers(t *testing.T, schedules [2]publisherSchedule) (replay []string) {
+// simulatePublishers returns the replay and the missed media.
+func simulatePublishers(t *testing.T, schedules [2]publisherSchedule) (replay, missed []string) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		var tasks sync.WaitGroup
 		for index, p := range []*simulatedPublisher{a, b} {
@@ -83,13 +84,13 @@ func simulatePublishers(t *testing.T, schedules [2]publisherSchedule) (replay []
 		}
 		tasks.Wait()
 		time.Sleep(20 * time.Second)
-		replay = origin.listReplay()
+		replay, missed = origin.listReplay(), origin.listMissed()
 	})
-	return replay
+	return replay, missed
 }
 
-// checkReplay expects in order each segment that an encoder has produced, and at most one repeat per takeover.
-func checkReplay(replay []string, schedules [2]publisherSchedule) error {
+// checkReplay expects in order each segment that an encoder has produced, unless it is missed, and at most one repeat per takeover.
+func checkReplay(replay, missed []string, schedules [2]publisherSchedule) error {
 	var indexes []int
 	labels := slices.DeleteFunc(slices.Clone(replay), func(label string) bool { return label == "gap" })
 	for position, label := range labels {
@@ -98,6 +99,9 @@ func checkReplay(replay []string, schedules [2]publisherSchedule) error {
 			return fmt.Errorf("%s follows %s", label, labels[position-1])
 		}
 		indexes = append(indexes, index)
+	}
+	for _, label := range missed {
+		indexes = append(indexes, testutil.RequireValue(strconv.Atoi(label[1:])))
 	}
 	for _, schedule := range schedules {
 		for index, state := range schedule.pattern {
@@ -141,14 +145,24 @@ func drawSchedules(random *rand.Rand) (schedules [2]publisherSchedule) {
 	return schedules
 }
 
+// listDisconnected returns the labels of the segments that were produced while their publisher's uplink was cut, beside a standby that started late.
+// Only those may be missed.
+func listDisconnected(labels []string, schedules [2]publisherSchedule) []string {
+	return slices.DeleteFunc(slices.Clone(labels), func(label string) bool {
+		own, other := schedules[label[0]-'a'], schedules['b'-label[0]]
+		submitTime := own.delay + time.Duration(testutil.RequireValue(strconv.Atoi(label[1:])))*segmentDuration
+		return submitTime < own.cutStart || submitTime > own.cutEnd || other.pattern[0] != 'x'
+	})
+}
+
 func TestRandomTakeovers(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			schedules := drawSchedules(rand.New(rand.NewPCG(seed, 0)))
-			replay := simulatePublishers(t, schedules)
-			if err := checkReplay(replay, schedules); err != nil {
-				t.Errorf("%v\na: %v\nb: %v\n%v", err, schedules[0], schedules[1], replay)
+			replay, missed := simulatePublishers(t, schedules)
+			if err := checkReplay(replay, listDisconnected(missed, schedules), schedules); err != nil {
+				t.Errorf("%v\na: %v\nb: %v\n%v", err, schedules[0], schedules[1], formatLabels(replay, missed))
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"net/http/httptrace"
 	"os"
 	"path"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -19,7 +22,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -32,76 +34,127 @@ const segmentDuration = 2 * time.Second
 type simulatedOrigin struct {
 	*testing.T
 	// mutex also guards the links.
-	mutex      sync.Mutex
-	state      *timeline.State
-	presence   *presence.Table
-	startTime  time.Time
-	retention  time.Duration
-	omitsLease bool
-	contents   map[media.Digest]string
-	saved      []*media.Entry
+	mutex     sync.Mutex
+	state     *timeline.State
+	startTime time.Time
+	retention time.Duration
+	// refusesCandidates makes it an origin that is not yet upgraded.
+	refusesCandidates bool
+	// sharesTimestamps gives each segment the timestamp of the number in its label.
+	sharesTimestamps bool
+	contents         map[media.Digest]string
+	// saved has each revision that adds a segment, except those of missed media.
+	saved, missed []*media.Entry
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
-	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), presence: presence.NewTable(), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
+	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
 }
 
-// getReplicaTime returns clocks that differ by hours.
-func getReplicaTime(replicaID uint64) time.Time {
-	return time.Now().Add(time.Duration(replicaID) * time.Hour)
+func (o *simulatedOrigin) applyCommand(command timeline.Command) upload.Result {
+	change := o.state.Apply(&command)
+	for _, entry := range change.Entries {
+		hasSameSegments := func(earlier *media.Entry) bool {
+			return earlier.Sequence == entry.Sequence && slices.Equal(earlier.Renditions, entry.Renditions)
+		}
+		if strings.HasSuffix(entry.Channel, media.MissedSuffix) {
+			o.missed = append(o.missed, entry)
+		} else if entry.Revision == 0 || !slices.ContainsFunc(o.saved, hasSameSegments) {
+			o.saved = append(o.saved, entry)
+		}
+	}
+	return change.Result
 }
 
 func (o *simulatedOrigin) runLocked(operation func()) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for o.state.Clock+timeline.ClockStep <= time.Since(o.startTime) {
-		o.state.Apply(&timeline.Command{ID: 1, Elapsed: timeline.ClockStep, Retention: o.retention})
+		o.applyCommand(timeline.NewClockStep(1, o.retention, o.startTime.Add(o.state.Clock+timeline.ClockStep)))
 	}
 	operation()
 }
 
-func (o *simulatedOrigin) saveUpload(body io.Reader, transferDuration time.Duration) (upload.Result, error) {
-	entries, err := upload.ReadManifest(body)
-	if err != nil {
-		return upload.Result{}, err
+func (o *simulatedOrigin) saveUpload(request *http.Request, transferDuration time.Duration) upload.Result {
+	entries := testutil.RequireValue(upload.ReadManifest(request.Body))
+	if err := upload.ValidateEndpoint(request.URL.Path, entries); err != nil {
+		o.Error(err)
 	}
-	o.presence.RecordUpload(&entries[0])
 	for _, segment := range upload.ListSegments(entries) {
-		o.contents[segment.Digest] = string(testutil.RequireValue(io.ReadAll(io.LimitReader(body, int64(segment.Length)))))
+		o.contents[segment.Digest] = string(testutil.RequireValue(io.ReadAll(io.LimitReader(request.Body, int64(segment.Length)))))
 	}
-	for index := range entries {
-		entries[index].Source.Age += transferDuration
-		entries[index].Source.ReplicaID, entries[index].Source.ProposedUnixNanos = 2, getReplicaTime(2).UnixNano()
-	}
-	command := timeline.NewCommand(1, entries, o.retention)
+	command := timeline.NewCommand(1, addAge(entries, transferDuration), o.retention)
 	command.SavedAt = time.Now()
-	change := o.state.Apply(&command)
-	o.saved = append(o.saved, change.Entries...)
-	return change.Result, nil
+	return o.applyCommand(command)
 }
 
-// listLabels returns the first rendition of every entry that was ever saved, or "gap" or "end".
+func (o *simulatedOrigin) listDecisions(request *http.Request) (reply upload.DecisionReply, err error) {
+	var query upload.DecisionQuery
+	err = json.NewDecoder(request.Body).Decode(&query)
+	for _, key := range query.Keys {
+		reply.Decisions = append(reply.Decisions, o.state.GetDecision(query.Channel, key))
+	}
+	return reply, err
+}
+
+// getLabel returns the first rendition of entry, or "gap" or "end".
+func (o *simulatedOrigin) getLabel(entry *media.Entry) string {
+	if entry.IsEnd {
+		return "end"
+	}
+	return cmp.Or(strings.TrimSpace(o.contents[entry.Renditions[0].Digest]), "gap")
+}
+
+// listLabels returns the label of every entry that was ever saved.
 func (o *simulatedOrigin) listLabels() (labels []string) {
 	o.runLocked(func() {
 		for _, entry := range o.saved {
-			label := strings.TrimSpace(o.contents[entry.Renditions[0].Digest])
-			if entry.IsEnd {
-				label = "end"
-			} else if entry.Renditions[0].IsGap() {
-				label = "gap"
-			}
-			labels = append(labels, label)
+			labels = append(labels, o.getLabel(entry))
 		}
 	})
 	return labels
 }
 
-// requireLabels gives the publishers a minute, and then compares listLabels.
+// listMissed returns the labels of the missed media.
+func (o *simulatedOrigin) listMissed() (labels []string) {
+	o.runLocked(func() {
+		for _, entry := range o.missed {
+			if !entry.IsEnd {
+				labels = append(labels, o.getLabel(entry))
+			}
+		}
+	})
+	return labels
+}
+
+// formatLabels joins labels, and any missed ones after the word "missed".
+func formatLabels(labels, missed []string) string {
+	if len(missed) > 0 {
+		labels = slices.Concat(labels, []string{"missed"}, missed)
+	}
+	return strings.Join(labels, " ")
+}
+
+// requireLabels gives the publishers a minute, and then compares formatLabels.
 func (o *simulatedOrigin) requireLabels(expected string) {
 	o.Helper()
 	time.Sleep(time.Minute)
-	if actual := strings.Join(o.listLabels(), " "); actual != expected {
+	if actual := formatLabels(o.listLabels(), o.listMissed()); actual != expected {
 		o.Errorf("expected the timeline %q, got %q", expected, actual)
+	}
+}
+
+// requireDiscontinuities compares the count of discontinuities at each saved entry.
+func (o *simulatedOrigin) requireDiscontinuities(expected ...uint32) {
+	o.Helper()
+	var actual []uint32
+	o.runLocked(func() {
+		for _, entry := range o.saved {
+			actual = append(actual, entry.Discontinuity)
+		}
+	})
+	if !slices.Equal(actual, expected) {
+		o.Errorf("expected the discontinuity counts %v, got %v", expected, actual)
 	}
 }
 
@@ -115,6 +168,7 @@ type simulatedLink struct {
 	byteDuration              time.Duration
 	replicaDelays             map[string]time.Duration
 	runningCount, uploadCount int
+	events                    []Event
 }
 
 func (l *simulatedLink) transferUpload(request *http.Request) (err error) {
@@ -138,36 +192,33 @@ func (l *simulatedLink) transferUpload(request *http.Request) (err error) {
 
 func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Response, err error) {
 	startTime := time.Now()
-	if request.Method == http.MethodPost {
+	if request.Method == http.MethodPost && request.URL.Path != upload.DecisionsPath {
 		if err := l.transferUpload(request); err != nil {
 			return nil, err
 		}
 	}
 	var reply any
+	recorder := httptest.NewRecorder()
 	l.runLocked(func() {
 		switch channel := path.Base(request.URL.Path); {
 		case l.isCut:
 			err = io.ErrClosedPipe
+		case request.URL.Path == upload.DecisionsPath:
+			reply, err = l.listDecisions(request)
+		case request.URL.Path == upload.CandidatesPath && l.refusesCandidates:
+			recorder.WriteHeader(http.StatusUpgradeRequired)
 		case request.Method == http.MethodPost:
-			if reply, err = l.saveUpload(request.Body, time.Since(startTime)); l.dropsResults {
+			if reply = l.saveUpload(request, time.Since(startTime)); l.dropsResults {
 				err, l.isCut = io.ErrClosedPipe, true
 			}
 		case request.URL.Path == upload.HealthPath:
-			l.presence.RecordProbe(request.URL.Query())
-		case l.omitsLease:
-			reply = l.state.GetChannelStatus(channel)
 		default:
-			lease := l.state.GetLease(channel, getReplicaTime)
-			status := &upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: lease}
-			_, err = l.presence.RecordPoll(channel, request.URL.Query())
-			l.presence.CompleteReply(channel, status)
-			reply = status
+			reply = upload.ChannelReply{ChannelStatus: l.state.GetChannelStatus(channel), Lease: l.state.GetLease(channel, func(uint64) time.Time { return time.Now() })}
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	recorder := httptest.NewRecorder()
 	err = json.NewEncoder(recorder).Encode(reply)
 	return recorder.Result(), err
 }
@@ -184,6 +235,7 @@ func (o *simulatedOrigin) startPublisher(directory string, maxSpoolSize units.Si
 	p := testutil.RequireValue(Open(Options{
 		SpoolDirectory: directory, MaxSpoolSize: maxSpoolSize, OriginAddresses: []string{"a", "b", "c"},
 		HTTPClient: &http.Client{Transport: link}, Logger: slog.New(slog.DiscardHandler),
+		OnEvent: func(event Event) { o.runLocked(func() { link.events = append(link.events, event) }) },
 	}))
 	ctx, cancel := context.WithCancel(o.Context())
 	result := make(chan error)
@@ -214,14 +266,33 @@ func (p *simulatedPublisher) setLinkCut(isCut bool) {
 	p.link.runLocked(func() { p.link.isCut = isCut })
 }
 
-// newLiveSubmission returns a segment with the content label, or an end if that is "end".
+// newLiveSubmission returns a segment with the content label, or the encoder's end if that is "end", or an operator's if it is "operator".
 func newLiveSubmission(label string) *Submission {
 	submission := newSubmission(label)
 	submission.Duration, submission.TargetDuration = segmentDuration, segmentDuration
-	if label == "end" {
+	if label == "operator" {
+		submission.Session = uint64(time.Now().UnixNano())
+	}
+	if label == "end" || label == "operator" {
 		submission.Duration, submission.IsEnd, submission.Segments[0] = time.Millisecond, true, nil
 	}
 	return submission
+}
+
+func (p *simulatedPublisher) Submit(ctx context.Context, submission *Submission) (uint64, error) {
+	if label := strings.TrimSpace(string(submission.Segments[0])); p.link.sharesTimestamps && label != "" {
+		rendition := &submission.Renditions[0]
+		rendition.FirstTimestamp = testutil.RequireValue(strconv.ParseInt(label[1:], 10, 64)) * segmentDuration.Milliseconds()
+		submission.HasSharedTimestamps, rendition.TimeScale = true, 1000
+	}
+	return p.Publisher.Submit(ctx, submission)
+}
+
+func (p *simulatedPublisher) requireFlushWithin(timeout time.Duration) {
+	p.link.Helper()
+	ctx, cancel := context.WithTimeout(p.link.Context(), timeout)
+	defer cancel()
+	testutil.RequireSuccess(p.link, p.Flush(ctx))
 }
 
 // submitLabels submits in real time.

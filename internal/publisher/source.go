@@ -7,7 +7,7 @@ import (
 )
 
 // Live sources of one channel produce the same content at the same time. So the time at which a segment
-// was produced, its source time, tells whether another publisher has saved its content.
+// was produced, its source time, tells the origin whether the channel has its content.
 
 // These bound a segment's interval: the time since its predecessor was submitted, divided by its duration.
 const (
@@ -19,11 +19,8 @@ const (
 // maxPeriodLength bounds the segments after which the intervals of an uneven source repeat.
 const maxPeriodLength = 16
 
-// durationTolerance is one frame, by which two encoders can differ on a segment.
-const durationTolerance = 45 * time.Millisecond
-
-// minVerifiedLag is the least lag for which a standby discards a segment. A smaller one may be jitter.
-const minVerifiedLag = time.Second
+// minSignificantLag is the least lag that lowers the upper bound of a source time. A smaller one may be jitter.
+const minSignificantLag = time.Second
 
 // maxTakeoverDelay is the time that a takeover needs beyond 1.5 target durations.
 const maxTakeoverDelay = 1500 * time.Millisecond
@@ -39,7 +36,6 @@ func assignSourceTime(previous, next *record) {
 	// No lease outlasts such a silence, or no overloaded encoder is that slow.
 	target := max(next.Entry.Duration, next.Entry.TargetDuration)
 	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > target*3/2+min(maxTakeoverDelay, target*3/2)
-	next.yieldsLease = next.Entry.IsEnd && isAfterPause
 	switch {
 	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
 		next.SourceTime = next.SubmitTime
@@ -53,7 +49,6 @@ func assignSourceTime(previous, next *record) {
 		next.Lag = next.drift.subtractDrift(delay, getTolerance(next))
 		next.SourceTime = next.SubmitTime.Add(-next.Lag)
 	}
-	// The time also identifies the record.
 	next.SourceTime = selectLatest(next.SourceTime, previous.SourceTime.Add(time.Nanosecond))
 }
 
@@ -120,16 +115,21 @@ func measureSkippedTime(delays []time.Duration, tolerance time.Duration) time.Du
 }
 
 // getLatestSourceTime returns the latest time at which the source can have produced stored, whose successor is next or nil.
-// Only a burst shows that a late segment is old: the source may also have skipped that time, and up to unverifiedLag of the lag.
-func getLatestSourceTime(stored, next *record, unverifiedLag time.Duration) time.Time {
+// Only a burst shows that a late segment is old: the source may also have skipped that time.
+func getLatestSourceTime(stored, next *record) time.Time {
 	sourceTime := stored.SubmitTime.Add(-stored.Lag)
 	if stored.IsInBurst || next != nil && next.IsInBurst {
 		sourceTime = stored.SourceTime
 	}
-	if stored.Lag < minVerifiedLag {
-		unverifiedLag = stored.Lag
+	return sourceTime.Add(stored.Lag - getSignificantLag(stored))
+}
+
+// getSignificantLag returns the lag of stored, or 0 if that may be jitter.
+func getSignificantLag(stored *record) time.Duration {
+	if stored.Lag < minSignificantLag {
+		return 0
 	}
-	return sourceTime.Add(min(stored.Lag, unverifiedLag))
+	return stored.Lag
 }
 
 func selectEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }

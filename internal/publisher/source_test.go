@@ -30,27 +30,26 @@ func (p *simulatedPublisher) submitWithSplice(labels []string, spliceIndex int, 
 	}
 }
 
-func (o *simulatedOrigin) expectMisjudgedDelay(count int) {
-	o.Helper()
-	testutil.ExpectFailure(o, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return o.checkWholeStream(count) })
-}
-
 // runWithDelayedEncoder checks a takeover after primaryCount segments, with getDelay for the encoder of each publisher in turn.
-// A delayed standby is expected to fail, and so is a delayed primary if isPrimaryMisjudged.
+// A delayed standby needs shared timestamps, and so does a delayed primary if isPrimaryMisjudged.
 func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, primaryCount, spliceIndex int, isRestart, isPrimaryMisjudged bool) {
 	for delayedIndex, role := range []string{"primary", "standby"} {
 		t.Run(fmt.Sprint(role, ", takeover ", primaryCount, ", splice ", spliceIndex, ", restart ", isRestart), func(t *testing.T) {
 			schedules := [2]func(int) time.Duration{newDelaySchedule(), newDelaySchedule()}
 			schedules[delayedIndex] = getDelay
-			runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			takeover := func(a, b *simulatedPublisher) {
 				go a.submitWithSplice(listSegmentLabels("a", 0, primaryCount), spliceIndex, isRestart, schedules[0])
 				time.Sleep(500 * time.Millisecond)
 				b.submitWithSplice(append(listSegmentLabels("b", 0, 22), "end"), spliceIndex, isRestart, schedules[1])
-				if role == "standby" || isPrimaryMisjudged {
-					origin.expectMisjudgedDelay(22)
-				} else {
-					origin.requireWholeStream(22)
-				}
+			}
+			if role == "standby" || isPrimaryMisjudged {
+				requireSharedTimestamps(t, 22, takeover)
+				return
+			}
+			requireExactTakeover(t, 22, takeover)
+			runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+				takeover(a, b)
+				origin.requireWholeStream(22)
 			})
 		})
 	}
@@ -68,13 +67,12 @@ func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 	getDelay := newDelaySchedule(14000, 1000, 2000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000)
 	runWithDelayedEncoder(t, getDelay, 12, -1, false, false)
 	// The standby is disconnected while the primary saves a part of its backlog.
-	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+	requireSharedTimestamps(t, 20, func(a, b *simulatedPublisher) {
 		b.setLinkCut(true)
 		time.AfterFunc(25*time.Second, func() { b.setLinkCut(false) })
 		go a.submitWithDelays(listSegmentLabels("a", 0, 8), -1, getDelay)
 		time.Sleep(500 * time.Millisecond)
 		b.submitLabels(append(listSegmentLabels("b", 0, 20), "end")...)
-		origin.expectMisjudgedDelay(20)
 	})
 }
 
@@ -82,13 +80,16 @@ func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 func TestStandbyWhoseEncoderCatchesUpSlowly(t *testing.T) {
 	getDelay := newDelaySchedule(14000, 1700, 1700, 1700, 1700, 1700, 1700)
 	for _, droppedCount := range []int{0, 5} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		takeover := func(a, b *simulatedPublisher) {
 			go a.submitLabels(listSegmentLabels("a", 0, 13)...)
 			time.Sleep(500 * time.Millisecond)
 			b.submitWithDelays(append(listSegmentLabels("b", 0, 3), listSegmentLabels("b", 3+droppedCount, 22)...), -1, getDelay)
-			if err := origin.checkSegmentCounts(22); droppedCount == 0 {
-				testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return err })
-			}
+		}
+		if requireExactTakeover(t, 22, takeover); droppedCount == 0 {
+			requireSharedTimestamps(t, 22, takeover)
+		}
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			takeover(a, b)
 			testutil.RequireSuccess(origin, origin.checkNoLoss(22))
 		})
 	}
@@ -118,17 +119,30 @@ func TestTakeoverKeepsAnUnevenBurstAfterASourceOutage(t *testing.T) {
 }
 
 func TestTakeoverByAStandbyWithInputDropouts(t *testing.T) {
-	checkTakeover := func(spliceIndex int) (err error) {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+	newTakeover := func(spliceIndex int) func(a, b *simulatedPublisher) {
+		return func(a, b *simulatedPublisher) {
 			go a.submitLabels(listSegmentLabels("a", 0, 14)...)
 			time.Sleep(500 * time.Millisecond)
 			labels := append([]string{"b0", "b1", "b2", "b4", "b6", "b8"}, listSegmentLabels("b", 10, 20)...)
 			b.submitWithSplice(labels, spliceIndex, false, newDelaySchedule(4000, 4000, 4000, 4000))
-			err = origin.checkNoLoss(20)
-		})
-		return err
+		}
 	}
-	testutil.RequireSuccess(t, checkTakeover(3))
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		newTakeover(3)(a, b)
+		testutil.RequireSuccess(origin, origin.checkNoLoss(20))
+	})
 	// Without a discontinuity, the dropouts count as lag.
-	testutil.ExpectFailure(t, "takeover-misjudges-encoder-delay", `expected (\d+ .*segments|segment \d+ in place of b)`, func() error { return checkTakeover(-1) })
+	requireSharedTimestamps(t, 20, newTakeover(-1))
+}
+
+// The stalls of the common source count as lag of the first encoder, but not of the second, which starts after them.
+func TestStallsOfTheSourceLoseNothingWhenTheFirstEncoderTakesOverAgain(t *testing.T) {
+	const standbyIndex = 8
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		time.AfterFunc(standbyIndex*segmentDuration+getStallDelay(standbyIndex)+800*time.Millisecond, func() { b.submitLabels(listSegmentLabels("b", standbyIndex, 25)...) })
+		time.AfterFunc(31*time.Second, func() { a.setLinkCut(true) })
+		time.AfterFunc(41*time.Second, func() { a.setLinkCut(false) })
+		a.submitWithDelays(listSegmentLabels("a", 0, 35), -1, getStallDelay)
+		testutil.RequireSuccess(origin, origin.checkNoLoss(35))
+	})
 }

@@ -14,21 +14,21 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // The spool directory holds identityName, knownName/CHANNEL, countsName/CHANNEL and channelsName/CHANNEL/. A channel's
-// directory holds numberingName and one file per record, named by its serial number.
+// directory holds one file per record, named by its serial number.
 const (
-	// Each version only adds fields, so a file of an earlier one is also valid.
-	spoolVersion  = 3
-	identityName  = "identity"
-	channelsName  = "channels"
-	numberingName = "numbering"
-	knownName     = "known"
-	countsName    = "counts"
+	// migrate.go converts the files of earlier versions as they are loaded.
+	spoolVersion = 4
+	identityName = "identity"
+	channelsName = "channels"
+	knownName    = "known"
+	countsName   = "counts"
 	// damagedPrefix begins the name of a channel's directory that could not be deleted.
 	damagedPrefix = "damaged-"
 	// maxHeaderLength exceeds the JSON of any valid record.
@@ -42,11 +42,24 @@ var errDamaged = errors.New("file is truncated or corrupt")
 // record is a submission in the spool. Its file is a frame with this JSON and a frame per segment.
 type record struct {
 	Version int `json:"version"`
-	// Index is the position in the channel's submissions. The channel's numbering maps it to a sequence number.
-	Index uint64 `json:"index"`
-	// LastIndex is the channel's highest Index when a late record was submitted. If only
-	// late records outlive a process, it keeps the next one from using an index again.
-	LastIndex uint64 `json:"last_index,omitempty"`
+	// These are as in Submission.
+	Session             uint64        `json:"session,omitempty"`
+	SessionName         string        `json:"session_name,omitempty"`
+	ContinuedSession    uint64        `json:"continued_session,omitempty"`
+	AudioLag            time.Duration `json:"audio_lag,omitempty"`
+	HasSharedTimestamps bool          `json:"shared_timestamps,omitempty"`
+	HoldDuration        time.Duration `json:"hold_duration,omitempty"`
+	// These are as in upload.Candidate. A late record has the Index of the record whose gaps it fills.
+	Index         uint64        `json:"index"`
+	EndDelay      time.Duration `json:"end_delay,omitempty"`
+	IsOperatorEnd bool          `json:"operator_end,omitempty"`
+	// Ordinal counts the session's records that are not late, and so reveals lost ones.
+	Ordinal uint64 `json:"ordinal,omitempty"`
+	// PreviousIndex is the session's highest Index before the record. Up to version 3, only a late record had it, as LastIndex.
+	PreviousIndex uint64 `json:"previous_index,omitempty"`
+	LastIndex     uint64 `json:"last_index,omitempty"`
+	// FollowsIdle means that the session was idle after PreviousIndex.
+	FollowsIdle bool `json:"follows_idle,omitempty"`
 	// IsPinned makes Index the sequence number, for segments whose bytes depend on it.
 	IsPinned bool         `json:"pinned,omitempty"`
 	Entry    upload.Entry `json:"entry"`
@@ -58,10 +71,10 @@ type record struct {
 	Shortfall time.Duration `json:"shortfall,omitempty"`
 	// Lag is how far the encoder has fallen behind its source without a pause.
 	Lag time.Duration `json:"lag,omitempty"`
-	// UnspooledCount counts the queued records without a file that directly precede the record.
+	// UnspooledCount counts the session's queued records without a file that directly precede the record.
 	UnspooledCount uint64 `json:"unspooled_count,omitempty"`
-	// RemovedIndex is the highest Index that had left the queue when the record was written. A full disk leaves knownName behind it.
-	RemovedIndex uint64 `json:"removed_index,omitempty"`
+	// RemovedOrdinal is that of the session when the record was written. A full disk leaves knownName behind it.
+	RemovedOrdinal uint64 `json:"removed_index,omitempty"`
 	// SourceState is that of the Submission, until the record is queued.
 	SourceState json.RawMessage `json:"source_state,omitempty"`
 
@@ -69,27 +82,30 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
-	// isRestored means that an earlier process has received the segments, and this one has submitted them.
-	isRestored bool
-	// yieldsLease marks an end or a gap in place of which a standby may have segments.
-	yieldsLease bool
-	// maySkipTime is set when the record is queued, and isSkipPermitted once it need not wait for another publisher.
-	maySkipTime, isSkipPermitted bool
+	// session is nil if the record is pinned.
+	session *session
+	// isIdle marks an upload.KindIdle, which has no file.
+	isIdle bool
 	// contents replaces a file that could not be written, until the record leaves the queue.
 	contents []byte
 	// delays holds the delays beyond Lag of the records since a pause, newest first. It is empty once the pace is real time again.
 	delays []time.Duration
 	drift  driftFilter
-	// uploadStart is the time of the EventUpload for Entry.Sequence, or zero before it.
-	uploadStart time.Time
+	// event is the record's EventUpload, or nil before it.
+	event *Event
 }
 
-// getPreviousIndex returns the channel's highest Index when the record was submitted.
-func (r *record) getPreviousIndex() uint64 {
+// getPreviousOrdinal returns the session's highest Ordinal before the record.
+func (r *record) getPreviousOrdinal() uint64 {
 	if r.Entry.IsLate {
-		return r.LastIndex
+		return r.Ordinal
 	}
-	return r.Index - 1
+	return r.Ordinal - 1
+}
+
+// isRemainder reports whether the record has only the audio and cues that follow its session's last pictures.
+func (r *record) isRemainder() bool {
+	return r.Entry.Duration == media.RemainderDuration && !r.Entry.IsEnd && !slices.ContainsFunc(r.Entry.Renditions, func(rendition media.Rendition) bool { return !rendition.IsGap() })
 }
 
 func (r *record) getLength() (length int64) {
@@ -97,25 +113,6 @@ func (r *record) getLength() (length int64) {
 		length += int64(segment.Length)
 	}
 	return length
-}
-
-// numbering maps the indexes from FirstIndex on to sequence numbers. It is
-// synced before any upload uses it, so that a repeated upload has the same number.
-type numbering struct {
-	FirstIndex    uint64 `json:"first_index"`
-	FirstSequence uint64 `json:"first_sequence"`
-	// Reservation holds the gaps before FirstSequence.
-	Reservation upload.Reservation `json:"reservation,omitzero"`
-}
-
-func (n numbering) hasIndex(index uint64) bool { return n != numbering{} && index >= n.FirstIndex }
-
-// selectEarliest returns n if next continues it, as after a restart, and else next. n holds up to lastIndex.
-func (n numbering) selectEarliest(lastIndex uint64, next numbering) numbering {
-	if n.hasIndex(next.FirstIndex) && next.FirstIndex <= lastIndex+1 && next.FirstSequence-next.FirstIndex == n.FirstSequence-n.FirstIndex {
-		return n
-	}
-	return next
 }
 
 type identity struct {
@@ -163,13 +160,16 @@ func (s spool) writeFrames(path string, header any, segments ...[]byte) error {
 	return s.WriteFile(path, parts...)
 }
 
-func readHeader(path string, header any) error {
+func readHeader(path string, header any) error { return readFrame(path, maxHeaderLength, header) }
+
+// readFrame decodes the JSON in the first frame of a file.
+func readFrame(path string, maxLength int64, header any) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxHeaderLength))
+	data, err := io.ReadAll(io.LimitReader(file, maxLength))
 	if err != nil {
 		return err
 	}
@@ -200,12 +200,12 @@ func (s spool) loadPublisherID() (uint64, error) {
 	case stored.Version > spoolVersion:
 		return 0, fmt.Errorf("%s: version must be at most %d, got %d", path, spoolVersion, stored.Version)
 	}
-	// The new version keeps an older program from uploading records without their tracks or keys.
+	// The new version keeps an older program from uploading records without their sessions.
 	err = s.writeFrames(path, identity{spoolVersion, stored.PublisherID})
 	return stored.PublisherID, err
 }
 
-// removeChannel deletes the directory of a channel without records. Its indexes start again, so its numbering must not outlive them.
+// removeChannel deletes the directory of a channel without records.
 func (s spool) removeChannel(channel string) error {
 	path := s.GetPath(channelsName, channel)
 	err := os.RemoveAll(path)
@@ -214,10 +214,6 @@ func (s spool) removeChannel(channel string) error {
 		err = os.Rename(path, s.GetPath(fmt.Sprint(damagedPrefix, rand.Uint64())))
 	}
 	return errors.Join(err, disk.SyncDirectory(s.GetPath(channelsName)))
-}
-
-func (s spool) getNumberingPath(channel string) string {
-	return s.GetPath(channelsName, channel, numberingName)
 }
 
 func (s spool) getRecordPath(channel string, serial uint64) string {
@@ -262,9 +258,8 @@ func (s spool) loadRecord(channel string, serial uint64, reportDamage func(error
 	if err := readHeader(path, loaded); err != nil {
 		return nil, err
 	}
-	// The clock may have been set back. From here on, the times follow the monotonic clock.
-	now := time.Now()
-	loaded.SubmitTime, loaded.SourceTime = now.Add(min(0, loaded.SubmitTime.Sub(now))), now.Add(min(0, loaded.SourceTime.Sub(now)))
+	migrateRecord(loaded)
+	loaded.SubmitTime, loaded.SourceTime = restoreTime(loaded.SubmitTime), restoreTime(loaded.SourceTime)
 	if err := repairEntry(&loaded.Entry); err != nil {
 		err = fmt.Errorf("%s: %w: %w", path, errDamaged, err)
 		if convertToGap(&loaded.Entry); repairEntry(&loaded.Entry) != nil {
@@ -273,6 +268,15 @@ func (s spool) loadRecord(channel string, serial uint64, reportDamage func(error
 		reportDamage(err)
 	}
 	return loaded, nil
+}
+
+// restoreTime returns a stored time, unless it is zero, as one that follows the monotonic clock. The wall clock may have been set back.
+func restoreTime(stored time.Time) time.Time {
+	if stored.IsZero() {
+		return stored
+	}
+	now := time.Now()
+	return now.Add(min(0, stored.Sub(now)))
 }
 
 // readSegments returns the entry of a record and its segments in upload order. A damaged segment becomes a gap.

@@ -23,14 +23,14 @@ func runWithStoppedStandby(t *testing.T, primaryCount int, test func(origin *sim
 	})
 }
 
-// checkOpenStream expects every segment below count, and no end.
+// checkOpenStream expects every segment below count, in the channel or its missed media, and no end.
 func (o *simulatedOrigin) checkOpenStream(count int) error {
 	time.Sleep(time.Minute)
 	replay := o.listReplay()
 	if slices.Contains(replay, "end") {
 		return fmt.Errorf("expected no end, got %v", replay)
 	}
-	return checkReplay(replay, [2]publisherSchedule{{pattern: strings.Repeat("o", count)}})
+	return checkReplay(replay, o.listMissed(), [2]publisherSchedule{{pattern: strings.Repeat("o", count)}})
 }
 
 func TestStoppedStandbyDoesNotEndARunningStream(t *testing.T) {
@@ -48,42 +48,32 @@ func TestStoppedStandbyDoesNotEndARunningStream(t *testing.T) {
 	}
 }
 
-func TestRestartedStandbyReservesGapsInPlaceOfItsEnd(t *testing.T) {
-	checkRestart := func(restartIndex int) (err error) {
+func TestRestartedStandbyContinuesTheStreamInPlaceOfItsEnd(t *testing.T) {
+	for _, restartIndex := range []int{20, 40} {
 		runWithStoppedStandby(t, restartIndex+2, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			b.submitBurst("end")
 			time.Sleep(time.Duration(restartIndex-7) * segmentDuration)
 			b.submitLabels(listSegmentLabels("b", restartIndex, restartIndex+2)...)
 			a.setLinkCut(false)
-			err = origin.checkOpenStream(restartIndex + 2)
+			testutil.RequireSuccess(origin, origin.checkOpenStream(restartIndex+2))
 		})
-		return err
 	}
-	testutil.RequireSuccess(t, checkRestart(20))
-	err := checkRestart(40)
-	testutil.ExpectFailure(t, "standby-ends-stream-in-long-outage", `expected no end`, func() error { return err })
 }
 
-func TestStandbyEndsTheStreamOfAFailedPrimary(t *testing.T) {
-	for name, test := range map[string]func(origin *simulatedOrigin, a, b *simulatedPublisher){
-		"primary is connected and has no segment": func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-			a.setLinkCut(false)
-			time.AfterFunc(time.Millisecond, func() { b.submitBurst("end") })
-			origin.requireSavesWithin(2*time.Second, 1, 1)
-		},
-		"primary never returns": func(origin *simulatedOrigin, _, b *simulatedPublisher) {
-			time.AfterFunc(time.Millisecond, func() { b.submitBurst("end") })
-			origin.requireSavesWithin(53*time.Second, 1, 1)
-		},
-		"operator uses a new spool": func(origin *simulatedOrigin, _, _ *simulatedPublisher) {
-			replacement := origin.startPublisher(origin.TempDir(), 0)
-			time.AfterFunc(time.Millisecond, func() { replacement.submitBurst("end") })
-			origin.requireSavesWithin(6*time.Second, 1, 1)
-		},
+func TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary(t *testing.T) {
+	for name, testCase := range map[string]struct{ isPrimaryCut, usesNewSpool bool }{
+		"primary is connected and has no segment": {}, "primary never returns": {true, false}, "operator uses a new spool": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-				test(origin, a, b)
+				a.setLinkCut(testCase.isPrimaryCut)
+				if b.submitBurst("end"); testCase.usesNewSpool {
+					b = origin.startPublisher(origin.TempDir(), 0)
+				} else {
+					origin.requireLabels("a0 a1 a2 a3")
+				}
+				time.AfterFunc(time.Millisecond, func() { b.submitBurst("operator") })
+				origin.requireSavesWithin(time.Second, 1, 1)
 				origin.requireLabels("a0 a1 a2 a3 end")
 			})
 		})
@@ -101,23 +91,21 @@ func TestStandbySavesAGapOnlyForUnsavedTime(t *testing.T) {
 	}
 }
 
-// The standby's encoder starts again too soon after the channel's last segment for a reserved gap.
-func TestEndBeforeLiveSegmentsWaitsOnlyForTheReconnectTimeout(t *testing.T) {
+func TestStandbysEndDoesNotDelayItsLiveSegments(t *testing.T) {
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1") })
 		a.submitLabels(listSegmentLabels("a", 0, 7)...)
 		a.stop()
 		b.submitBurst("end", "b7")
-		origin.requireSavesWithin(6*time.Second, 1, 1)
-		// mustDeferSkip has its own timeout for the first segment after an end.
-		origin.requireSavesWithin(5*time.Second, 1, 1)
+		origin.requireSavesWithin(3*time.Second, 1, 1)
+		origin.requireLabels("a0 a1 a2 a3 a4 a5 a6 b7")
 	})
 }
 
-func TestEndIsKeptAfterTheOwnerSilenceTimeout(t *testing.T) {
+func TestOperatorsEndIsKeptThroughAnOutage(t *testing.T) {
 	runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, _, b *simulatedPublisher) {
 		b.setLinkCut(true)
-		b.submitBurst("end")
+		b.submitBurst("end", "operator")
 		time.Sleep(time.Minute)
 		b.submitLabels("b37")
 		b.setLinkCut(false)
@@ -126,45 +114,50 @@ func TestEndIsKeptAfterTheOwnerSilenceTimeout(t *testing.T) {
 }
 
 func TestEndOfAStreamWhoseSuccessorStartsWithoutThePrimary(t *testing.T) {
-	for name, stopPrimary := range map[string]func(*simulatedPublisher){
-		"disconnected primary has an end too":   func(a *simulatedPublisher) { a.submitBurst("end") },
-		"operator ends a dead primary's stream": func(a *simulatedPublisher) { a.stop() },
+	for expected, stopPrimary := range map[string]func(a, b *simulatedPublisher){
+		// The origin cannot know of an end in a disconnected spool. See journal/bug-standby-ends-running-stream.md.
+		"a0 a1 a2 a3 c0 c1 c2 c3": func(a, _ *simulatedPublisher) { a.submitBurst("end") },
+		"a0 a1 a2 a3 end c0 c1 c2 c3": func(a, b *simulatedPublisher) {
+			a.stop()
+			b.submitBurst("operator")
+		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			checkEnd := func(breakDuration time.Duration) (err error) {
-				runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-					stopPrimary(a)
-					b.submitBurst("end")
-					time.Sleep(breakDuration)
-					time.AfterFunc(5*time.Second, func() { a.setLinkCut(false) })
-					b.submitLabels(listSegmentLabels("c", 0, 10)...)
-					if replay := origin.listReplay(); slices.Index(replay, "end") != 4 || slices.Contains(replay, "gap") {
-						err = fmt.Errorf("expected an end after a3 and no gaps, got %v", replay)
-					}
-				})
-				return err
-			}
-			testutil.RequireSuccess(t, checkEnd(time.Minute))
-			testutil.ExpectFailure(t, "standby-discards-end-of-stream", `a3 gap`, func() error { return checkEnd(20 * time.Second) })
-		})
+		for _, breakDuration := range []time.Duration{20 * time.Second, time.Minute} {
+			runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+				b.submitBurst("end")
+				stopPrimary(a, b)
+				time.Sleep(breakDuration)
+				b.submitLabels("c0", "c1", "c2", "c3")
+				a.setLinkCut(false)
+				origin.requireLabels(expected)
+			})
+		}
 	}
 }
 
-// expectPrematureEnd runs schedule with and without the end that it submits. Only the latter keeps a stream of count segments open.
-func expectPrematureEnd(t *testing.T, bugName string, count int, schedule func(a, b *simulatedPublisher, endLabels []string)) {
-	checkStream := func(endLabels ...string) (err error) {
+func TestPrimaryThatReturnsWithinTheReconnectTimeoutEndsItsStream(t *testing.T) {
+	runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		a.submitBurst("end")
+		b.submitBurst("end")
+		time.Sleep(time.Minute)
+		time.AfterFunc(4*time.Second, func() { a.setLinkCut(false) })
+		b.submitLabels("c0", "c1", "c2", "c3")
+		origin.requireLabels("a0 a1 a2 a3 end c0 c1 c2 c3")
+	})
+}
+
+// requireObsoleteEnd runs schedule with and without the end that it submits. Both must keep a stream of count segments open.
+func requireObsoleteEnd(t *testing.T, count int, schedule func(a, b *simulatedPublisher, endLabels []string)) {
+	for _, endLabels := range [][]string{nil, {"end"}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			schedule(a, b, endLabels)
-			err = origin.checkOpenStream(count)
+			testutil.RequireSuccess(origin, origin.checkOpenStream(count))
 		})
-		return err
 	}
-	testutil.RequireSuccess(t, checkStream())
-	testutil.ExpectFailure(t, bugName, `expected no end`, func() error { return checkStream("end") })
 }
 
 func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {
-	expectPrematureEnd(t, "standby-ends-stream-in-long-outage", 23, func(a, b *simulatedPublisher, endLabels []string) {
+	requireObsoleteEnd(t, 23, func(a, b *simulatedPublisher, endLabels []string) {
 		time.AfterFunc(300*time.Millisecond, func() { b.runEncoder("b", strings.Repeat("o", 23)) })
 		time.AfterFunc(13*time.Second, func() { b.setLinkCut(true) })
 		time.AfterFunc(15*time.Second, func() { a.submitBurst(endLabels...) })
@@ -174,7 +167,7 @@ func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {
 }
 
 func TestEndOfAStandbyWhileThePrimaryRestarts(t *testing.T) {
-	expectPrematureEnd(t, "primary-restart-releases-standby-end", 9, func(a, b *simulatedPublisher, endLabels []string) {
+	requireObsoleteEnd(t, 9, func(a, b *simulatedPublisher, endLabels []string) {
 		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1", "b2") })
 		time.AfterFunc(15*time.Second, func() { b.submitBurst(endLabels...) })
 		a.submitLabels(listSegmentLabels("a", 0, 7)...)

@@ -21,6 +21,8 @@ type Submission struct {
 	Container      media.Container
 	// Session identifies the encoder process among those of the channel on this publisher. Each session's submissions are in order.
 	Session uint64
+	// SessionName is optional, and identifies the session in the origin's status. It is one line of UTF-8.
+	SessionName string
 	// ContinuedSession, unless 0, is the earlier session whose clock and encoding this one continues.
 	ContinuedSession uint64
 	// AudioLag is how long before the last frame the separate audio ends.
@@ -66,11 +68,19 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
-	return &record{Version: spoolVersion, Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), SourceState: s.SourceState, resumesSource: s.ResumesSource}, nil
+	stored := &record{
+		Version: spoolVersion, Session: s.Session, ContinuedSession: s.ContinuedSession, AudioLag: s.AudioLag, HasSharedTimestamps: s.HasSharedTimestamps,
+		Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), HoldDuration: s.HoldDuration, SourceState: s.SourceState, resumesSource: s.ResumesSource,
+	}
+	// The origin would refuse the segments along with an invalid name.
+	if named := (upload.Entry{Channel: s.Channel, Candidate: upload.Candidate{Session: 1, Index: 1, Kind: upload.KindIdle, Name: s.SessionName}}); named.Validate() == nil {
+		stored.SessionName = s.SessionName
+	}
+	return stored, nil
 }
 
 func markGap(rendition *media.Rendition) {
-	rendition.Length, rendition.Digest, rendition.InitLength = 0, media.Digest{}, 0
+	rendition.Length, rendition.Digest, rendition.InitLength, rendition.IsFiller = 0, media.Digest{}, 0, false
 }
 
 // detachSegments gives entry its own copy of the segments' descriptions, and returns a view through which they can be changed.

@@ -68,11 +68,11 @@ type sequenceRange struct {
 	isStartFixed bool
 }
 
-// skipSaved continues the range after saved. Unless start is fixed, the next segment is due within one duration of that poll.
+// skipSaved continues the range after saved. Unless start is fixed, the next segment is due within one duration of that reply.
 func (r *sequenceRange) skipSaved(schedule *synthetic.Schedule, saved *channelProgress) {
 	r.first = saved.lastSequence + 1
 	if !r.isStartFixed {
-		r.start = selectEarliest(r.start, saved.pollTime.Add(schedule.SegmentDuration-schedule.GetDueOffset(r.first)))
+		r.start = selectEarliest(r.start, saved.replyTime.Add(schedule.SegmentDuration-schedule.GetDueOffset(r.first)))
 	}
 }
 

@@ -1,18 +1,22 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// maxRefusalDelay bounds the backoff of a channel for which the origin has no room.
-const maxRefusalDelay = 30 * time.Second
+const (
+	// retryInterval is the delay after an upload for which the origin is busy.
+	retryInterval = 500 * time.Millisecond
+	// maxRefusalDelay bounds the backoff of a channel for which the origin has no room.
+	maxRefusalDelay = 30 * time.Second
+)
 
 // uploadRecords uploads the channel's records in order, one batch at a time.
 func (q *channelQueue) uploadRecords(ctx context.Context) error {
@@ -31,147 +35,92 @@ func (q *channelQueue) uploadRecords(ctx context.Context) error {
 }
 
 func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length int64) error {
-	oldest := batch[0]
-	if oldest.yieldsLease && time.Since(q.yieldTime) > minYieldInterval {
-		if err := q.yieldLease(ctx); err != nil {
-			return err
-		}
-	}
-	// An older copy of the spool would give new submissions the numbers that were saved since.
-	if oldest.Index == q.firstNewIndex && !oldest.IsPinned {
-		if q.firstNewIndex = 0; q.getSavedIndex() >= oldest.Index {
-			q.clearNumbering()
-		}
-	}
-	isNumbered := oldest.IsPinned || q.numbering.hasIndex(oldest.Index) || q.followsTakeover(oldest)
-	if !isNumbered && oldest.Entry.IsLate {
-		q.discardRecord(oldest, "the entry that the late segment belongs to was not saved")
-		return nil
-	}
-	if !isNumbered || q.refusal != "" && !q.followsTakeover(oldest) {
-		return q.pollChannel(ctx)
-	}
-	if oldest.maySkipTime && !oldest.isSkipPermitted {
-		return q.pollBeforeSkip(ctx)
+	isCandidate := q.getSequence(batch[0]) == 0
+	switch {
+	case batch[0].IsPinned && q.isAwaitingLease:
+		return q.pollLease(ctx, batch[0])
+	case isCandidate && q.mayHoldSavedRecords:
+		return q.removeSavedRecords(ctx)
 	}
 	startTime := time.Now()
-	entries, result, err := q.sendBatch(ctx, batch, length)
+	result, err := q.sendBatch(ctx, batch, length)
 	if err != nil {
 		return err
 	}
-	q.raiseBatchCountLimit(batch, time.Since(startTime))
-	if newest := batch[len(batch)-1]; result.Outcome == upload.Saved && !newest.Entry.IsLate && newest.Entry.Sequence == result.LastSequence {
-		q.compareLag(newest.SourceTime, result.End, newest.Entry.TargetDuration)
+	if length > 0 {
+		q.batchCountLimit = computeBatchCountLimit(batch, time.Since(startTime))
 	}
-	q.recordKnownStatus(result.ChannelStatus, batch[:result.SavedCount]...)
-	for index, saved := range batch[:result.SavedCount] {
-		q.reportEvent(EventAcknowledged, saved, &entries[index], "")
-		q.removeOldest()
-		if !saved.Entry.IsLate {
-			q.savedNumbering, q.savedIndex = q.savedNumbering.selectEarliest(q.savedIndex, q.numbering), saved.Index
-		}
-	}
-	q.recordWaitingCount(0)
+	q.removeSaved(ctx, batch[:result.SavedCount], result)
 	if result.Outcome != upload.TooManyChannels {
 		q.refusalDelay = 0
 	}
-	if result.Outcome == upload.Saved {
-		return nil
+	switch unsaved := batch[result.SavedCount:]; {
+	case result.Outcome == upload.Saved:
+	case result.Outcome == upload.TooManyChannels:
+		return q.waitForRoom(ctx)
+	case isCandidate:
+		q.batchCountLimit = 1
+		return wait.Sleep(ctx, retryInterval)
+	case unsaved[0].IsPinned:
+		return q.handlePinnedRefusal(ctx, unsaved, result)
+	default:
+		q.dropNumbering(unsaved[0])
 	}
-	return q.handleRefusal(ctx, batch[result.SavedCount:], result)
+	return nil
 }
 
-func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length int64) ([]upload.Entry, upload.Result, error) {
+func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length int64) (upload.Result, error) {
 	length = min(length, maxBufferedLength)
 	if err := q.buffers.Acquire(ctx, length); err != nil {
-		return nil, upload.Result{}, err
+		return upload.Result{}, err
 	}
 	defer q.buffers.Release(length)
-	var entries []upload.Entry
+	entries := make([]upload.Entry, len(batch))
 	var segments [][]byte
-	for _, stored := range batch {
-		q.assignSequence(stored)
-		var entry upload.Entry
+	for index, stored := range batch {
 		var entrySegments [][]byte
 		err := retryDiskErrors(ctx, q.options.Logger, func() (err error) {
-			entry, entrySegments, err = q.spool.readSegments(stored, q.reportDamage)
+			entries[index], entrySegments, err = q.spool.readSegments(stored, q.reportDamage)
 			return err
 		})
 		if err != nil {
-			return nil, upload.Result{}, err
+			return upload.Result{}, err
 		}
-		if !stored.IsPinned && stored.Index == q.numbering.FirstIndex {
-			entry.Discontinuity, entry.Reservation = true, q.numbering.Reservation
-		}
-		entries, segments = append(entries, entry), append(segments, entrySegments...)
-		if stored.uploadStart.IsZero() {
-			stored.uploadStart = time.Now()
-			q.reportEvent(EventUpload, stored, &entry, "")
-		}
+		segments = append(segments, entrySegments...)
 	}
+	now, records := time.Now(), q.listOldestRecords(2*maxBatchCount)
 	for index, stored := range batch {
-		uncertainty := max(0, getLatestSourceTime(stored, findFirstTimely(batch[index+1:]), 0).Sub(stored.SourceTime))
-		entries[index].Source = upload.Source{UnixNanos: stored.SourceTime.UnixNano(), Uncertainty: uncertainty, Age: time.Since(stored.SourceTime)}
+		entry := &entries[index]
+		if entry.Sequence = q.getSequence(stored); entry.Sequence == 0 {
+			entry.Candidate = newCandidate(stored, findSuccessor(stored, records[index+1:]), entry.DeriveKind(), now)
+			// The origin waits that long for other backlogs. An outage counts also if nothing was spooled during it.
+			entry.Candidate.SpoolDelay = max(entry.Candidate.SpoolDelay, q.origin.outage.getReconnectDelay())
+		} else {
+			entry.Source = upload.Source{UnixNanos: stored.SourceTime.UnixNano(), Age: now.Sub(stored.SourceTime)}
+			entry.Discontinuity = entry.Discontinuity || !stored.IsPinned && stored.Index == q.numbering.FirstIndex
+		}
 	}
 	entries[0].Known = q.getKnownStatus()
-	result, err := q.origin.uploadEntries(ctx, entries, segments)
-	return entries, result, err
+	q.events.reportUploads(batch, entries, entries[0].Known.LastSequence)
+	return q.origin.uploadEntries(ctx, entries, segments, now)
 }
 
-// followsTakeover reports whether stored is a late record whose entry was saved under an earlier numbering.
-func (q *channelQueue) followsTakeover(stored *record) bool {
-	return stored.Entry.IsLate && !q.numbering.hasIndex(stored.Index) && q.savedNumbering.hasIndex(stored.Index) && stored.Index <= q.savedIndex
-}
-
-func (q *channelQueue) assignSequence(stored *record) {
-	sequence, current := stored.Index, q.numbering
-	if q.followsTakeover(stored) {
-		current = q.savedNumbering
-	}
-	if !stored.IsPinned {
-		sequence = current.FirstSequence + stored.Index - current.FirstIndex
-	}
-	if sequence != stored.Entry.Sequence {
-		stored.Entry.Sequence, stored.uploadStart = sequence, time.Time{}
-	}
-}
-
-func (q *channelQueue) storeNumbering(next numbering) {
-	q.numbering = next
-	path := q.spool.getNumberingPath(q.name)
-	// Waiting could last forever, because the uploads are what frees a full disk. After a restart, selectNumbering recovers the numbers.
-	if err := q.spool.writeFrames(path, q.numbering); err != nil {
-		q.options.Logger.Warn("numbering was not spooled", "channel", q.name, "error", errors.Join(err, os.RemoveAll(path)))
-	}
-}
-
-// clearNumbering keeps a later process from uploading under refused numbers, which the channel may reach by then.
-func (q *channelQueue) clearNumbering() {
-	if q.numbering != (numbering{}) {
-		q.storeNumbering(numbering{})
-	}
-}
-
-// handleRefusal acts on the origin's refusal of unsaved[0].
-func (q *channelQueue) handleRefusal(ctx context.Context, unsaved []*record, result upload.Result) error {
-	oldest := unsaved[0]
-	switch {
-	case result.Outcome == upload.TooManyChannels:
-		return q.waitForRoom(ctx)
-	case oldest.Entry.IsLate:
-		q.discardRecord(oldest, reasonNumberTaken)
-	case oldest.IsPinned && oldest.Index > result.LastSequence && result.Outcome != upload.ChannelBusy:
-		q.isAheadOfOrigin.Store(true)
-		for _, stored := range unsaved {
-			q.discardRecord(stored, fmt.Sprint("the origin's timeline ends at sequence ", result.LastSequence))
+// removeSaved reports and removes the oldest records, which result acknowledges.
+func (q *channelQueue) removeSaved(ctx context.Context, saved []*record, result upload.Result) {
+	q.recordAcknowledgement(result.ChannelStatus, saved)
+	// The events of earlier candidates come first.
+	q.events.updateHeld(ctx, q.name)
+	for index, stored := range saved {
+		switch {
+		case stored.isIdle:
+		case len(result.Decisions) > 0:
+			q.events.reportDecision(*stored.event, result.Decisions[index])
+		default:
+			q.events.emitEvent(EventAcknowledged, *stored.event)
 		}
-	default:
-		q.refusal = result.Outcome
-		if result.Outcome == upload.ChannelBusy {
-			return wait.Sleep(ctx, standbyInterval)
-		}
+		q.removeOldest()
 	}
-	return nil
+	q.recordWaitingCount(0)
 }
 
 // waitForRoom delays the next attempt for a channel that the origin has no room for. Its
@@ -181,12 +130,12 @@ func (q *channelQueue) waitForRoom(ctx context.Context) error {
 	if q.refusalDelay == 0 {
 		q.options.Logger.Error("channel is not saved; retrying", "channel", q.name, "reason", reason)
 	}
-	q.refusalDelay = min(2*q.refusalDelay+standbyInterval, maxRefusalDelay)
-	for range q.refusalDelay / standbyInterval {
+	q.refusalDelay = min(2*q.refusalDelay+retryInterval, maxRefusalDelay)
+	for range q.refusalDelay / retryInterval {
 		for oldest := q.findExcessRecord(); oldest != nil; oldest = q.findExcessRecord() {
 			q.discardRecord(oldest, reason)
 		}
-		if err := wait.Sleep(ctx, standbyInterval); err != nil {
+		if err := wait.Sleep(ctx, retryInterval); err != nil {
 			return err
 		}
 	}
@@ -205,28 +154,12 @@ func (q *channelQueue) findExcessRecord() *record {
 
 // discardRecord removes oldest, which is the first record of the queue.
 func (q *channelQueue) discardRecord(oldest *record, reason string) {
-	if oldest.IsPinned {
-		oldest.Entry.Sequence = oldest.Index
-	} else if oldest.uploadStart.IsZero() {
-		oldest.Entry.Sequence = 0
+	if !oldest.isIdle {
+		event := *cmp.Or(oldest.event, new(newEvent(&oldest.Entry)))
+		event.Sequence, event.Reason = q.getSequence(oldest), reason
+		q.options.Logger.Warn("entry was not saved", "channel", q.name, "sequence", event.Sequence, "reason", reason)
+		q.events.emitEvent(EventRefused, event)
 	}
-	q.options.Logger.Warn("entry was not saved", "channel", q.name, "sequence", oldest.Entry.Sequence, "reason", reason)
-	q.lastDiscarded.Store(oldest)
-	q.reportEvent(EventRefused, oldest, &oldest.Entry, reason)
 	q.removeOldest()
 	q.recordWaitingCount(0)
-}
-
-func (q *channelQueue) reportEvent(eventType EventType, stored *record, entry *upload.Entry, reason string) {
-	if q.options.OnEvent == nil {
-		return
-	}
-	event := Event{
-		Type: eventType, Time: time.Now(), StartedAt: stored.uploadStart, Channel: q.name,
-		Sequence: entry.Sequence, Duration: entry.Duration, Renditions: entry.Renditions, Tracks: entry.Tracks, Reason: reason,
-	}
-	if eventType == EventUpload {
-		event.Time = event.StartedAt
-	}
-	q.options.OnEvent(event)
 }

@@ -28,14 +28,18 @@ func (o *recordingOrigin) RoundTrip(request *http.Request) (*http.Response, erro
 	result := upload.Result{Outcome: upload.Saved}
 	if request.Method == http.MethodPost {
 		entries := testutil.RequireValue(upload.ReadManifest(request.Body))
-		for _, entry := range entries {
+		for _, entry := range slices.DeleteFunc(slices.Clone(entries), func(entry upload.Entry) bool { return entry.Candidate.Kind == upload.KindIdle }) {
 			o.segments = append(o.segments, string(testutil.RequireValue(io.ReadAll(io.LimitReader(request.Body, int64(entry.Renditions[0].Length))))))
 		}
-		result.SavedCount = len(entries)
+		result = newAppendedResult(entries)
 	}
 	recorder := httptest.NewRecorder()
 	err := json.NewEncoder(recorder).Encode(result)
 	return recorder.Result(), err
+}
+
+func newAppendedResult(entries []upload.Entry) upload.Result {
+	return upload.Result{Outcome: upload.Saved, SavedCount: len(entries), Decisions: slices.Repeat([]upload.Decision{{State: upload.StateAppended, Sequence: 1}}, len(entries))}
 }
 
 func TestUploadsContinueWhenSpoolDiskFails(t *testing.T) {
@@ -44,7 +48,7 @@ func TestUploadsContinueWhenSpoolDiskFails(t *testing.T) {
 		breakSpool func(t *testing.T, p *Publisher, path string)
 		expected   []string
 	}{
-		"numbering cannot be written": {
+		"known state cannot be written": {
 			func(t *testing.T, p *Publisher, _ string) {
 				testutil.RequireSuccess(t, os.Remove(p.spool.GetPath("tmp")))
 			},

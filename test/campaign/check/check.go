@@ -123,6 +123,7 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkDurability()
 	c.checkRepeatedUploads()
 	c.checkIngest()
+	c.checkUnnumberedUploads()
 	c.checkQuorum()
 	c.checkAcknowledgements()
 	c.checkCapacity()

@@ -31,6 +31,24 @@ func (c *checker) checkRepeatedUploads() {
 	}
 }
 
+// checkUnnumberedUploads requires a quorum for a held candidate. A channel has one encoder at a time,
+// so the origin must append all of its media, unless the publisher has sent that again from an old disk.
+func (c *checker) checkUnnumberedUploads() {
+	for _, upload := range c.run.UnnumberedUploads {
+		firstIndex := slices.IndexFunc(c.run.Uploads, func(other record.Upload) bool { return other.Candidate == upload.Candidate })
+		if upload.State == "held" && firstIndex >= 0 {
+			if period := (record.Interval{Start: c.run.Uploads[firstIndex].Time - maxRecordingDelay, End: upload.Time}); c.countStoppedReplicas(period) >= 2 {
+				c.addViolation(Quorum, upload.Time, "candidate %s of %s was acknowledged under faults %v", upload.Candidate, upload.Channel, c.listFaults(period))
+			}
+		}
+		if upload.State != "held" && hasMedia(upload, 0) && !slices.ContainsFunc(c.run.Uploads, func(other record.Upload) bool {
+			return other.IsAcknowledged && other.Channel == upload.Channel && slices.Contains(other.Renditions, upload.ListSegments()[0])
+		}) {
+			c.addViolation(Ingest, upload.Time, "candidate %s of %s is %s, and no entry has its media", upload.Candidate, upload.Channel, upload.State)
+		}
+	}
+}
+
 // listStartTimestamps returns the encoder's timestamp of each saved rendition of entry that a readback has parsed.
 func (c *checker) listStartTimestamps(entry entryKey) (timestamps []time.Duration) {
 	for _, digest := range c.timeline.savedDigests[entry] {

@@ -67,3 +67,22 @@ func TestReplacedUploadHidesNoWrongSamples(t *testing.T) {
 		run.Uploads = append(run.Uploads, record.Upload{Channel: "a", Sequence: 3, Renditions: []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "replaced"}}})
 	}, []string{check.Integrity}}})
 }
+
+func TestCandidatesWithoutASequenceNumber(t *testing.T) {
+	addEvents := func(isNewMedia bool, states ...string) func(*record.Record) {
+		return func(run *record.Record) {
+			candidate := record.Upload{Time: 11 * time.Second, Channel: "a", Sequence: 3, Candidate: "1/1", Renditions: run.Uploads[3].Renditions}
+			if isNewMedia {
+				candidate.Renditions = []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "new"}}
+			}
+			for _, candidate.State = range states {
+				run.AddUpload(candidate)
+			}
+		}
+	}
+	runRecordCases(t, []recordCase{
+		{"covered repeat", addEvents(false, "upload", "refused"), nil},
+		{"covered media of the only encoder", addEvents(true, "upload", "held", "refused"), []string{check.Ingest}},
+		{"missed media of the only encoder", addEvents(true, "upload", "missed"), []string{check.Ingest}},
+	})
+}

@@ -39,10 +39,12 @@ type Record struct {
 	// MaxCapacity is the largest capacity of any edge, in bits per second.
 	MaxCapacity float64
 
-	Uploads   []Upload
-	Sessions  []*Session
-	Readbacks []Readback
-	Faults    []Fault
+	Uploads []Upload
+	// UnnumberedUploads holds the events of candidates that the origin has saved, but not appended.
+	UnnumberedUploads []Upload `json:",omitempty"`
+	Sessions          []*Session
+	Readbacks         []Readback
+	Faults            []Fault
 	// Overloads are the periods in which the audience exceeded the slots that remain after an edge's death.
 	Overloads []Interval
 	// SchedulingDelays are the periods in which the recording process was runnable but did not run.
@@ -75,11 +77,34 @@ type Upload struct {
 	Channel        string
 	Sequence       uint64
 	IsAcknowledged bool
+	// Candidate identifies an encoder's segment, which the origin numbers. State is then the type of the publisher's event.
+	Candidate, State string `json:",omitempty"`
 	// Duration is the length of the media, which an encoder's outage can shorten.
 	Duration time.Duration
 	// Renditions ascend by bitrate.
 	Renditions []Rendition
 	Tracks     []Track `json:",omitempty"`
+}
+
+// AddUpload records a publisher's event. The origin's decision on a candidate replaces the expected number of its earlier events.
+func (r *Record) AddUpload(added Upload) {
+	isEarlier := func(earlier Upload) bool {
+		return added.Candidate != "" && earlier.Candidate == added.Candidate && earlier.Channel == added.Channel && !earlier.IsAcknowledged
+	}
+	switch added.State {
+	case "refused", "missed":
+		r.Uploads = slices.DeleteFunc(r.Uploads, isEarlier)
+		fallthrough
+	case "held":
+		r.UnnumberedUploads = append(r.UnnumberedUploads, added)
+		return
+	}
+	for index, earlier := range r.Uploads {
+		if added.IsAcknowledged && isEarlier(earlier) {
+			r.Uploads[index].Sequence = added.Sequence
+		}
+	}
+	r.Uploads = append(r.Uploads, added)
 }
 
 // ListSegments returns the renditions and tracks that are no gaps.

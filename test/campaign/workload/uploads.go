@@ -57,11 +57,11 @@ func (l *uploadLog) readNewEvents(recorder *record.Recorder) error {
 	l.offset += int64(len(text))
 	for line := range bytes.Lines(text) {
 		var event struct {
-			Type, Channel string
-			Sequence      uint64
-			Duration      time.Duration
-			Renditions    []record.Rendition
-			Tracks        []record.Track
+			Type, Channel, Session, Index string
+			Sequence                      uint64
+			Duration                      time.Duration
+			Renditions                    []record.Rendition
+			Tracks                        []record.Track
 		}
 		if err := json.Unmarshal(line, &event); err != nil {
 			return fmt.Errorf("parse %s: %w", l.path, err)
@@ -70,7 +70,10 @@ func (l *uploadLog) readNewEvents(recorder *record.Recorder) error {
 			Time: recorder.GetTime(), Channel: event.Channel, Sequence: event.Sequence, Duration: event.Duration,
 			IsAcknowledged: event.Type == "acknowledged", Renditions: event.Renditions, Tracks: event.Tracks,
 		}
-		recorder.Update(func(run *record.Record) { run.Uploads = append(run.Uploads, upload) })
+		if event.Session != "" {
+			upload.Candidate, upload.State = event.Session+"/"+event.Index, event.Type
+		}
+		recorder.Update(func(run *record.Record) { run.AddUpload(upload) })
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shaka Player must pass the takeover by a standby publisher without a critical error.
 
-The standby starts 10 s after the death of the primary, and reserves that time as gaps. --control restarts the primary, which reserves nothing.
+The standby starts 10 s after the death of the primary. --control restarts the primary.
 """
 import time
 from hls_harness import IS_CONTROL, Browser, Deployment, Encoder, Player, encode_media, fetch_url, report_result, wait_until

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A backlog that fills reserved gaps leaves gaps in the audio playlist for audio that is saved, and lists files of 4 s as 2 s.
+"""A backlog whose audio files are longer than its video segments is saved whole, and without gaps.
 
-The primary publisher has clear video of 2 s and audio files of 4 s. It is cut off from the origin from 11 s to 32 s, and the standby's encoder
-starts at 24 s. Expected: the audio playlist of the replay has no gap. --control sends audio files of 2 s.
+The primary publisher has clear video of 2 s and audio files of 4 s. It is cut off from the origin from 11 s to 36 s, and the standby's encoder
+starts at 24 s. Expected: the replay and the missed media have every file and no gap. --control sends audio files of 2 s.
 """
 import sys
 sys.dont_write_bytecode = True

@@ -21,8 +21,14 @@ class Channel:
     def __init__(self, events):
         self.renditions, self.save_times, self.upload_times, self.durations, self.track_digests = collections.defaultdict(dict), {}, {}, {}, collections.defaultdict(set)
         self.rendition_save_times, self.conflicts = {}, []
+        # Until the origin decides on a candidate, its events have only an expected sequence number.
+        decisions = {(event["session"], event["index"]): event for event in sorted(events, key=lambda event: event["type"] == "acknowledged")
+                     if "session" in event and event["type"] not in ("upload", "held")}
         for event in sorted(events, key=lambda event: event["time"]):
-            sequence, is_saved = event["sequence"], event["type"] == "acknowledged"
+            decision = decisions.get((event.get("session"), event.get("index")))
+            if decision and decision["type"] != "acknowledged":
+                continue
+            sequence, is_saved = (decision or event)["sequence"], event["type"] == "acknowledged"
             (self.save_times if is_saved else self.upload_times).setdefault(sequence, event["time"])
             self.durations[sequence] = event["duration"] / 1e9
             self.track_digests[sequence] |= {track.get("digest") for track in event.get("tracks", [])}

@@ -1,0 +1,38 @@
+# The publisher uploads candidates, and decides nothing
+
+## Problem
+
+A standby polled the origin, discarded what it took for covered, chose sequence numbers, and reserved gaps for a disconnected primary.
+Seven known issues came from those guesses, and each fix had added a rule to `standby.go` or `skip.go`. The origin now selects. This entry covers the publisher's side.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The key of a candidate | The session, and an index in Unix microseconds. | A counter: an older copy of the spool uses its values again, and the origin takes new segments for repeats. |
+| Finding lost spool files | A second, consecutive number in each session. | One counter for the channel: a standby's damaged file would become a gap of the encoder on air. |
+| What an older spool sends again | Records from before the start get an index half a segment earlier, so they count as repeats. | A new session at each start: a burst after the restart keeps its old cadence, and would be dropped as covered. |
+| Who reports a silent encoder | The publisher, as a record without a file in the queue. The next record notes it, so a restart keeps its position. | Ingest: it has no timer for the sessions of an earlier process. |
+| Numbered records of version 3 | Upload under their numbers, and as candidates from the first refusal on. One read of the lease first removes those that were saved under lost or expired numbers. | Only that read: the old process's last upload can commit after it, and would be saved twice. |
+| Events | `acknowledged` keeps its meaning and its number. With `--events`, the publisher asks for the state of its held candidates. | An `acknowledged` without a number, which would have broken every reader. |
+| Size of an upload | As many candidates as the uplink carried in 1.5 target durations. | Always 16: on a narrow uplink, the origin would take the session for unreachable. |
+
+The rejected options were rejected by reasoning, not built.
+
+## What the old tests found
+
+All takeover tests were ported, and ran against the first version of the origin's rules. They and new ones found three faults:
+
+- After a common outage, the first publisher's backlog was appended, and its next live segment skipped time that the second one uploaded 171 ms later (1 of 200 seeds). A skip now waits after any delayed upload.
+  That left 1 of 600 seeds, in which nothing was spooled during the outage. The publisher now reports the outage that its probes have seen.
+- Short pauses of the source count as an encoder's lag. A second encoder that starts afterwards has none, so a takeover back to the first lost three segments. Release 0.5.1 lost them too.
+  The first attempt doubted a lag whenever the timeline skipped time, as 0.5.1 did, but this case has no skip. The origin now doubts the lag that a session had when another began.
+- An older copy of the spool with a clock that was set back by an hour lost every segment, because the indexes were too low. The origin now also compares the source time.
+
+One attempt failed. If two sessions share an outage, the origin appends the standby's held segment when the lease ends, which costs a needless discontinuity.
+Waiting instead broke the bound on how long saved media may wait, in over 25 of 2,000 seeds of the selection's random test, so the takeover stays.
+
+## Costs
+
+- Without shared timestamps, the origin keeps a segment as missed media when its arrival time lies outside the stream, although the channel may have its pictures. Three ported tests show that.
+- The tests that expected a stopped standby to end a dead primary's stream now expect an operator to.
