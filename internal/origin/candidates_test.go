@@ -75,6 +75,30 @@ func TestHeldCandidateSurvivesRestartsAndALostDisk(t *testing.T) {
 	requireText(string(testutil.RequireValue(io.ReadAll(response.Body))), `spillway_origin_missed_seconds{channel="match"} 60`)
 }
 
+func TestEarlyBatchHasADecisionForEachCandidate(t *testing.T) {
+	t.Parallel()
+	m := startCluster(t).members[0]
+	var index uint64
+	uploadGaps := func(count int) string {
+		var entries []upload.Entry
+		for range count {
+			index++
+			entries = append(entries, upload.Entry{
+				Channel: "match", Duration: time.Second, TargetDuration: time.Minute, Renditions: []media.Rendition{{Bitrate: 1}},
+				Candidate: upload.Candidate{Session: 1, Index: index, Kind: upload.KindGap},
+			})
+		}
+		return m.postUntilAccepted(upload.CandidatesPath, testutil.RequireValue(upload.EncodeManifest(entries)))
+	}
+	startTime := time.Now()
+	uploadGaps(1)
+	time.Sleep(time.Second)
+	uploadGaps(1)
+	if actual, expected := uploadGaps(2), "[{appended 3} {appended 4}]"; actual != expected || time.Since(startTime) < 2*time.Second {
+		t.Errorf("expected %s after a hold, got %s after %s", expected, actual, time.Since(startTime))
+	}
+}
+
 // Commit 9d3e4b67 reserved two gaps and filled the first, in its snapshot and in the log after it.
 func TestReservedGapsOfAnEarlierReleaseOpenWhole(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 // maxSkipCount bounds Selector.Skips. Beyond it the oldest two are joined, which can only turn covered media into missed media.
 const maxSkipCount = 256
+
+// maxAudioLagSegments bounds the pictures that a takeover repeats for the sake of their audio.
+const maxAudioLagSegments = 4
 
 // Skip is source time that the timeline has passed without media.
 type Skip struct {
@@ -38,10 +42,12 @@ func (s *Selector) extendCoverage(candidate *Candidate) (hasSkip bool) {
 	default:
 		skip.End = candidate.getStart()
 	}
-	s.CoveredEnd, s.VideoEnd = max(s.CoveredEnd, skip.End, candidate.MinEnd-candidate.AudioLag), max(s.VideoEnd, skip.End, candidate.MinEnd)
+	audioEnd := candidate.MinEnd - min(candidate.AudioLag, maxAudioLagSegments*candidate.TargetDuration)
+	s.CoveredEnd, s.VideoEnd = max(s.CoveredEnd, audioEnd), max(s.VideoEnd, skip.End, candidate.MinEnd)
 	if skip.End-skip.Start <= minDuration {
 		return false
 	}
+	s.CoveredEnd = max(s.CoveredEnd, skip.End)
 	if s.Skips = append(s.Skips, skip); len(s.Skips) > maxSkipCount {
 		s.Skips[0].End = s.Skips[1].End
 		s.Skips = slices.Delete(s.Skips, 1, 2)
@@ -86,8 +92,9 @@ func (s *Selector) ClassifyLate(late Candidate) Decision {
 }
 
 func (s *Selector) classifyPassed(candidate Candidate) Decision {
+	remaining := cmp.Or(candidate.getTimestampError(), min(tolerance, candidate.Duration/2))
 	for _, skip := range s.Skips {
-		if min(skip.End, candidate.MinEnd)-max(skip.Start, candidate.getStart()) > candidate.getTimestampError() {
+		if remaining -= max(0, min(skip.End, candidate.MinEnd)-max(skip.Start, candidate.getStart())); remaining < 0 {
 			return dropCandidate(candidate, true, skip.By)
 		}
 	}

@@ -153,27 +153,28 @@ func (b *broadcast) addSession(publisherIndex int, position time.Duration) time.
 	return position
 }
 
-func applyUpload(selector *Selector, clock time.Duration, candidate Candidate) {
-	if candidate.Kind == upload.KindIdle {
+func applyUpload(selector *Selector, clock time.Duration, next *record) {
+	candidate, publisherID := next.Candidate, uint64(next.publisherIndex)
+	if selector.RecordSpoolDelay(clock, candidate.SpoolDelay); candidate.Kind == upload.KindIdle {
 		selector.MarkIdle(candidate.CandidateKey)
 	} else if !selector.HasSaved(candidate.CandidateKey) {
-		selector.SaveCandidate(clock, candidate)
+		selector.SaveCandidate(clock, candidate).PublisherID = publisherID
 	}
 }
 
 // applyCommands repeats a tenth of the uploads. If restoreTime is positive, it replaces the Selector by its snapshot then.
 func (b *broadcast) applyCommands(restoreTime time.Duration) (decisions []Decision, times []time.Duration) {
 	type command struct {
-		time      time.Duration
-		candidate *Candidate
+		time   time.Duration
+		record *record
 	}
 	var commands []command
 	for clock := clockStep; clock < runDuration; clock += clockStep {
 		commands = append(commands, command{time: clock})
 	}
 	for index, next := range b.records {
-		if commands = append(commands, command{next.saveTime, &next.Candidate}); index%10 == 0 {
-			commands = append(commands, command{next.saveTime + time.Duration(1+index%7)*time.Second, &next.Candidate})
+		if commands = append(commands, command{next.saveTime, next}); index%10 == 0 {
+			commands = append(commands, command{next.saveTime + time.Duration(1+index%7)*time.Second, next})
 		}
 	}
 	slices.SortStableFunc(commands, func(x, y command) int { return cmp.Compare(x.time, y.time) })
@@ -187,8 +188,8 @@ func (b *broadcast) applyCommands(restoreTime time.Duration) (decisions []Decisi
 			}
 		}
 		clock := next.time.Truncate(clockStep)
-		if next.candidate != nil {
-			applyUpload(selector, clock, *next.candidate)
+		if next.record != nil {
+			applyUpload(selector, clock, next.record)
 		}
 		decisions = append(decisions, selector.AdvanceTimeline(clock)...)
 		for len(times) < len(decisions) {

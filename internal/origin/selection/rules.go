@@ -14,6 +14,8 @@ const (
 	frameTolerance = 45 * time.Millisecond
 	// reconnectTimeout is how long a skip waits for an unreachable publisher.
 	reconnectTimeout = 5 * time.Second
+	// maxMediaWait bounds the time for which the timeline stands still although its next media is saved.
+	maxMediaWait = 2 * reconnectTimeout
 	// endTimeout is the silence after which an unreachable session no longer delays an end, or filler that no media follows.
 	endTimeout = time.Minute
 )
@@ -43,10 +45,19 @@ func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
 // isContinuing reports whether the active session keeps the channel. It does until it has a gap or an end, is idle, or lets its lease expire.
 func (s *Selector) isContinuing(active *Session, clock time.Duration) bool {
 	if len(active.Held) == 0 {
-		return active.IsLive(clock) && (active.Last.Kind == upload.KindMedia || active.Last.Session == NumberedSession)
+		return (active.IsLive(clock) || s.sharesOutage(active, clock)) && (active.Last.Kind == upload.KindMedia || active.Last.Session == NumberedSession)
 	}
 	next := &active.Held[0]
 	return next.Kind == upload.KindMedia && !next.FollowsIdle && !s.isTruncated(active, clock)
+}
+
+// sharesOutage reports whether all sessions that could take over are on the publisher of active. That reports a silent encoder as idle,
+// so an expired lease shows an outage of the publisher, in which a takeover would only repeat a segment.
+func (s *Selector) sharesOutage(active *Session, clock time.Duration) bool {
+	return active.isRunning() && !slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+		return len(other.Held) > 0 && (other.PublisherID != active.PublisherID || other.Held[0].IsOperatorEnd ||
+			clock >= max(active.Last.SaveClock, other.Held[0].SaveClock)+maxMediaWait)
+	})
 }
 
 // isEarly reports whether next, which was held at a takeover, would put the timeline ahead of its cadence.

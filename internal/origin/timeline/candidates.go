@@ -136,11 +136,22 @@ func (s *State) recordNumberedEntry(name string, channel *Channel, command *Comm
 	request := upload.Entry{Duration: newest.Duration, TargetDuration: newest.TargetDuration, Renditions: newest.Renditions, Program: newest.Program}
 	request.Candidate = upload.Candidate{Index: newest.Sequence, Kind: request.DeriveKind(), MinEndAge: last.Source.Age, MaxEndAge: last.Source.Age}
 	candidate := newCandidate(&request, saveTime)
-	if selected.Newest.Index == 0 {
-		// The retained stream has no known skip.
-		selected.VideoEnd = max(selected.VideoEnd, candidate.MinEnd)
+	if selected.VideoEnd == 0 {
+		// The source time of earlier entries is unknown, so any of it may have been skipped.
+		first := channel.findUnbrokenStart()
+		skip := selection.Skip{End: candidate.MinEnd - (channel.End - first.Start), By: upload.CandidateKey{Index: first.Sequence}}
+		selected.VideoEnd, selected.Skips = candidate.MinEnd-candidate.Duration, []selection.Skip{skip}
 	}
 	selected.RecordNumberedEntry(saveClock, candidate).PublisherID = channel.PublisherID
+}
+
+// findUnbrokenStart returns the oldest entry from which no gap or discontinuity precedes the newest, which must be retained.
+func (c *Channel) findUnbrokenStart() *media.Entry {
+	index, hasMedia := len(c.Entries)-1, func(rendition media.Rendition) bool { return rendition.HasMedia() }
+	for index > 0 && c.Entries[index-1].Discontinuity == c.Discontinuity && slices.ContainsFunc(c.Entries[index-1].Renditions, hasMedia) {
+		index--
+	}
+	return c.Entries[index]
 }
 
 // saveCandidate reports false if a limit refuses request.

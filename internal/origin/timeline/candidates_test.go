@@ -174,6 +174,41 @@ func TestClockStepAppendsTheStandbyAtTheCadence(t *testing.T) {
 	}
 }
 
+func TestOutageOfACommonPublisherCausesNoTakeover(t *testing.T) {
+	for expected, hasPrimary := range map[string]bool{"a1 a2": true, "a1 | b1 b2": false} {
+		l := newTestLog(t)
+		usePublisherA := func(entry *upload.Entry) { entry.PublisherID = 'a' }
+		l.uploadAt(2*second, l.newCandidate("a1"))
+		l.uploadAt(2300*millisecond, l.newCandidate("b1", usePublisherA))
+		if l.uploadAt(11*second, l.newCandidate("b2", usePublisherA, withAge(6700*millisecond))); hasPrimary {
+			l.uploadAt(11*second, l.newCandidate("a2", withAge(7*second)))
+		}
+		l.advanceTo(16 * second)
+		l.requireLabels("match", expected)
+	}
+}
+
+func TestRemainderWithoutSegmentsKeepsTheSessionAndItsLaggingAudio(t *testing.T) {
+	l := newTestLog(t)
+	for index, label := range []string{"1", "2", "3"} {
+		lag := time.Duration(index) * 2 * second
+		l.uploadAt(lag+2*second, l.newCandidate("a"+label, func(entry *upload.Entry) { entry.Candidate.AudioLag = lag }), l.newCandidate("b"+label))
+	}
+	l.uploadAt(7*second, l.newCandidate("a4", withDuration(media.RemainderDuration), withAge(second), func(entry *upload.Entry) {
+		upload.RemoveSegment(&entry.Renditions[0])
+		entry.Candidate.AudioLag = 4 * second
+	}))
+	l.requireLabels("match", "a1 a2 a3 gap")
+	l.advanceTo(20 * second)
+	l.requireLabels("match", "a1 a2 a3 gap | b2 b3")
+}
+
+func TestJitterAtTheStartIsNoMissedMedia(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadAt(2*second, l.newCandidate("a1"))
+	l.requireDecisions(l.uploadAt(2*second, l.newCandidate("b1", withAge(70*millisecond))), "saved [{covered 0}]")
+}
+
 func TestContinuedSessionIsNoDiscontinuity(t *testing.T) {
 	for expected, hasStandby := range map[string]bool{"a1 c1 c2": false, "a1 | b1 b2 | c2": true} {
 		l := newTestLog(t)
@@ -327,6 +362,14 @@ func TestNumberedEntriesAndCandidatesShareAChannel(t *testing.T) {
 	// Publisher a has been upgraded.
 	l.uploadAt(14*second, l.newCandidate("c1", func(entry *upload.Entry) { entry.PublisherID = 'a' }))
 	l.requireLabels("match", "a1 a2 | b2 b3 | a4 | c1")
+}
+
+func TestBacklogForANumberedGapIsMissedMedia(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadAt(2*second, l.newCandidate("a1", withSequence(1)))
+	l.uploadAt(4*second, newEntry('a', 2, "", ""))
+	l.uploadAt(8*second, l.newCandidate("a3", withSequence(3)), l.newCandidate("a4", withSequence(4)))
+	l.requireDecisions(l.uploadAt(9*second, l.newCandidate("b2", withAge(5*second)), l.newCandidate("b3", withAge(3*second))), "saved [{missed 1} {covered 0}]")
 }
 
 func TestLossKeepsHeldMediaAndReusesNoNumber(t *testing.T) {

@@ -118,7 +118,7 @@ func (e *Entry) DeriveKind() CandidateKind {
 	switch {
 	case e.IsEnd:
 		return KindEnd
-	case slices.ContainsFunc(e.Renditions, isEncoderSegment), e.Duration == media.RemainderDuration && e.HasEncoderSegment():
+	case slices.ContainsFunc(e.Renditions, isEncoderSegment), e.Duration == media.RemainderDuration:
 		return KindMedia
 	}
 	return KindGap
