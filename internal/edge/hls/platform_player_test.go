@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/hlsplayer"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -45,7 +46,7 @@ func (f *failingTransport) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 // checkFailoverDuringDownload returns an error if the modelled player gets no segment for over 3 segment durations.
-func checkFailoverDuringDownload(t *testing.T, isPlatform bool) (err error) {
+func checkFailoverDuringDownload(t *testing.T, isPlatform bool, kind scenario.PlatformKind) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(6, media.ContainerMPEGTS)
 		transport := &failingTransport{primary: startTestEdge(t, source, ampleCapacity), backup: startEdgeWithID(t, source, ampleCapacity, backupID)}
@@ -64,7 +65,7 @@ func checkFailoverDuringDownload(t *testing.T, isPlatform bool) (err error) {
 			}
 		}()
 		segmentTime, longestWait := time.Now(), time.Duration(0)
-		hlsplayer.Play(ctx, hlsplayer.Config{JoinURLs: []string{"https://steering.test/"}, Transport: transport, IsPlatform: isPlatform, HandleEvent: func(event hlsplayer.Event) {
+		hlsplayer.Play(ctx, hlsplayer.Config{JoinURLs: []string{"https://steering.test/"}, Transport: transport, IsPlatform: isPlatform, PlatformKind: kind, HandleEvent: func(event hlsplayer.Event) {
 			if event.Kind == hlsplayer.EventSegment {
 				segmentTime, longestWait = time.Now(), max(longestWait, time.Since(segmentTime))
 			}
@@ -79,8 +80,12 @@ func checkFailoverDuringDownload(t *testing.T, isPlatform bool) (err error) {
 }
 
 func TestPlayerLeavesAnEdgeThatFailsDuringADownload(t *testing.T) {
-	if err := checkFailoverDuringDownload(t, false); err != nil {
+	if err := checkFailoverDuringDownload(t, false, 0); err != nil {
 		t.Fatal(err)
 	}
-	testutil.ExpectFailure(t, "built-in-player-waits-for-silent-edge", `got no segment for`, func() error { return checkFailoverDuringDownload(t, true) })
+	for kind := range scenario.PlatformKindNames {
+		testutil.ExpectFailure(t, "built-in-player-waits-for-silent-edge", `got no segment for`, func() error {
+			return checkFailoverDuringDownload(t, true, scenario.PlatformKind(kind))
+		})
+	}
 }
