@@ -137,7 +137,7 @@ func (q *eventQueue) skipOldEvents() {
 			notices = append(notices, event)
 		}
 	}
-	q.prependTags(tags[max(0, len(tags)-viewer.MaxSkippedTagCount):])
+	q.prependTags(viewer.TrimSkippedTags(tags))
 	q.events = slices.Concat(notices, untilEnd, sinceEnd.listEvents(), q.events)
 	q.hasOverflowed, q.jumpSequence = true, total.Last+1
 	q.dropRepeatedNotices()

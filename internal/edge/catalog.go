@@ -16,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
@@ -24,6 +25,8 @@ const (
 	fetchTimeout = 10 * time.Second
 	// maxOlderEntryCount bounds the entries kept for replay.
 	maxOlderEntryCount = 8192
+	// maxOlderTagListCount bounds the results of GetOlderTags, for which a viewer's playback waits at most olderTagsTimeout.
+	maxOlderTagListCount, olderTagsTimeout = 64, time.Second
 	// liveSegmentCount is how many of a channel's newest segments a live viewer can ask for.
 	liveSegmentCount = media.MaxLiveLagSegments + 1
 )
@@ -38,6 +41,7 @@ type catalog struct {
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
 	liveEncodings, replayEncodings *cache.Cache[encodingKey, *fec.Encoded]
 	olderEntries                   *cache.Cache[segmentKey, *media.Entry]
+	olderTags                      *cache.Cache[segmentKey, *wire.TagList]
 	fetches                        sync.WaitGroup
 
 	mutex sync.Mutex
@@ -108,6 +112,9 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 		olderEntries: cache.New[segmentKey](cache.Options[*media.Entry]{
 			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*media.Entry) int64 { return 1 },
 		}),
+		olderTags: cache.New[segmentKey](cache.Options[*wire.TagList]{
+			Capacity: maxOlderTagListCount, Lifetime: settings.LiveLifetime, GetSize: func(*wire.TagList) int64 { return 1 },
+		}),
 	}
 	source.Subscribe(c.handleEntry)
 	return c
@@ -152,6 +159,7 @@ func (c *catalog) removeExpired() {
 	c.liveEncodings.RemoveExpired()
 	c.replayEncodings.RemoveExpired()
 	c.olderEntries.RemoveExpired()
+	c.olderTags.RemoveExpired()
 }
 
 func (c *catalog) waitForFetches() { c.fetches.Wait() }
@@ -211,6 +219,25 @@ func (c *catalogChannel) GetOlder(sequence uint64) (*delivery.Segment, error) {
 	return c.findOlder(segmentKey{sequence: sequence}, func(ctx context.Context) (*media.Entry, error) {
 		return c.relay.GetEntry(ctx, c.name, sequence)
 	})
+}
+
+// GetOlderTags implements delivery.Channel.
+func (c *catalogChannel) GetOlderTags(sequence uint64) *wire.TagList {
+	key := segmentKey{timelineID: c.relay.GetStatus().TimelineID, channel: c.name, sequence: sequence}
+	tags, _ := getOrFetch(c.catalog, c.olderTags, key, func(ctx context.Context) (*wire.TagList, error) {
+		ctx, cancel := context.WithTimeout(ctx, olderTagsTimeout)
+		defer cancel()
+		count := min(sequence, feed.MaxListCount)
+		entries, _ := c.relay.ListEntries(ctx, c.name, sequence-count, int(count)) // After an error, playback continues without these tags.
+		var list []byte
+		for _, entry := range entries {
+			if entry.Sequence < sequence {
+				list = append(list, wire.TagList("").AddTags(entry.Sequence, entry.Tags)...)
+			}
+		}
+		return new(wire.TagList(list[max(0, len(list)-wire.MaxTagHistoryLength-1):]).TrimToLength(wire.MaxTagHistoryLength)), nil
+	})
+	return tags
 }
 
 // FindAt implements delivery.Channel.

@@ -22,6 +22,7 @@ var testBitrates = []int64{10e3, 20e3, 40e3}
 func runWithChannel(t *testing.T, test func(*testing.T, *feedtest.Source, delivery.Channel)) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
+		source.Append(media.Entry{Channel: "final", Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Renditions: []media.Rendition{{Bitrate: 1}}, Program: media.Program{Tags: "#EXT-X-CUE-OUT\n"}}, []byte{1})
 		for range 2 * feed.WindowLength {
 			source.AppendRandom("final", testBitrates...)
 		}
@@ -100,6 +101,17 @@ func TestLostSegmentIsSentSoonAfterItsFileIsRestored(t *testing.T) {
 			if encoding, err := channel.GetEncoding(segment, 0, ""); errors.Is(err, media.ErrLost) != isLost || (encoding == nil) != isLost {
 				t.Errorf("got the encoding %p and the error %v while HasLostFiles is %t", encoding, err, isLost)
 			}
+		}
+	})
+}
+
+func TestTagsFromBeforeTheLiveWindowAreFetched(t *testing.T) {
+	runWithChannel(t, func(t *testing.T, _ *feedtest.Source, channel delivery.Channel) {
+		firstSequence := channel.ListRecent()[0].Sequence
+		channel.GetOlderTags(firstSequence)
+		synctest.Wait()
+		if tags := channel.GetOlderTags(firstSequence); tags == nil || *tags != "1 #EXT-X-CUE-OUT\n" {
+			t.Errorf("got the tags %v, expected those of entry 1", tags)
 		}
 	})
 }

@@ -89,6 +89,9 @@ func (v *Viewer) continueAttach(now time.Duration) {
 			return
 		}
 		a.askedCount++
+		if v.search.failureCount == 0 && !v.isTicketReused() { // Each edge of the first ticket may answer, also with a challenge.
+			v.search.unreachableTime = max(v.search.unreachableTime, now+v.getHedgeDelay()+v.roundTrip)
+		}
 		a.timer, a.hedgeTime = v.newRetransmitTimer(now), now+v.getHedgeDelay()
 		// An edge that has no time to answer must not get more copies than it can discard.
 		a.timer.raiseMinInterval(min(v.search.unansweredCount, maxHedgeShift))
@@ -149,6 +152,9 @@ func (v *Viewer) observeCandidateSymbol(now time.Duration, from PeerID, symbol *
 }
 
 func (v *Viewer) handleAttachChallenge(now time.Duration, candidate int, cookie []byte) {
+	if v.returnAfterOutage(now) {
+		return
+	}
 	a := v.attempt
 	isFirst := a.cookies[candidate] == nil
 	a.cookies[candidate] = slices.Clone(cookie)

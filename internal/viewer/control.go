@@ -86,6 +86,7 @@ func (v *Viewer) handleSessionMessage(now time.Duration, from PeerID, messageTyp
 	case message.ticketUpdate != nil:
 		if message.nonce.Counter > s.statusCounter { // An older one may be a replay from an earlier rotation.
 			s.ticket.sealed = bytes.Clone(message.ticketUpdate.Ticket)
+			v.token.applyWallTime(now, time.UnixMilli(message.ticketUpdate.WallTime))
 		}
 	default:
 		v.handleStatusMessage(now, &message, false)

@@ -31,8 +31,8 @@ const (
 	maxRetransmissionWait = 2 * time.Second
 	// resumeTimeout is the time in which a viewer that loses its edge is promised its next segment.
 	resumeTimeout = 5 * time.Second
-	// unreachableTimeout is how long a search may go without an edge or a refusal before it is reported.
-	unreachableTimeout = time.Second
+	// minUnreachableTimeout is how long a search may go without an edge or a refusal before it is reported.
+	minUnreachableTimeout = time.Second
 )
 
 // isEdgeAnswering reports whether the viewer hears from its edge, however late.
@@ -81,7 +81,7 @@ func (v *Viewer) recordProgress(now time.Duration) {
 	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
 }
 
-// detectLinkOutage follows an answer of the home region's steering, and reports whether it is late. The viewer's own link has then been down.
+// detectLinkOutage follows an answer of steering, on a stream only the home region's, and reports whether it is late. The viewer's own link has then been down.
 // TCP has doubled its timeout meanwhile, so a stream to the edge can stay silent for as long again, in which it misses no probe.
 // With datagrams, the probes so far say nothing about a silent edge, so any answer to the confirming ones is progress.
 func (v *Viewer) detectLinkOutage(now time.Duration) bool {
@@ -170,5 +170,10 @@ func (v *Viewer) handleEdgeLoss(now time.Duration) {
 		v.setPhase(now, phaseAttaching)
 	default:
 	}
-	v.search.unreachableTime = min(v.search.unreachableTime, now+unreachableTimeout)
+	v.search.unreachableTime = min(v.search.unreachableTime, now+v.getUnreachableTimeout())
+}
+
+// getUnreachableTimeout leaves time on a long path for the answer of a second steering node.
+func (v *Viewer) getUnreachableTimeout() time.Duration {
+	return max(minUnreachableTimeout, v.getJoinHedgeDelay()+2*v.roundTrip)
 }

@@ -50,7 +50,9 @@ type search struct {
 	startTime  time.Duration
 	excluded   []wire.EdgeID
 	wasRefused bool
-	// closed is the session that Select has ended, or nil. The search holds its ID. With keepsEdge, its edge is asked before steering.
+	// hasAnswer is set by the first reply of a steering node or a candidate.
+	hasAnswer bool
+	// closed is the session that Select or an outage has ended, or nil. The search holds its ID. With keepsEdge, its edge is asked before steering.
 	closed    *session
 	keepsEdge bool
 }
@@ -112,7 +114,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 		v.search.excludeEdge(v.lastEdge)
 	}
 	if v.needsFailover() && v.search.unreachableTime == NoDeadline {
-		v.search.unreachableTime = now + unreachableTimeout
+		v.search.unreachableTime = now + v.getUnreachableTimeout()
 	}
 	request := wire.JoinRequest{
 		Session: id, Channel: v.config.Channel, NetworkHint: v.config.NetworkHint, RegionHint: v.config.RegionHint,
@@ -206,11 +208,14 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 	if err != nil || result.Status == wire.JoinOverloaded && v.tryNextNode(now, from) {
 		return
 	}
+	if v.returnAfterOutage(now) {
+		return
+	}
 	if result.Status == wire.JoinInvalidToken && now < v.token.expiryTime {
 		v.attempt.denialTime = min(v.attempt.denialTime, now+denialHoldDuration)
 		return
 	}
-	if region != v.homeRegion || !v.detectLinkOutage(now) || !v.isStreamPath {
+	if v.isStreamPath && region != v.homeRegion || !v.detectLinkOutage(now) || !v.isStreamPath {
 		// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
 		v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	}
@@ -250,9 +255,6 @@ func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
 		v.setPhase(now, phaseStopped)
 		v.emitEvent(now, Event{Kind: EventPrepared})
 	case len(result.Candidates) > 0:
-		if v.search.failureCount == 0 {
-			v.search.unreachableTime = max(v.search.unreachableTime, now+2*v.roundTrip)
-		}
 		if s := v.session; s != nil && !v.search.wasRefused {
 			s.missCount = min(s.missCount, failedMissCount-confirmingMissCount)
 		}

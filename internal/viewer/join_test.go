@@ -170,7 +170,7 @@ func TestUnansweredJoinIsReportedAndBacksOff(t *testing.T) {
 	s.setLink(createLinkClass(20e6, 40*millisecond, 1))
 	s.start()
 	s.runFor(20 * second)
-	if first := s.events[0]; !errors.Is(first.Err, ErrNoAnswer) || first.Time != startTime+unreachableTimeout {
+	if first := s.events[0]; !errors.Is(first.Err, ErrNoAnswer) || first.Time != startTime+minUnreachableTimeout {
 		t.Errorf("first event is %+v", first)
 	}
 	if count := s.sentCounts[wire.TypeJoin]; count > 100 {

@@ -20,24 +20,6 @@ func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
 	})
 }
 
-func TestLossyViewerStaysOnAHealthyEdge(t *testing.T) {
-	testutil.SkipIfShort(t)
-	t.Parallel()
-	testutil.ExpectFailure(t, "lossy-viewer-leaves-healthy-edge", `changed its edge`, func() error {
-		for seed := uint64(2); seed < 300; seed++ {
-			s, class := newSimulation(t, seed), createLossyLinkClass(0.08)
-			class.MeanBurstDuration = second
-			s.setLink(class)
-			s.start()
-			s.runFor(10 * time.Minute)
-			if attachments := s.listEvents(EventAttached); len(attachments) > 1 && attachments[1].Edge != attachments[0].Edge {
-				return fmt.Errorf("seed %d: the viewer changed its edge at %s", seed, attachments[1].Time)
-			}
-		}
-		return nil
-	})
-}
-
 func TestNewViewerOfPartsPlaysThroughALateSave(t *testing.T) {
 	t.Parallel()
 	const lateSequence = 53

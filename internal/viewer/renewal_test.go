@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -80,24 +79,26 @@ func TestViewerThatWaitsForATokenRequestsOneAfterEachDenial(t *testing.T) {
 
 func TestTokenIsRequestedBeforeItsExpiryIfSteeringClockIsBehind(t *testing.T) {
 	t.Parallel()
-	countRequests := func(clockOffset time.Duration) int {
+	const lifetime = 20 * second
+	for _, clockOffset := range []time.Duration{0, -4 * second, -15 * second, -time.Minute, -time.Hour} {
 		s := newSimulation(t, 1)
-		s.config.Token, s.config.RefreshesToken = mintToken(s.now+20*second), true
+		expiryTime, requestCount := s.now+lifetime, 0
+		s.config.Token, s.config.RefreshesToken = mintToken(expiryTime), true
 		for _, node := range s.steering {
 			node.clockOffset = clockOffset
 		}
 		s.start()
-		s.runFor(20 * second)
-		s.expectCounts(map[EventKind]int{EventAttached: 1})
-		return len(s.listEvents(EventTokenNeeded))
-	}
-	if countRequests(0) == 0 {
-		t.Fatal("no EventTokenNeeded with a clockOffset of 0")
-	}
-	testutil.ExpectFailure(t, "steering-clock-delays-token-renewal", `no EventTokenNeeded`, func() error {
-		if countRequests(-time.Minute) == 0 {
-			return errors.New("no EventTokenNeeded within the token's lifetime of 20 s, with a clockOffset of -1m")
+		for range 3 * lifetime / second {
+			if s.runFor(second); s.now >= expiryTime {
+				t.Fatalf("clockOffset %s: token %d has expired without an EventTokenNeeded", clockOffset, requestCount)
+			}
+			if len(s.listEvents(EventTokenNeeded)) > requestCount {
+				expiryTime, requestCount = s.now+lifetime, requestCount+1
+				testutil.RequireSuccess(t, s.viewer.SetToken(s.now, mintToken(expiryTime)))
+			}
 		}
-		return nil
-	})
+		if s.expectCounts(map[EventKind]int{EventAttached: 1}); requestCount > 6 {
+			t.Errorf("clockOffset %s: %d requests in three lifetimes, expected at most 6", clockOffset, requestCount)
+		}
+	}
 }

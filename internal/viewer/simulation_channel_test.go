@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // testTimeline is the channel as the origin saves it. Its entries are created when a server first reads them.
@@ -24,6 +25,8 @@ type testTimeline struct {
 	restartSequence, endSequence uint64
 	// The segments before firstRetainedSequence have expired.
 	firstRetainedSequence uint64
+	// Edges have not followed the entries before firstFollowedSequence.
+	firstFollowedSequence uint64
 	// renditionCount renditions each have twice the bitrate of the one before.
 	renditionCount int
 	// codecs is keyed by the index of the rendition.
@@ -102,6 +105,9 @@ func (l *testTimeline) appendSegment(sequence uint64) {
 	if l.getDurations != nil {
 		entry.Duration, entry.TargetDuration = l.getDurations(sequence)
 	}
+	if sequence == l.firstFollowedSequence {
+		previous = nil
+	}
 	savedTime := l.getSaveTime(sequence)
 	l.segments = append(l.segments, delivery.NewSegment(entry, savedTime, l.cadence.AddSave(entry, savedTime), previous))
 }
@@ -159,3 +165,11 @@ func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ str
 }
 
 func (edgeCatalog) HasEncoding(*delivery.Segment, int, string) bool { return true }
+
+func (c edgeCatalog) GetOlderTags(sequence uint64) *wire.TagList {
+	var tags wire.TagList
+	for _, segment := range c.segments[:sequence-1] {
+		tags = tags.AddTags(segment.Sequence, segment.Tags)
+	}
+	return &tags
+}

@@ -6,8 +6,19 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// MaxSkippedTagCount bounds the tags that wait for the next delivered segment. The oldest are dropped.
-const MaxSkippedTagCount = 256
+// maxSkippedTagLength, in bytes, exceeds all that an edge supplies for one skip.
+const maxSkippedTagLength = 2 * wire.MaxTagHistoryLength
+
+// TrimSkippedTags bounds the tags that wait for the next delivered segment. It drops the oldest.
+func TrimSkippedTags(tags []string) []string {
+	length := 0
+	for index, tag := range slices.Backward(tags) {
+		if length += len(tag) + 1; length > maxSkippedTagLength {
+			return tags[index+1:]
+		}
+	}
+	return tags
+}
 
 // skippedTags collects the encoder's tags of segments that are not delivered, and adds them to the next one that is.
 type skippedTags struct {
@@ -23,8 +34,7 @@ type skippedTags struct {
 type sequenceRange struct{ first, last uint64 }
 
 func (t *skippedTags) addTags(list wire.TagList, skipped sequenceRange) {
-	t.waiting = append(t.waiting, list.SelectTags(skipped.first, skipped.last)...)
-	t.waiting = t.waiting[max(0, len(t.waiting)-MaxSkippedTagCount):]
+	t.waiting = TrimSkippedTags(append(t.waiting, list.SelectTags(skipped.first, skipped.last)...))
 }
 
 func (t *skippedTags) handleAnnouncement(announcement *wire.Announcement) {

@@ -117,14 +117,30 @@ func TestTagsOfSkippedSegmentsPrecedeThoseOfLaterOnes(t *testing.T) {
 	})
 }
 
-func TestAllTagsOfALongSkipAreDelivered(t *testing.T) {
-	t.Parallel()
+// runLongSkip suspends a viewer for 300 segments, whose tags have digitCount digits each.
+func runLongSkip(t *testing.T, digitCount int, firstFollowedSequence uint64) *simulation {
 	s := newSimulation(t, 1)
-	s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%d\n", sequence) }
+	s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%0*d\n", digitCount, sequence) }
+	s.firstFollowedSequence = firstFollowedSequence
 	s.start()
 	s.runFor(12 * second)
-	s.suspendFor((MaxSkippedTagCount + 10) * segmentDuration)
+	s.suspendFor(300 * segmentDuration)
 	s.runFor(12 * second)
-	s.expectCounts(map[EventKind]int{EventSkip: 1})
-	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", `got the skipped tags`, s.checkSkippedTags)
+	return s
+}
+
+func TestAllTagsOfALongSkipAreDelivered(t *testing.T) {
+	t.Parallel()
+	for _, firstFollowedSequence := range []uint64{1, 335} {
+		s := runLongSkip(t, 1, firstFollowedSequence)
+		s.expectCounts(map[EventKind]int{EventSkip: 1})
+		if err := s.checkSkippedTags(); err != nil {
+			t.Errorf("firstFollowedSequence %d: %v", firstFollowedSequence, err)
+		}
+	}
+}
+
+func TestTagsOfASkipBeyondTheHistoryAreDelivered(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", `got the skipped tags`, runLongSkip(t, wire.MaxTagHistoryLength/250, 1).checkSkippedTags)
 }

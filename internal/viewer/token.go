@@ -14,7 +14,7 @@ const (
 	maxTokenRetryDelay = 30 * time.Second
 )
 
-// tokenState schedules the requests for a new token. It follows steering's clock, because the device's may be wrong.
+// tokenState schedules the requests for a new token. It follows the later of steering's and the edge's clock, because the device's may be wrong.
 type tokenState struct {
 	credential *auth.Credential
 	// expiryTime is when the token expires, on the host's clock, or NoDeadline before steering has said.
@@ -27,6 +27,13 @@ type tokenState struct {
 func (t *tokenState) setLifetime(now, lifetime time.Duration) {
 	t.expiryTime = now + lifetime
 	t.requestTime = min(t.requestTime, max(t.expiryTime-min(lifetime/2, maxTokenLead), now+t.retryDelay))
+}
+
+// applyWallTime shortens the lifetime if the token expires sooner by an edge's clock.
+func (t *tokenState) applyWallTime(now time.Duration, wallTime time.Time) {
+	if lifetime := t.credential.GetExpiryTime().Sub(wallTime); lifetime < t.expiryTime-now {
+		t.setLifetime(now, lifetime)
+	}
 }
 
 // SetToken replaces the token. A request that the old token has failed, or may fail, is repeated at once.

@@ -1,10 +1,8 @@
 package viewer
 
 import (
-	"fmt"
 	"testing"
-
-	"github.com/bolero-sports/spillway/internal/testutil"
+	"time"
 )
 
 func TestFailoverOnAStreamReportsUnreachableOnlyWithoutAnEdge(t *testing.T) {
@@ -27,17 +25,18 @@ func TestFailoverOnAStreamReportsUnreachableOnlyWithoutAnEdge(t *testing.T) {
 
 func TestFailoverPastASecondDeadEdgeReportsNoUnreachable(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 1)
-	s.setLink(createLinkClass(20e6, 300*millisecond, 0))
-	s.start()
-	s.runFor(8 * second)
-	s.edges[0].isDead, s.edges[1].isDead = true, true
-	s.runFor(10 * second)
-	s.expectCounts(map[EventKind]int{EventAttached: 2})
-	testutil.ExpectFailure(t, "unreachable-in-failover-on-long-path", `no edge answers`, func() error {
-		if events := s.listEvents(EventUnreachable); len(events) > 0 {
-			return fmt.Errorf("got%s\nexpected no EventUnreachable, because edge 3 works", formatEvents(events))
+	for _, roundTrip := range []time.Duration{300 * millisecond, 600 * millisecond} {
+		for _, isRegionDead := range []bool{false, true} {
+			s := newSimulation(t, 1)
+			s.setLink(createLinkClass(20e6, roundTrip, 0))
+			s.start()
+			s.runFor(8 * second)
+			s.edges[0].isDead, s.edges[1].isDead, s.steering[0].isDead, s.steering[1].isDead = true, true, isRegionDead, isRegionDead
+			s.runFor(12 * second)
+			s.expectCounts(map[EventKind]int{EventAttached: 2})
+			if events := s.listEvents(EventUnreachable); len(events) > 0 {
+				t.Errorf("roundTrip %s, isRegionDead %t: got%s\nexpected no EventUnreachable, because edge 3 works", roundTrip, isRegionDead, formatEvents(events))
+			}
 		}
-		return nil
-	})
+	}
 }

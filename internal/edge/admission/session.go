@@ -33,6 +33,8 @@ const (
 	joinMoveHold = 4 * time.Second
 	// RebalanceMoveHold keeps two rebalancing moves of a viewer 30 s apart, allowing for the attach and for clock error.
 	RebalanceMoveHold = 33 * time.Second
+	// BusyLinkFraction is the share of a link above which a rendition would not survive the cold estimates of a new edge.
+	BusyLinkFraction = 0.6
 	// rebalanceMargin of the capacity absorbs the error in a rebalanced viewer's demand, and the joins that follow it.
 	rebalanceMargin = 0.02
 )

@@ -26,6 +26,8 @@ type Channel interface {
 	ListRecent() []*Segment
 	// GetOlder returns a segment before those of ListRecent, or media.ErrExpired.
 	GetOlder(sequence uint64) (*Segment, error)
+	// GetOlderTags returns the newest wire.MaxTagHistoryLength bytes of the tags before the entry with sequence, as far as they can be fetched.
+	GetOlderTags(sequence uint64) *wire.TagList
 	// FindAt returns the segment that covers programTime, or the first one after it, or media.ErrExpired.
 	FindAt(programTime time.Time) (*Segment, error)
 	// FindByPosition returns the segment that covers the media time position, which precedes those of ListRecent, or media.ErrExpired.
@@ -46,14 +48,16 @@ type Segment struct {
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
 	lengths       [media.MaxRenditionCount]int
-	// earlierTags holds the newest tags of the entries before this one.
-	earlierTags wire.TagList
+	// earlierTags holds the newest tags of the entries before this one, from firstKnownSequence on.
+	earlierTags        wire.TagList
+	firstKnownSequence uint64
 }
 
 // NewSegment wraps entry. previous is the newest known Segment before it, or nil.
 func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *Segment) *Segment {
-	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime}
-	if previous != nil {
+	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime, firstKnownSequence: entry.Sequence}
+	if previous != nil && previous.Sequence+1 == entry.Sequence {
+		segment.firstKnownSequence = previous.firstKnownSequence
 		segment.earlierTags = previous.earlierTags.AddTags(previous.Sequence, previous.Tags).TrimToLength(wire.MaxTagHistoryLength)
 	}
 	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.

@@ -123,8 +123,8 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 		announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder()
 		// A viewer that skips earlier segments can play this one before it has asked for their tags.
 		tags := t.segment.listTags(s.tagSequence, t.encoding == nil || announcement.IsRemainder)
-		announcement.Tags, announcement.HasTagPages = tags.TrimToLength(wire.MaxTagListLength), len(tags) > wire.MaxTagListLength
-		announcement.HasTags = s.needsTags || tags != ""
+		announcement.Tags, announcement.HasTags = tags.TrimToLength(wire.MaxTagListLength), s.needsTags || tags != ""
+		announcement.HasTagPages = len(tags) > wire.MaxTagListLength || announcement.HasTags && s.needsOlderTags(t.segment, s.tagSequence)
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))

@@ -44,7 +44,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.closeSession(now, s, "closed")
 		return nil
 	}
-	e.applyRenewal(s, feedback.Renewal, newest.Channel)
+	e.applyRenewal(now, s, feedback.Renewal, newest.Channel)
 	if e.endIfEvicted(now, s) {
 		return nil
 	}
@@ -104,10 +104,10 @@ func (e *Engine) applyTagRequest(now time.Duration, s *session, needsTags bool, 
 	}
 }
 
-func (e *Engine) applyRenewal(s *session, sealed []byte, channel string) {
+func (e *Engine) applyRenewal(now time.Duration, s *session, sealed []byte, channel string) {
 	if renewal, isValid := e.openRenewal(sealed, s.id, channel, s.admission.Subject); isValid {
 		e.shared.Ledger.ExtendSession(s.admission, renewal.GetSessionEndTime())
-		s.ticket.setLifetime(&renewal)
+		s.ticket.setLifetime(e.shared.Epoch.Add(now), &renewal)
 	}
 }
 

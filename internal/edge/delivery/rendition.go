@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
@@ -18,8 +19,6 @@ const (
 	gapRendition = -1
 	// A link carries a new rendition up to raiseLinkFraction of its rate, and keeps one up to keepLinkFraction.
 	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
-	// busyLinkFraction is the share of a link above which a rendition would not survive the cold estimates of a new edge.
-	busyLinkFraction = 0.6
 	// A link with more than radioLoss is taken for a radio link. Its rate can fall just before a move, unknown to the new edge.
 	radioLoss = 0.01
 	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
@@ -158,7 +157,7 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	// The rendition can rise between the request to move and the move.
 	raisedWireRate := e.computeWireRate(segment, min(rendition+1, len(segment.Renditions)-1), s.controller.GetLoss())
 	fillsRadioLink := s.controller.GetLoss() > radioLoss && rendition == int(s.linkRendition)
-	s.admission.IsLinkBusy.Store(fillsRadioLink || raisedWireRate > busyLinkFraction*float64(s.controller.GetSustainedRate()))
+	s.admission.IsLinkBusy.Store(fillsRadioLink || raisedWireRate > admission.BusyLinkFraction*float64(s.controller.GetSustainedRate()))
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -137,3 +138,5 @@ func (c *testChannel) GetEncoding(segment *Segment, rendition int, _ string) (*f
 func (c *testChannel) HasEncoding(segment *Segment, rendition int, _ string) bool {
 	return c.encodings[segment.Renditions[rendition].Digest] != nil
 }
+
+func (*testChannel) GetOlderTags(uint64) *wire.TagList { return new(wire.TagList) }

@@ -19,6 +19,11 @@ func (s *Segment) listTags(first uint64, isGap bool) wire.TagList {
 	return tags
 }
 
+// needsOlderTags reports whether the tags from the entry first up to the live segment begin before the edge followed the channel.
+func (s *session) needsOlderTags(segment *Segment, first uint64) bool {
+	return max(first, 1) < segment.firstKnownSequence && segment.Sequence >= s.channel.ListRecent()[0].Sequence
+}
+
 // sendTagPages answers at most one request in each round trip, and leaves allowance for the answers to probes.
 func (e *Engine) sendTagPages(now time.Duration, s *session, request wire.TagRequest) {
 	if request.Sequence == 0 || request.Sequence != s.nextSequence || request.Sequence >= s.sendSequence || now < s.nextTagPageTime {
@@ -35,6 +40,13 @@ func (e *Engine) sendTagPages(now time.Duration, s *session, request wire.TagReq
 		tags = segment.listTags(request.First, true)
 	} else if err == nil {
 		return
+	}
+	if segment != nil && s.needsOlderTags(segment, request.First) {
+		older := s.channel.GetOlderTags(segment.firstKnownSequence)
+		if older == nil {
+			return
+		}
+		tags = older.TrimBefore(request.First).TrimToLength(max(0, wire.MaxTagHistoryLength-len(tags))) + tags
 	}
 	s.nextTagPageTime, page.Length = now+s.controller.GetRTT()+linkmeter.ReportInterval/2, len(tags)
 	for count := 0; count < maxTagPageCount && s.allowanceTime <= now+maxControlDebt/2; count++ {

@@ -24,7 +24,11 @@ type viewerTicket struct {
 	updateTime         time.Duration
 }
 
-func (t *viewerTicket) setLifetime(ticket *auth.Ticket) {
+// setLifetime follows ticket. If that seems old at wallTime, steering's clock may be behind and have overstated the token's lifetime, so the viewer is sent the edge's time.
+func (t *viewerTicket) setLifetime(wallTime time.Time, ticket *auth.Ticket) {
+	if !ticket.ExpiresAt.Equal(t.expiresAt) && wallTime.Sub(ticket.IssuedAt) > freshTicketAge {
+		t.pendingUpdateCount, t.updateTime = ticketUpdateCount, minTime
+	}
 	t.expiresAt, t.sessionEndTime = ticket.ExpiresAt, ticket.GetSessionEndTime()
 }
 
@@ -32,7 +36,7 @@ func (t *viewerTicket) setLifetime(ticket *auth.Ticket) {
 func (e *Engine) storeTicket(ticket *auth.Ticket, sealed []byte) {
 	if s := e.sessions[ticket.Session]; s != nil {
 		s.ticket.sealed = bytes.Clone(sealed)
-		s.ticket.setLifetime(ticket)
+		s.ticket.setLifetime(e.shared.Epoch.Add(s.attachTime), ticket)
 		if keyIDs := e.shared.Tickets.Load().ListKeyIDs(); len(keyIDs) == 1 {
 			s.ticket.keyID = keyIDs[0]
 		}
@@ -47,7 +51,7 @@ func (e *Engine) updateTicket(now time.Duration, s *session) {
 	}
 	if t.pendingUpdateCount > 0 && now >= t.updateTime {
 		t.pendingUpdateCount, t.updateTime = t.pendingUpdateCount-1, now+ticketUpdateInterval
-		e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &wire.TicketUpdate{Ticket: t.sealed}))
+		e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &wire.TicketUpdate{Ticket: t.sealed, WallTime: e.shared.Epoch.Add(now).UnixMilli()}))
 	}
 }
 

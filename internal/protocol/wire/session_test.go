@@ -30,7 +30,7 @@ func listSessionMessages() []Message {
 		},
 		&Challenge{Cookie: []byte("cookie")},
 		&TagPage{TagRequest: TagRequest{First: 3, Sequence: 7, Offset: 880}, Length: 883, Data: "UE\n"},
-		&TicketUpdate{Ticket: []byte("ticket")},
+		&TicketUpdate{Ticket: []byte("ticket"), WallTime: 1_800_000_000_000},
 		&Refusal{Reason: RefusalFull, RetryAfter: time.Second},
 		&status,
 		&Announcement{Status: status, Transfer: 3, Sequence: 9, Start: time.Minute, Duration: time.Second, Expired: true},
