@@ -54,3 +54,11 @@ With a request held open at the fault, hls.js with default settings has its next
 scenario and seed was 0.00002.
 
 Nothing comparable exists for Shaka Player: it waits for its `connectionTimeout` of 10 s. The manual's settings shorten that.
+
+## Random loss is no failure of the edge
+
+An edge handed a viewer on after 800 ms and two round trips without an acknowledgement, or a reload that was 1 s overdue. Four losses in a row suffice for that.
+With 200 players at 3 to 6% loss, one or two left a healthy edge in each run of 30 s.
+
+A longer timeout for all would delay every failover from an edge that is cut off from its viewers. But such a fault silences many viewers together, and random loss one at a time.
+So only a lone silence on a path that has already lost over 1% gets 2 s more. Eight runs then had no move.

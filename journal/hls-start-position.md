@@ -64,3 +64,20 @@ the stall ratio of mobile links was 0.0032 without it, 0.0032 for video alone, a
 A default player continues where it froze, and stays that much further behind. This was read, not built. hls.js seeks only when its frozen playhead has left the playlist, and then to three
 target durations before the end, which is still beyond the limit. A `HOLD-BACK` below three target durations would move it, but breaks the specification. A shorter playlist ends Media3 with
 `BehindLiveWindowException`. The guide's settings remain the only remedy.
+
+# The start on a long path
+
+The tag left 0.2 s for the start, whatever the path. At 80 ms and 3 to 6% loss it takes 0.6 to 1.3 s from the join's arrival, and the excess stays as lag.
+The allowance now grows with the connection's round trip, up to half a segment. Beyond that, a late joiner would have under half of its first segment left.
+
+| Allowance | Of 450 players, missed `live_lag` | Stall ratio |
+|---|---|---|
+| 0.2 s | 139 | 0.0029 |
+| 8 round trips | 16 | 0.0034 |
+| 11 | 13 | 0.0033 |
+| 14 | 3 | 0.0029 |
+
+Those four runs shared a busy machine, and were invalid. On idle cores with 200 players, 0.2 s had 29 and 30 violations at a stall ratio of 0.0015, and 13 round trips 0, 0, 1 and 1 at 0.0003 to 0.0011.
+The rule is 20 round trips less the limit's grace period of 500 ms. That is the same on these links, and leaves paths of up to 35 ms as they were.
+
+Both remaining players stalled at their second segment, for which hls.js steps up and opens a connection to the edge. The time at which that arrives does not depend on the start position.

@@ -22,12 +22,12 @@ const (
 // the video (journal/hls-join.md). The position is fixed at the join, since a listed entry must be the same in every reload.
 func (s *startServer) setStartPosition(request *http.Request, playlist *hlsformat.Multivariant) {
 	if window := presentation.SelectLive(playlist.Recent).Entries; len(window) >= media.MaxLiveLagSegments-1 && viewerhttp.IsFromScript(request) {
-		playlist.StartPosition = s.chooseLivePosition(window[len(window)-1]) + positionOffset
+		playlist.StartPosition = s.chooseLivePosition(request, window[len(window)-1]) + positionOffset
 	}
 }
 
-func (s *startServer) chooseLivePosition(newest *media.Entry) time.Duration {
-	return hlsformat.ChooseLivePosition(newest, time.Since(s.server.relay.GetDueTime(newest)))
+func (s *startServer) chooseLivePosition(request *http.Request, newest *media.Entry) time.Duration {
+	return hlsformat.ChooseLivePosition(newest, time.Since(s.server.relay.GetDueTime(newest)), viewerhttp.GetMinRTT(request))
 }
 
 func findEntryAt(entries []*media.Entry, position time.Duration) *media.Entry {

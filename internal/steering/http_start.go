@@ -153,7 +153,7 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	newest, version := playlist.GetLastEntry(), playlist.ComputeVersion()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
 	if entry := findEntryAt(playlist.Entries, position); err != nil || entry == nil {
-		position = s.chooseLivePosition(newest)
+		position = s.chooseLivePosition(request, newest)
 	} else if track.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}

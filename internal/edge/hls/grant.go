@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -32,6 +33,8 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 	}
 	shareIndex = ledger.Grant(s.admission, wireRates)
 	s.grantedIndex = shareIndex
+	raisedRate := getWireRate(entry, presentation.ClampRenditionIndex(entry, shareIndex+1))
+	s.admission.IsLinkBusy.Store(s.path.bestRate > 0 && raisedRate > admission.BusyLinkFraction*s.path.bestRate)
 	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
@@ -72,6 +75,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	if isLimited {
 		maxIndex = min(maxIndex, shareIndex)
 	}
+	maxIndex = s.path.ceiling.limitRendition(s.options.Edge.GetTime(), window[len(window)-1].Renditions, maxIndex)
 	l := &s.listings[variantIndex]
 	playlist.Substitutes = make([]uint8, len(window))
 	for index, entry := range window {

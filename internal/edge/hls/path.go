@@ -26,6 +26,8 @@ type PathEstimator struct {
 	minRTT    time.Duration
 	bestRate  float64
 	isStalled bool
+	ceiling   rateCeiling
+	silence   silenceDetector
 	// The next fields cover the measurements without a queue since the last report of the network's quality.
 	sentCount, lostCount float64
 	lowestRTT            time.Duration
@@ -72,8 +74,20 @@ func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 		s.player.RecordAcknowledgement(now)
 	}
 	// The Meter charges retransmissions to the whole edge, so without this they would come out of the UDP viewers' part.
-	s.pacer.Charge(now, measurement.RetransmittedLength)
+	s.pacer.Charge(now, measurement.RetransmittedLength-measurement.UnchargedLength)
 	s.options.Ledger.RecordPath(now, s.admission, s.path.AddMeasurement(&measurement))
+	if ceiling := &s.path.ceiling; ceiling.voteEndTime != 0 && now >= ceiling.voteEndTime {
+		s.path.bestRate, ceiling.voteEndTime = ceiling.linkRate, 0
+	}
+	s.path.ceiling.addMeasurement(now, &measurement, measurement.RTT-s.path.minRTT > queueThreshold, s.path.bestRate)
+	s.path.silence.addMeasurement(measurement.AcknowledgedLength, measurement.RetransmittedLength-measurement.SpuriousLength)
+}
+
+// GetMaxPacingRate implements viewerhttp.PathObserver.
+func (s *session) GetMaxPacingRate() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.path.ceiling.getRate(s.options.Edge.GetTime())
 }
 
 // reportQuality gives the viewer's network one sample per segment, as a UDP session does.

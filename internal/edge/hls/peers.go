@@ -93,8 +93,10 @@ func (h *Handler) GetStatus() Status {
 
 func (h *Handler) updateSessionStatus(now time.Time) {
 	status := &Status{Moves: map[wire.SessionID]Move{}, Arrivals: []wire.SessionID{}, ArrivalsSince: now.Add(-arrivalLifetime).UnixMilli()}
-	for _, s := range h.sessions.listSessions() {
-		if move, shouldMove := s.findMove(now); shouldMove && len(status.Moves) < maxMoveCount {
+	sessions := h.sessions.listSessions()
+	isSilenceShared := detectSharedSilence(now, sessions)
+	for _, s := range sessions {
+		if move, shouldMove := s.findMove(now, isSilenceShared); shouldMove && len(status.Moves) < maxMoveCount {
 			status.Moves[s.ticket.Session] = move
 		}
 		if s.ticket.IssuedAt.UnixMilli() > status.ArrivalsSince {

@@ -65,7 +65,7 @@ func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
 		if !timeline.GetSavedTime(newest).After(joinTime) {
 			segmentCount := uint64(media.MaxLiveLagSegments)
 			if !player.IsApple {
-				segmentCount = uint64(math.Ceil(hlsformat.CountLiveStartSegments(newest, joinTime.Sub(timeline.GetDueTime(newest)))))
+				segmentCount = uint64(math.Ceil(hlsformat.CountLiveStartSegments(newest, joinTime.Sub(timeline.GetDueTime(newest)), viewerhttp.GetMinRTT(r.Request))))
 			}
 			return player.CanFailOver && entry.Sequence+segmentCount > newest.Sequence+1 && entry.Sequence > r.recent[0].Sequence
 		}

@@ -251,7 +251,7 @@ func (s *session) recordPlay() {
 }
 
 // findMove returns why the viewer should use another edge, if it should.
-func (s *session) findMove(now time.Time) (Move, bool) {
+func (s *session) findMove(now time.Time, isSilenceShared bool) (Move, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isIdle {
@@ -260,14 +260,19 @@ func (s *session) findMove(now time.Time) (Move, bool) {
 	if s.options.Ledger.TakeMoveRequest(s.admission) {
 		s.moveRequestTime = now
 	}
+	if s.path.silence.isViewerLost(now, isSilenceShared) || s.admission.GetEviction() != 0 {
+		return Move{wire.ReasonFailover, s.segmentBitrate}, true
+	}
+	return Move{wire.ReasonRebalance, s.segmentBitrate}, now.Sub(s.moveRequestTime) < moveRequestLifetime
+}
+
+// isSilent reports whether an acknowledgement or a request of the viewer is overdue. The caller holds s.mutex.
+func (s *session) isSilent(now time.Time) bool {
 	// A player reloads its playlist once per target duration. If it has stopped but still asks for manifests, its requests are lost.
 	// It never reloads a playlist that has ended, and requests nothing while its buffer is full.
 	needsNoRequest := s.replayEndSequence != 0 && (s.requestedSequence+1 >= s.replayEndSequence || now.Before(s.bufferEndTime))
 	isOverdue := s.activeRequestCount == 0 && !needsNoRequest && now.Sub(s.lastRequestTime) > s.idleTimeout/idleSegmentCount+overdueMargin
-	if isOverdue || s.path.isStalled || s.admission.GetEviction() != 0 {
-		return Move{wire.ReasonFailover, s.segmentBitrate}, true
-	}
-	return Move{wire.ReasonRebalance, s.segmentBitrate}, now.Sub(s.moveRequestTime) < moveRequestLifetime
+	return s.path.isStalled || isOverdue && now.Sub(s.lastSendTime) > overdueMargin
 }
 
 // closeIfIdle releases the admission of a session that has neither made a request nor received a response for its timeout.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // startTag is the EXT-X-START line of the session's playlists whose URLs have replayOffset and liveEnd.
@@ -26,7 +27,7 @@ func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist
 			position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
 			tag.line = hlsformat.FormatStartTag(max(playlist.GetEnd()-position, time.Millisecond))
 		} else if !player.IsApple {
-			tag.line = hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)))
+			tag.line = hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)), viewerhttp.GetMinRTT(r.Request))
 		}
 		if tag.line == "" || r.session.startTag.CompareAndSwap(stored, tag) {
 			return tag.line

@@ -122,9 +122,20 @@ func TestLiveStartIsInsideLagLimit(t *testing.T) {
 	newest := &media.Entry{TargetDuration: 2 * time.Second}
 	for age := time.Duration(0); age <= newest.TargetDuration; age += 50 * time.Millisecond {
 		var offset float64
-		_, err := fmt.Sscanf(FormatLiveStartTag(newest, age), "#EXT-X-START:TIME-OFFSET=%f,PRECISE=YES\n", &offset)
+		_, err := fmt.Sscanf(FormatLiveStartTag(newest, age, 0), "#EXT-X-START:TIME-OFFSET=%f,PRECISE=YES\n", &offset)
 		if peakLag := age.Seconds() - offset; err != nil || peakLag > 6 || peakLag < 4.75 {
 			t.Errorf("age %s: the lag at the next save is %.2f s with error %v, expected 4.75 to 6 s", age, peakLag, err)
+		}
+	}
+}
+
+func TestSlowStartOnALongPathStaysInsideLagLimit(t *testing.T) {
+	const roundTrip, startDuration = 80 * time.Millisecond, 1400 * time.Millisecond
+	newest := &media.Entry{Start: time.Minute, Duration: 2 * time.Second, TargetDuration: 2 * time.Second}
+	for age := time.Duration(0); age <= newest.TargetDuration; age += 50 * time.Millisecond {
+		listedDuration := newest.GetEnd() - ChooseLivePosition(newest, age, roundTrip)
+		if peakLag := age + listedDuration + startDuration; peakLag > 6500*time.Millisecond || listedDuration < 3*time.Second {
+			t.Errorf("age %s: a lag of %s with %s to play, expected at most 6.5s and at least 3s", age, peakLag, listedDuration)
 		}
 	}
 }

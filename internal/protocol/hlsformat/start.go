@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// peakLagSegments is a live player's lag at each save, apart from its start time, for which it leaves room below the limit.
-	peakLagSegments = media.MaxLiveLagSegments - 0.1
+	// A player keeps the time from its join to its first frame as lag. On a lossy link that takes up to startRoundTripCount round trips.
+	startRoundTripCount = 20
+	// lagGracePeriod is how long a viewer may be beyond the lag limit after a save.
+	lagGracePeriod = 500 * time.Millisecond
+	// For the rest of its start time, a player begins between minStartSegments and maxStartSegments below that limit.
+	minStartSegments, maxStartSegments = 0.1, 0.5
 	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
 	minStartFraction = 0.5
 )
@@ -22,18 +26,20 @@ func FormatStartTag(replayOffset time.Duration) string {
 
 // FormatLiveStartTag returns the line that starts a live player at ChooseLivePosition.
 // Without it a player starts three target durations before the end of the playlist, and so passes the lag limit by age.
-func FormatLiveStartTag(newest *media.Entry, age time.Duration) string {
-	return FormatPositionTag(newest, ChooseLivePosition(newest, age))
+func FormatLiveStartTag(newest *media.Entry, age, roundTrip time.Duration) string {
+	return FormatPositionTag(newest, ChooseLivePosition(newest, age, roundTrip))
 }
 
 // ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
-func ChooseLivePosition(newest *media.Entry, age time.Duration) time.Duration {
-	return newest.GetEnd() - time.Duration(CountLiveStartSegments(newest, age)*float64(newest.TargetDuration))
+// roundTrip is that of the player's connection, or 0 if it is unknown.
+func ChooseLivePosition(newest *media.Entry, age, roundTrip time.Duration) time.Duration {
+	return newest.GetEnd() - time.Duration(CountLiveStartSegments(newest, age, roundTrip)*float64(newest.TargetDuration))
 }
 
 // CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
-func CountLiveStartSegments(newest *media.Entry, age time.Duration) float64 {
-	segmentCount := peakLagSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
+func CountLiveStartSegments(newest *media.Entry, age, roundTrip time.Duration) float64 {
+	startSegments := min(max((startRoundTripCount*roundTrip-lagGracePeriod).Seconds()/newest.TargetDuration.Seconds(), minStartSegments), maxStartSegments)
+	segmentCount := media.MaxLiveLagSegments - startSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
 	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
 		return whole
 	}

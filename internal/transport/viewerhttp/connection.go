@@ -76,6 +76,8 @@ type pathState struct {
 	retransmissions                         retransmissionCounts
 	// hasKernelTimeout is set while the connection has kernelRetransmissionTimeout.
 	hasKernelTimeout bool
+	// maxPacingRate is the socket's limit in bytes/s, or 0 for none.
+	maxPacingRate int
 	// progressTime is when the data in flight last made progress, or zero if there is none.
 	progressTime time.Time
 }

@@ -112,7 +112,7 @@ func (m *Meter) reconcileActive() {
 		info := connection.getTCPInfo()
 		total.add(connection.account.reconcileCharges(&info))
 		stalledLength += connection.account.measureStalledLength(now, &info)
-		connection.reportPath(now, &info)
+		connection.reportPath(now, &info, m.getUnchargedFraction())
 		if info.Unacked > 0 || info.Notsent_bytes > 0 {
 			m.markActive(connection)
 		}
@@ -129,6 +129,12 @@ func (m *Meter) reconcileClosing(connection *viewerConnection) {
 }
 
 func (m *Meter) applyCorrection(total correction) {
-	m.chargePacer(total.unchargedLength)
+	m.chargePacer(total.unchargedLength - int(m.getUnchargedFraction()*float64(total.retransmittedLength)))
 	m.options.RecordRetransmission(total.retransmittedLength)
+}
+
+// getUnchargedFraction returns the part of a retransmission that is free, so that it takes its time at the configured capacity. The pacer's
+// lower rate is that of a bottleneck, which the lost packet has not passed. To charge both would leave that idle for seconds after an overflow.
+func (m *Meter) getUnchargedFraction() float64 {
+	return max(0, 1-m.options.Pacer.GetCapacity()/m.options.GetCapacity())
 }

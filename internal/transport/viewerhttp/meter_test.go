@@ -184,3 +184,15 @@ func TestErrorResponsesTakeOnlyAPartOfTheBudget(t *testing.T) {
 		t.Errorf("error responses took %.0f bit/s, expected at most a quarter of %.0f", rate, testCapacity)
 	}
 }
+
+func TestRetransmissionsTakeTheirTimeAtTheConfiguredCapacity(t *testing.T) {
+	const configuredCapacity, length = 80e6, 1_000_000
+	for _, estimate := range []float64{configuredCapacity, configuredCapacity / 20} {
+		pacer := pacing.NewPacer(estimate)
+		pacer.AddDelay(0, time.Hour)
+		meter := NewMeter(MeterOptions{Pacer: pacer, Epoch: time.Now(), GetCapacity: func() float64 { return configuredCapacity }, RecordRetransmission: func(int) {}})
+		startTime := pacer.GetSendTime()
+		meter.applyCorrection(correction{unchargedLength: length, retransmittedLength: length})
+		testutil.ExpectNear(t, "seconds of the pacer", (pacer.GetSendTime() - startTime).Seconds(), 8*length/configuredCapacity, 0.05)
+	}
+}

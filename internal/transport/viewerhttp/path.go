@@ -1,6 +1,7 @@
 package viewerhttp
 
 import (
+	"cmp"
 	"math"
 	"net/http"
 	"time"
@@ -17,6 +18,8 @@ type PathMeasurement struct {
 	AcknowledgedLength, RetransmittedLength, PacketLength int
 	// SpuriousLength is the part of RetransmittedLength that the peer's duplicate reports (DSACK) show to be no loss.
 	SpuriousLength int
+	// UnchargedLength is the part of RetransmittedLength that the Meter does not charge.
+	UnchargedLength int
 	// RTT is smoothed, and MinRTT the lowest of the last minutes.
 	RTT, MinRTT time.Duration
 	// DeliveryRate is the kernel's latest sample, in bit/s.
@@ -28,18 +31,37 @@ type PathMeasurement struct {
 // PathObserver receives a measurement every 50 ms while a connection sends. It is called concurrently.
 type PathObserver interface {
 	ObservePath(measurement PathMeasurement)
+	// GetMaxPacingRate returns the limit for the connection in bit/s, or 0 for none.
+	GetMaxPacingRate() float64
 }
 
 // SetPathObserver replaces the observer of the request's connection.
 func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
-	path := &getConnection(request).path
-	path.mutex.Lock()
-	defer path.mutex.Unlock()
-	path.observer = observer
+	connection := getConnection(request)
+	connection.path.mutex.Lock()
+	defer connection.path.mutex.Unlock()
+	connection.path.observer = observer
+	connection.applyMaxPacingRate()
+}
+
+// applyMaxPacingRate passes the observer's limit to the kernel. The caller holds c.path.mutex.
+func (c *viewerConnection) applyMaxPacingRate() {
+	byteRate := 0
+	if c.path.observer != nil {
+		byteRate = int(min(c.path.observer.GetMaxPacingRate()/8, math.MaxInt32))
+	}
+	if byteRate == c.path.maxPacingRate {
+		return
+	}
+	c.path.maxPacingRate = byteRate
+	// The kernel reads -1 as no limit. Only a closed socket fails.
+	_ = c.socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(byteRate, -1))
+	})
 }
 
 // reportPath passes the change since its previous call to the connection's observer, if it has one.
-func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
+func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, unchargedFraction float64) {
 	path := &c.path
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
@@ -65,7 +87,9 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo) {
 		path.hasKernelTimeout = isMostlySpurious
 		c.setRetransmissionTimeout(isMostlySpurious)
 	}
+	measurement.UnchargedLength = int(unchargedFraction * float64(measurement.RetransmittedLength))
 	measurement.IsStalled = info.Unacked > 0 && now.Sub(path.progressTime) > minStallDuration+2*measurement.RTT
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered
 	path.observer.ObservePath(measurement)
+	c.applyMaxPacingRate()
 }

@@ -72,7 +72,7 @@ func TestTimeoutRisesOnlyWhileMostRetransmissionsAreSpurious(t *testing.T) {
 		totalCount, duplicateCount uint32
 		isRaised                   bool
 	}{{1, 1, false}, {2, 2, true}, {9, 2, false}} {
-		connection.reportPath(time.Now(), &unix.TCPInfo{Snd_mss: 1448, Total_retrans: step.totalCount, Dsack_dups: step.duplicateCount})
+		connection.reportPath(time.Now(), &unix.TCPInfo{Snd_mss: 1448, Total_retrans: step.totalCount, Dsack_dups: step.duplicateCount}, 0)
 		_ = connection.socket.Control(func(descriptor uintptr) {
 			microseconds, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
 			// Before Linux 6.15, the timeout is always the kernel's.

@@ -56,7 +56,15 @@ func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Durati
 	if !hasSocket || connection.handshake == nil {
 		return 0
 	}
-	return connection.handshake.computeDelay(requestTime, time.Duration(connection.getTCPInfo().Min_rtt)*time.Microsecond)
+	return connection.handshake.computeDelay(requestTime, GetMinRTT(request))
+}
+
+// GetMinRTT returns the lowest round-trip time of the connection of request, or 0 if that is unknown.
+func GetMinRTT(request *http.Request) time.Duration {
+	if connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection); hasSocket {
+		return time.Duration(connection.getTCPInfo().Min_rtt) * time.Microsecond
+	}
+	return 0
 }
 
 // MeasureStart estimates a player's start time, after its first segment has been written in response to request.
