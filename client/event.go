@@ -57,6 +57,9 @@ type Segment struct {
 	Container Container
 	// InitLength is the size of the fMP4 initialization section that begins Data.
 	InitLength int
+	// SavedData and SavedInitLength are Data and InitLength as the origin saved them. They are set only if audio has been multiplexed into Data.
+	SavedData       []byte
+	SavedInitLength int
 	// Discontinuity rises when timestamps or encoding parameters start anew.
 	Discontinuity uint32
 	// Bitrate is the nominal rate of the rendition, in bit/s.

@@ -163,6 +163,7 @@ func (u *unpacker) unpackSegment(segment Segment, unpackBundle func(bundle.Media
 	u.logError(segment.Sequence, err)
 	if unpacked.IsMultiplexed {
 		segment.Digest = sha256.Sum256(unpacked.Data)
+		segment.SavedData, segment.SavedInitLength = unpacked.Video, segment.InitLength
 	}
 	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.Tags, segment.Duration, unpacked.IsMultiplexed)
 	return segment

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
@@ -28,6 +29,7 @@ func TestFirstPlaylistOfChromiumHasThreeSegments(t *testing.T) {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 			request.Header = http.Header{"User-Agent": {"Chrome/156"}, "Sec-Fetch-Dest": {destination}}
 			g.mutex.Lock()
+			p.player = hlsformat.ClassifyPlayer(request.Header)
 			playlist, _ := p.readPlaylist(request, localhls.MediaPlaylistName)
 			g.mutex.Unlock()
 			if count := bytes.Count(playlist, []byte("#EXTINF")); count != expectedCount {

@@ -3,25 +3,14 @@ package gateway
 import (
 	"bytes"
 	"errors"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/operations/watch/mediastream"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
-
-// needsConversion reports whether the player is VLC or uses GStreamer or libavformat, as ffmpeg, mpv and many set-top
-// boxes do. It ignores every initialization section but the first, so a rendition change would corrupt its picture.
-func needsConversion(request *http.Request) bool {
-	agent := request.UserAgent()
-	return strings.HasPrefix(agent, "Lavf") || strings.Contains(agent, "mpv") || strings.Contains(agent, "VLC/") || strings.Contains(agent, "GStreamer")
-}
-
-func isFromBrowser(request *http.Request) bool { return request.Header.Get("Sec-Fetch-Mode") != "" }
 
 var timestampMapPattern = regexp.MustCompile(`(?m)^X-TIMESTAMP-MAP=.*MPEGTS:(\d{1,18})`)
 

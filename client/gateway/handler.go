@@ -95,13 +95,12 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if overflowURL != "" && !strings.HasPrefix(strings.ToLower(overflowURL), "https://") {
 		return nil, &httpError{status: http.StatusBadRequest, message: "overflow must be the channel's HLS URL, which begins with https://"}
 	}
-	selected.needsConversion, selected.isBrowser = needsConversion(request), isFromBrowser(request)
-	selected.isScriptPlayer, selected.isChromiumElement = hlsformat.ClassifyPlayer(request.Header).FailsAtGap, hlsformat.IsChromiumElement(request.Header)
+	selected.player = hlsformat.ClassifyPlayer(request.Header)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
 	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
 	g.waitUntil(request.Context(), p, func() bool {
-		return p.getEntryCount() > 0 && !p.isLayoutPending && p.retryAfter.Cause == nil || mustOverflow()
+		return p.getEntryCount() > 0 && p.retryAfter.Cause == nil || mustOverflow()
 	})
 	if mustOverflow() {
 		p.failPlayback(errReplaced)
@@ -110,7 +109,6 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
 	}
-	p.isLayoutPending = false
 	return p.window.RenderMultivariant(strconv.Itoa(p.number) + "/"), nil
 }
 
@@ -156,7 +154,7 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 	}
 	p.fetchedCounts[playlistName] = max(p.fetchedCounts[playlistName], nextIndex)
 	p.changed.Broadcast()
-	if isFromBrowser(request) && path.Ext(name) == ".vtt" {
+	if p.isBrowser() && path.Ext(name) == ".vtt" {
 		data = adjustTimestampMap(data)
 	}
 	return data, nil
@@ -169,16 +167,13 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if err != nil && !strings.HasPrefix(name, string(client.TrackSubtitles)) {
 		expectedIndex = p.fetchedCounts[name]
 	}
-	if hlsformat.ClassifyPlayer(request.Header).IgnoresStart && name == localhls.MediaPlaylistName {
+	if p.player.IgnoresStart && name == localhls.MediaPlaylistName {
 		// After a shorter first playlist, Chromium omits the first segment and repeats others.
 		expectedIndex = max(expectedIndex, maxUnfetchedCount-1)
 	}
 	p.gateway.waitUntil(request.Context(), p, func() bool {
 		nextIndex := p.window.GetNextIndex(name)
-		if nextIndex == 0 { // The playlist does not exist, or its first file is still to come.
-			return !p.isScriptPlayer || !strings.HasPrefix(name, string(client.TrackAudio)) || p.window.BuildPlaylist(name) == nil
-		}
-		return nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
+		return nextIndex == 0 || nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
 	})
 	if failure := p.getFailure(); failure != nil {
 		return nil, failure
@@ -187,7 +182,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if playlist == nil {
 		return nil, errNotFound
 	}
-	playlist.OmitsDates = playlist.OmitsDates || hlsformat.ClassifyPlayer(request.Header).RepeatsDatedSegment
+	playlist.OmitsDates = playlist.OmitsDates || p.player.RepeatsDatedSegment
 	if name == localhls.MediaPlaylistName {
 		playlist.HeadTags += p.formatEarlierDateRanges()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
@@ -34,7 +35,7 @@ func addSubtitles(p *playback, segment client.Segment, body string) string {
 
 func TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd(t *testing.T) {
 	const withLong, withBoth = cueHeader + longCue, cueHeader + longCue + shortCue
-	p := newWindowPlayback(selection{isBrowser: true})
+	p := newWindowPlayback(selection{player: hlsformat.Player{CanChangeInit: true}})
 	for index, c := range []struct{ saved, expected string }{
 		{withLong, withLong},
 		{cueHeader + shortCue, withBoth},
@@ -52,16 +53,16 @@ func TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd(t *testing.T) {
 }
 
 func TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers(t *testing.T) {
-	spliced, replay := newSegment(2), selection{isBrowser: true}
+	spliced, replay := newSegment(2), selection{player: hlsformat.Player{CanChangeInit: true}}
 	spliced.Discontinuity, replay.StartSequence = 1, 1
 	for name, c := range map[string]struct {
 		selected selection
 		next     client.Segment
 		header   string
 	}{
-		"splice":        {selection{isBrowser: true}, spliced, cueHeader},
-		"skip":          {selection{isBrowser: true}, newSegment(3), cueHeader},
-		"timestamp map": {selection{isBrowser: true}, newSegment(2), strings.Replace(cueHeader, ":0,", ":90,", 1)},
+		"splice":        {selection{player: hlsformat.Player{CanChangeInit: true}}, spliced, cueHeader},
+		"skip":          {selection{player: hlsformat.Player{CanChangeInit: true}}, newSegment(3), cueHeader},
+		"timestamp map": {selection{player: hlsformat.Player{CanChangeInit: true}}, newSegment(2), strings.Replace(cueHeader, ":0,", ":90,", 1)},
 		"replay":        {replay, newSegment(2), cueHeader},
 		"other player":  {selection{}, newSegment(2), cueHeader},
 	} {
@@ -74,7 +75,7 @@ func TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers(t *testing.T)
 }
 
 func TestLongCueIsRepeatedAfterAChangeOfRendition(t *testing.T) {
-	p, next := newWindowPlayback(selection{isBrowser: true}), newSegment(2)
+	p, next := newWindowPlayback(selection{player: hlsformat.Player{CanChangeInit: true}}), newSegment(2)
 	next.Bitrate *= 2
 	addSubtitles(p, newSegment(1), cueHeader+longCue)
 	// A repeat would show twice in hls.js, which the gateway cannot tell from Shaka Player.

@@ -1,16 +1,15 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -34,10 +33,6 @@ const lowestRenditionLimit = 1
 
 var errNeedsOneRendition = errors.New("the player cannot follow a change of rendition")
 
-var errNeedsSeparateAudio = errors.New("the player cannot follow multiplexed audio that trails its video")
-
-var errNeedsMultiplexedAudio = errors.New("the player cannot start an audio playlist that begins with a gap")
-
 var errFormatChanged = errors.New("request the multivariant playlist again")
 
 // selection is what the URL of the multivariant playlist asks for.
@@ -46,9 +41,15 @@ type selection struct {
 	viewer.Selection
 	maxBitrate       int64
 	audio, subtitles string
-	// needsConversion, isBrowser, isScriptPlayer and isChromiumElement depend on the player that asks.
-	needsConversion, isBrowser, isScriptPlayer, isChromiumElement bool
+	// player is the one that has asked for it.
+	player hlsformat.Player
 }
+
+// needsConversion reports whether the player is VLC or uses GStreamer or libavformat, as ffmpeg, mpv and many set-top
+// boxes do. It ignores every initialization section but the first, so a rendition change would corrupt its picture.
+func (s *selection) needsConversion() bool { return s.player.IgnoresStart && !s.player.NeedsNewEntry }
+
+func (s *selection) isBrowser() bool { return s.player.CanChangeInit }
 
 // playback is one media playlist and its stream, which is suspended while no player asks.
 type playback struct {
@@ -63,16 +64,9 @@ type playback struct {
 	fetchedCounts map[string]uint64
 	converter     converter
 	cueRepeater   cueRepeater
+	aligner       audioAligner
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
-	// hasSeparateAudio repeats the stream's Options.SeparateAudio.
-	hasSeparateAudio bool
-	// isLayoutPending means that hasSeparateAudio can still be revoked: the audio playlist has no file, and no player has the multivariant playlist.
-	isLayoutPending bool
-	// keepsAudioMultiplexed means that hasSeparateAudio was revoked.
-	keepsAudioMultiplexed bool
-	// videoFormat is the first of the newest segment's codecs, without its profile and level.
-	videoFormat string
 	// trackNames holds the name under which the selected track of each kind was first listed.
 	trackNames map[client.TrackKind]string
 	// dateRangeEntries holds the numbers and tags of the latest segments with an EXT-X-DATERANGE.
@@ -107,7 +101,7 @@ func startPlayback(g *Gateway, selected selection) *playback {
 	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false
 	options.StartSequence, options.StartTime, options.ReplayOffset = p.StartSequence, p.StartTime, p.ReplayOffset
 	options.Audio, options.Subtitles, options.MaxBitrate = p.audio, p.subtitles, p.maxBitrate
-	options.KeepCodecs = options.KeepCodecs || p.needsConversion
+	options.KeepCodecs = options.KeepCodecs || p.needsConversion()
 	ctx, cancel := context.WithCancel(context.Background())
 	p.idleTimer = time.AfterFunc(idleTimeout, func() { p.updateState(ctx, p.suspendStream) })
 	p.stopStream = func() {
@@ -172,19 +166,10 @@ func isDenial(err error) bool {
 // playStream calls receiveEvents, and discards a token that steering denies. If that was a stored token, it repeats the join with a new one.
 func (p *playback) playStream(ctx context.Context, options client.Options) error {
 	err := p.receiveEvents(ctx, options)
-	if errors.Is(err, errNeedsOneRendition) || errors.Is(err, errNeedsSeparateAudio) {
-		if errors.Is(err, errNeedsOneRendition) {
-			options.MaxBitrate = lowestRenditionLimit
-		} else {
-			options.SeparateAudio = true
-		}
+	if errors.Is(err, errNeedsOneRendition) {
 		p.updateState(ctx, func() {
-			options.Token, p.stream, p.hasSeparateAudio = p.gateway.options.Stream.Token, nil, options.SeparateAudio
+			options.Token, options.MaxBitrate, p.stream = p.gateway.options.Stream.Token, lowestRenditionLimit, nil
 		})
-		err = p.receiveEvents(ctx, options)
-	}
-	if errors.Is(err, errNeedsMultiplexedAudio) {
-		p.updateState(ctx, func() { options.Token, options.SeparateAudio = p.gateway.options.Stream.Token, false })
 		err = p.receiveEvents(ctx, options)
 	}
 	canRetry := false
@@ -228,9 +213,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := cmp.Or(
-			p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()), p.checkAudioLayout(event, listingTime.IsZero() && !options.SeparateAudio), p.revokeSeparateAudio(ctx, event),
-		); err != nil {
+		if err := p.checkRenditionLimit(event, options.MaxBitrate, listingTime.IsZero()); err != nil {
 			return err
 		}
 		p.gateway.options.HandleEvent(event)
@@ -258,40 +241,13 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 // checkRenditionLimit returns an error for encrypted fMP4, which cannot be converted, if its rendition can change for a player that needs conversion.
 func (p *playback) checkRenditionLimit(event client.Event, maxBitrate int64, isFirst bool) error {
 	switch segment, _ := event.(client.Segment); {
-	case !p.needsConversion || !segment.IsEncrypted || segment.InitLength == 0 || maxBitrate == lowestRenditionLimit:
+	case !p.needsConversion() || !segment.IsEncrypted || segment.InitLength == 0 || maxBitrate == lowestRenditionLimit:
 		return nil
 	case isFirst:
 		return errNeedsOneRendition
 	default:
 		return fmt.Errorf("the channel is now encrypted fMP4: %w", errFormatChanged)
 	}
-}
-
-// checkAudioLayout returns errNeedsSeparateAudio if canRestart is set, and event is fMP4 for a script player with audio that trails
-// the video. Multiplexed, such a segment has no time for which both are present, and Shaka Player skips segments.
-func (p *playback) checkAudioLayout(event client.Event, canRestart bool) error {
-	segment, _ := event.(client.Segment)
-	if canRestart && !p.keepsAudioMultiplexed && p.isScriptPlayer && segment.Container == client.ContainerFMP4 && !segment.NeedsSeparateAudio() && slices.ContainsFunc(segment.Tracks, isTrailingAudio) {
-		return errNeedsSeparateAudio
-	}
-	return nil
-}
-
-// revokeSeparateAudio empties the playback for a join with multiplexed audio, if no player has its
-// multivariant playlist and event cannot start the audio playlist. It then returns errNeedsMultiplexedAudio.
-func (p *playback) revokeSeparateAudio(ctx context.Context, event client.Event) (err error) {
-	segment, isSegment := event.(client.Segment)
-	if !isSegment || !p.hasSeparateAudio {
-		return nil
-	}
-	p.updateState(ctx, func() {
-		if (p.getEntryCount() == 0 || p.isLayoutPending) && !p.canStartAudioPlaylist(&segment) {
-			p.window, p.cueRepeater, p.dateRangeEntries, p.stream = newWindow(p.selection), cueRepeater{}, nil, nil
-			p.hasSeparateAudio, p.listsAudio, p.isLayoutPending, p.keepsAudioMultiplexed = false, false, false, true
-			err = errNeedsMultiplexedAudio
-		}
-	})
-	return err
 }
 
 // chooseListingDelay returns how long to withhold a segment that plays after lead, and that has
@@ -307,20 +263,25 @@ func chooseListingDelay(lead, interval time.Duration) (delay time.Duration, isSh
 func (p *playback) applyEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.Segment:
+		p.retryAfter = client.RetryAfter{}
+		segments := p.aligner.addSegment(event)
+		if len(segments) == 0 {
+			return
+		}
 		if p.hasMissedSegments && p.fetchedCounts[localhls.MediaPlaylistName] < p.getEntryCount() {
 			p.window.UnlistEntries()
 		}
-		p.retryAfter, p.isStale, p.hasMissedSegments = client.RetryAfter{}, p.isStale && p.isSuspended && !p.hasMissedSegments, false
-		if err := p.addSegment(&event); err != nil {
-			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
-		}
+		p.isStale, p.hasMissedSegments = p.isStale && p.isSuspended && !p.hasMissedSegments, false
+		p.listSegments(segments...)
 	case client.Skip:
 		if event.Remainder != nil {
-			p.addRemainder(event.Remainder)
+			p.addRemainder(*event.Remainder)
 		}
+		p.listSegments(p.aligner.flushSegment()...)
 		p.hasMissedSegments = p.hasMissedSegments || event.Reason == client.SkipMissed
 		p.window.AddSkip(localhls.Skip{First: event.First, Last: event.Last, Reason: string(event.Reason)})
 	case client.End:
+		p.listSegments(p.aligner.flushSegment()...)
 		if event.HasRestarted { // No player continues after EXT-X-ENDLIST.
 			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: endSkipReason})
 		} else {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/client"
-	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
 const subtitleFile = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00.000\n"
@@ -35,9 +35,8 @@ func TestOnlyABrowserGetsAnAdjustedTimestampMap(t *testing.T) {
 	const name = "0/subtitles-00000000-1-0.vtt"
 	f := startWithSubtitles(t)
 	f.expectFile(name, http.StatusOK, subtitleFile)
-	request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, strings.TrimSuffix(f.GetURL(), multivariantName)+name, nil))
-	request.Close, request.Header["Sec-Fetch-Mode"] = true, []string{"cors"}
-	if _, body := testutil.SendRequest(http.DefaultClient, request); body != strings.Replace(subtitleFile, ":0,", ":1,", 1) {
-		t.Errorf("got %q, expected the map with MPEGTS:1", body)
-	}
+	f.mutex.Lock()
+	f.playback.player = hlsformat.ClassifyPlayer(http.Header{"Sec-Fetch-Mode": {"cors"}})
+	f.mutex.Unlock()
+	f.expectFile(name, http.StatusOK, strings.Replace(subtitleFile, ":0,", ":1,", 1))
 }

@@ -15,19 +15,28 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
 )
 
+// listSegments ends the playback if one of segments cannot continue the playlists.
+func (p *playback) listSegments(segments ...client.Segment) {
+	for _, segment := range segments {
+		if err := p.addSegment(&segment); err != nil {
+			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
+			return
+		}
+	}
+}
+
 // addSegment lists only captions and the selected tracks, because the edge sends no others. It returns an error if event cannot continue the playlists.
 func (p *playback) addSegment(event *client.Segment) error {
-	p.splitEmbeddedAudio(event)
 	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
 		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
-		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, IsForBrowser: p.isBrowser,
+		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, IsForBrowser: p.isBrowser(),
 	}
 	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
 	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
 	// The playlist has groups of its own.
 	segment.VariantAttributes = attribute.ParseList(event.Attributes).FormatOthers("SUBTITLES", "CLOSED-CAPTIONS")
-	if p.needsConversion && !event.IsEncrypted && event.Container != client.ContainerSynthetic {
+	if p.needsConversion() && !event.IsEncrypted && event.Container != client.ContainerSynthetic {
 		if err := p.converter.convertSegment(&segment); err != nil {
 			return err
 		}
@@ -36,7 +45,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 		return errors.New("the channel's container is no longer fMP4") // No tag ends an EXT-X-MAP.
 	}
 	p.extractEmbeddedAudio(event)
-	if p.isBrowser && !p.IsReplay() {
+	if p.isBrowser() && !p.IsReplay() {
 		p.cueRepeater.repeatCues(event)
 	}
 	if err := p.chooseAudioLayout(event); err != nil {
@@ -54,17 +63,9 @@ func (p *playback) addSegment(event *client.Segment) error {
 				p.trackNames[track.Kind] = track.Name
 			}
 			track.Name = p.trackNames[track.Kind]
-			track = p.trimTrailingAudio(track)
-			if track.Kind == client.TrackAudio {
-				p.isLayoutPending = p.hasSeparateAudio && p.getEntryCount() == 0 && len(track.Files) == 0
-			}
 			segment.Tracks = append(segment.Tracks, convertTrack(&track))
 		}
 	}
-	// A discontinuity would separate trailing audio from its video.
-	videoFormat, _, _ := strings.Cut(event.Codecs, ".")
-	segment.HidesRenditionChange = (p.isScriptPlayer || p.isChromiumElement) && videoFormat == p.videoFormat && slices.ContainsFunc(event.Tracks, isTrailingAudio)
-	p.videoFormat = videoFormat
 	p.continueSubtitles(&segment)
 	p.recordDateRanges(&segment)
 	p.window.AddSegment(segment)
@@ -72,12 +73,12 @@ func (p *playback) addSegment(event *client.Segment) error {
 }
 
 // addRemainder continues the newest segment with the audio and cues of event. Multiplexed audio needs a segment of its own.
-func (p *playback) addRemainder(event *client.Segment) {
+func (p *playback) addRemainder(event client.Segment) {
+	event = p.aligner.takeRemainder(event)
+	p.listSegments(p.aligner.flushSegment()...)
 	previous := p.window.GetNewestEntry()
 	if !p.listsAudio && len(event.Data) > 0 && previous != nil && previous.Sequence+1 == event.Sequence {
-		if err := p.addSegment(event); err != nil {
-			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
-		}
+		p.listSegments(event)
 		return
 	}
 	remainder := localhls.Segment{Sequence: event.Sequence, Discontinuity: event.Discontinuity, Duration: event.Duration}
@@ -107,59 +108,6 @@ func isSeparateAudio(track client.Track) bool {
 	return track.Kind == client.TrackAudio && track.IsSelected && !track.IsEmbedded
 }
 
-// isTrailingAudio reports whether track is the selected audio, and its first file is no gap and mostly precedes the segment.
-func isTrailingAudio(track client.Track) bool {
-	return isSeparateAudio(track) && len(track.Files) > 0 && track.Files[0].Length > 0 && track.Files[0].StartOffset+track.Files[0].Duration/2 < 0
-}
-
-// trimTrailingAudio returns track without the audio files that precede a script player's first segment.
-// Such a player aligns the beginnings of the playlists, so they would displace all later audio.
-func (p *playback) trimTrailingAudio(track client.Track) client.Track {
-	for p.isScriptPlayer && p.getEntryCount() == 0 && isTrailingAudio(track) {
-		track.Data, track.Files = slices.Concat(track.Data[:track.InitLength], track.Data[track.InitLength+track.Files[0].Length:]), track.Files[1:]
-	}
-	return track
-}
-
-// canStartAudioPlaylist reports whether event, as the next segment of a playback without audio files, avoids an audio playlist that begins with a gap.
-// Only the first segment may leave that playlist empty.
-func (p *playback) canStartAudioPlaylist(event *client.Segment) bool {
-	index := slices.IndexFunc(event.Tracks, isSeparateAudio)
-	if index < 0 {
-		return p.getEntryCount() == 0
-	}
-	if files := p.trimTrailingAudio(event.Tracks[index]).Files; len(files) > 0 {
-		return files[0].Length > 0
-	}
-	return p.getEntryCount() == 0
-}
-
-// splitEmbeddedAudio moves the audio of an fMP4 rendition into a track of event, if trailing audio has got a playlist of its own.
-// If that is not possible, chooseAudioLayout returns the error.
-func (p *playback) splitEmbeddedAudio(event *client.Segment) {
-	if !p.hasSeparateAudio || !p.listsAudio || event.IsEncrypted || event.Container != client.ContainerFMP4 || slices.ContainsFunc(event.Tracks, isSeparateAudio) {
-		return
-	}
-	clip, err := remux.ParseSegment(media.ContainerFMP4, event.Data, event.InitLength, 0)
-	if err != nil {
-		return
-	}
-	video, audio, err := clip.SplitAudio()
-	if err != nil {
-		return
-	}
-	videoData, videoInitLength, videoErr := video.Encode()
-	audioData, audioInitLength, audioErr := audio.Encode()
-	if videoErr != nil || audioErr != nil {
-		return
-	}
-	event.Data, event.InitLength = videoData, videoInitLength
-	event.Tracks = append(slices.Clip(event.Tracks), client.Track{
-		Kind: client.TrackAudio, IsSelected: true, Container: client.ContainerFMP4, Codecs: audio.Describe().Codecs, Data: audioData, InitLength: audioInitLength,
-		Files: []client.File{{Offset: audioInitLength, Length: len(audioData) - audioInitLength, Duration: event.Duration}},
-	})
-}
-
 // extractEmbeddedAudio adds a track to event if its rendition embeds the audio that an MPEG-TS playlist has listed so far.
 // If that is not possible, chooseAudioLayout returns the error.
 func (p *playback) extractEmbeddedAudio(event *client.Segment) {
@@ -186,9 +134,7 @@ func (p *playback) chooseAudioLayout(event *client.Segment) error {
 	index := slices.IndexFunc(event.Tracks, isSeparateAudio)
 	switch needsPlaylist := event.NeedsSeparateAudio() && event.Container != client.ContainerSynthetic; {
 	case p.getEntryCount() == 0:
-		// Chromium's own player fails at a splice if its audio playlist trails that of the video.
-		prefersPlaylist := event.Container == client.ContainerMPEGTS && !p.needsConversion && (!p.isChromiumElement || !slices.ContainsFunc(event.Tracks, isTrailingAudio))
-		p.listsAudio = needsPlaylist || index >= 0 && (prefersPlaylist || p.hasSeparateAudio)
+		p.listsAudio = needsPlaylist || index >= 0 && event.Container == client.ContainerMPEGTS && !p.needsConversion()
 	case needsPlaylist && !p.listsAudio:
 		return errors.New("the channel's audio now needs a playlist of its own")
 	case p.listsAudio && (index < 0 || event.Container == client.ContainerFMP4 && event.Tracks[index].IsMultiplexed):

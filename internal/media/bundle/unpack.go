@@ -21,6 +21,8 @@ type Media struct {
 	Offset, Length, InitLength int
 	// IsMultiplexed means that the segment has been given the selected audio.
 	IsMultiplexed bool
+	// Video is the rendition's own segment, in a result of UnpackSegment with IsMultiplexed.
+	Video []byte
 }
 
 // Unpacker turns the parts and segments that one viewer receives into playable media. The zero value is ready to use.
@@ -131,6 +133,9 @@ func (u *Unpacker) UnpackSegment(received Media) (Media, Header, error) {
 		_, _, err = u.UnpackPart(received)
 	}
 	segment, header := c.output, c.header
+	if segment.IsMultiplexed {
+		segment.Video = c.video
+	}
 	*c = (unpacking{})
 	if len(segment.Data) == 0 {
 		return received, Header{}, err
@@ -161,6 +166,17 @@ func (u *Unpacker) UnpackRemainder(received Media) (Media, Header, error) {
 	}
 	output.Length, output.IsMultiplexed = len(output.Data), true
 	return output, header, nil
+}
+
+// MultiplexSegment returns a rendition's whole segment with the audio of track, or unchanged if that is not possible.
+func (u *Unpacker) MultiplexSegment(video Media, track Track) (Media, error) {
+	u.current = unpacking{video: video.Data, header: Header{Rendition: media.Rendition{Length: video.Length}}}
+	data, err := u.multiplexAudio(video, &track, true)
+	if output := u.current.output; output.IsMultiplexed {
+		video.Data, video.Length, video.InitLength, video.IsMultiplexed = data, len(data), output.InitLength, true
+	}
+	u.current = unpacking{}
+	return video, err
 }
 
 // findAudio returns the track to multiplex, or nil.

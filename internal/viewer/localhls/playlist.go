@@ -2,7 +2,9 @@ package localhls
 
 import (
 	"fmt"
+	"strings"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 )
 
@@ -54,7 +56,9 @@ func (w *Window) BuildPlaylist(name string) *hlsplaylist.Playlist {
 		notices += formatSkips(entry.skips)
 		group := entry.groups[name]
 		for _, next := range group.files {
-			next.Period = entry.period
+			if next.Period = entry.period; next.Precedes(0) && strings.HasPrefix(name, media.TrackAudio.String()) {
+				next.Period, playlist.FirstPeriod = entry.latePeriod, min(playlist.FirstPeriod, entry.latePeriod)
+			}
 			item := hlsplaylist.Item{Segment: &next.Segment, URI: next.name, InitURI: group.init.name, Notices: notices}
 			if notices = ""; name == MediaPlaylistName {
 				item.Tags = entry.Tags

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
@@ -96,7 +97,8 @@ func (w *Window) addGroup(entry, previous *Entry, playlistName string, group *fi
 			group.init.name = last.init.name
 		}
 		if entry.IsForBrowser && entry.Discontinuity == previous.Discontinuity {
-			group.omitRepeatedCues(last, entry.period != previous.period && len(entry.skips) == 0)
+			// After any other skip than a gap, the player may not have loaded the previous cues.
+			group.omitRepeatedCues(last, entry.period != previous.period && !slices.ContainsFunc(entry.skips, func(skip Skip) bool { return skip.Reason != "gap" }))
 		}
 	}
 	entry.groups[playlistName], w.nextIndexes[playlistName] = group, group.firstIndex+uint64(len(group.files))

@@ -70,3 +70,16 @@ func TestTrackPlaylistsFollowChangesOfLanguageAndKey(t *testing.T) {
 		}
 	}
 }
+
+func TestLateAudioPrecedesTheDiscontinuityOfARenditionChange(t *testing.T) {
+	window := NewWindow(LiveListedCount)
+	for sequence := range uint64(2) {
+		tracks := newTracks(sequence, "en")
+		tracks[0].Files[0].StartOffset = -time.Second
+		window.AddSegment(Segment{Sequence: sequence, Data: []byte("video"), Bitrate: int64(sequence), Duration: 2 * time.Second, Header: bundle.Header{Tracks: tracks}})
+	}
+	text := string(window.RenderPlaylists()[formatTrackID(&media.Track{Name: "en"})+playlistExtension])
+	if !strings.Contains(text, "-1-0.m4s\n#EXT-X-DISCONTINUITY\n") {
+		t.Errorf("expected the discontinuity after the first file of segment 1 in\n%s", text)
+	}
+}

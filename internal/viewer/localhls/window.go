@@ -41,8 +41,6 @@ type Segment struct {
 	VariantAttributes string
 	// IsForBrowser lists a cue that spans a change of rendition only before it. hls.js would show it twice.
 	IsForBrowser bool
-	// HidesRenditionChange omits the EXT-X-DISCONTINUITY that a change of Bitrate or of the initialization section would cause.
-	HidesRenditionChange bool
 	// Each selected track of Header that is not embedded gets a playlist.
 	bundle.Header
 }
@@ -62,6 +60,8 @@ type Entry struct {
 	skips []Skip
 	// period rises at each discontinuity of the playlists.
 	period uint32
+	// latePeriod is that of the audio that precedes the entry, which a change of rendition must not separate from its video.
+	latePeriod uint32
 	// remainderSequence is that of the last argument of AddRemainder that has continued the entry, or 0.
 	remainderSequence uint64
 	// groups is indexed by the name of the playlist.
@@ -93,8 +93,12 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	if previous != nil {
 		entry.Index, entry.period = previous.Index+1, previous.period
 		isSameRendition := previous.Bitrate == segment.Bitrate && bytes.Equal(previous.Data[:previous.InitLength], segment.Data[:segment.InitLength])
-		if !isSameRendition && !segment.HidesRenditionChange || len(entry.skips) > 0 || previous.Discontinuity != segment.Discontinuity {
+		isContinuous := len(entry.skips) == 0 && previous.Discontinuity == segment.Discontinuity
+		if !isSameRendition || !isContinuous {
 			entry.period++
+		}
+		if entry.latePeriod = entry.period; isContinuous {
+			entry.latePeriod = previous.period
 		}
 	}
 	w.addGroup(entry, previous, MediaPlaylistName, newRenditionFiles(&segment))
