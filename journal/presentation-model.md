@@ -41,3 +41,26 @@ The cost: a stock player no longer runs from the first half into the second.
 ## Filler's URI
 
 Late media replaces filler in a replay, and a URI must keep its bytes. hls.js rejects a reload in which a listed file name has changed, so filler differs in its query, as the CDN's versions do.
+
+## A backlog after a pause
+
+Default hls.js continues where it froze, unless its position has left the playlist.
+
+| Option | Outcome |
+|---|---|
+| Filler during the pause | Not built. It would take the time of a backlog that may still come. |
+| Leave the backlog out, with contiguous numbers | Not built. It would move every player, but each entry would need a second number for each track, which only the origin can keep. |
+| **Begin a script player's playlist at the backlog's last two entries** | After a pause of 8 s, hls.js played 3.9 s behind the playlist's end, instead of over 6.5 s. After one of 10 s, hls.js, Shaka Player and video.js were 3.1, 0.1 and 1.7 s nearer to live than before it. |
+
+Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they keep the backlog and stay behind.
+
+## What an edge infers of a replay
+
+- A player sends nothing while an ended replay's buffer is full. It now counts as cut off only once the delivered segments must have played.
+- The download limit delayed each segment by 1.6 s, beyond the guide's 1.5 s for a header. Pacing the whole body would make the player measure 1.25 times its bitrate, so only the part above 1.2 s follows the header.
+  **Failed attempt:** flushing the header alone left 14 timeouts in 25 s. With the body's first byte there were none.
+
+## Shaka Player's replay that never ends
+
+It stays open. Shaka Player never requested ffmpeg's last audio file of 21 ms. **Wrong guess:** omitting that file changed nothing. The audio's first date precedes the video's by 21 ms,
+and the duration included that offset while the buffer did not. We infer that the player fits the audio to the duration before it adds the offset.

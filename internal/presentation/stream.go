@@ -31,12 +31,19 @@ func SelectStreams(timeline []*media.Entry, firstIndex, lastIndex int) Presentat
 
 // SelectChannel returns all streams around the entry at index that one playlist can list.
 func SelectChannel(timeline []*media.Entry, index int) Presentation {
-	streams := SelectStreams(timeline, index, len(timeline)-1)
-	startIndex := len(streams.earlier)
+	startIndex, endIndex := findPeriodStart(timeline, index), findPeriodEnd(timeline, index)
 	for startIndex > 0 && !dropsInitSection(timeline, startIndex) {
 		startIndex = findPeriodStart(timeline, startIndex-1)
 	}
-	return selectEntries(timeline, startIndex, len(streams.earlier)+len(streams.Entries))
+	for endIndex < len(timeline) && !dropsInitSection(timeline, endIndex) {
+		endIndex = findPeriodEnd(timeline, endIndex)
+	}
+	return selectEntries(timeline, startIndex, endIndex)
+}
+
+// FindPeriod returns the index of the first entry of timeline whose period has at least number, or else that of the last.
+func FindPeriod(timeline []*media.Entry, number uint64) int {
+	return sort.Search(len(timeline)-1, func(index int) bool { return uint64(timeline[index].Discontinuity) >= number })
 }
 
 // HasPicture reports whether a rendition of entry has media or filler.

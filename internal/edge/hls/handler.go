@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -233,8 +234,12 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return nil
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file}
-	if r.session, err = h.openSession(request, file.Playlist == hlsformat.ReplayPlaylist, mustStay); err != nil {
+	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
+	if r.session, err = h.openSession(request, isReplay, mustStay); err != nil {
 		return err
+	}
+	if isReplay || file.Playlist != "" {
+		r.session.isReplay.Store(isReplay)
 	}
 	if mustStay {
 		r.session.markImmovable()

@@ -71,6 +71,7 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
 	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
+	h.setAgeHeader(r)
 	for part := playlistHeaderPart; ; part = keepAlivePart {
 		if _, err := writer.Write(encoder.EncodePart(part)); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -21,6 +22,9 @@ const (
 	waitSegmentCount = 3
 	// maxReloadHold bounds waitForNewEntry.
 	maxReloadHold = 5 * time.Minute
+	// maxHeaderDelayFraction of a target duration is within the time that the manual lets hls.js wait for a header.
+	// The rest of a segment's delay follows the header, where a player takes it for the speed of its link.
+	maxHeaderDelayFraction = 0.6
 	// Blocking reloads end over a part of the segment interval that is spreadPerUtilization times the edge's utilization.
 	spreadPerUtilization = 1.5
 )
@@ -76,12 +80,11 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	playlist.Kind = r.file.Playlist
 	if r.file.TrackID == "" {
 		h.applyGrant(r, &playlist, maxIndex, player)
-		header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(newest)).Milliseconds(), 10))
+		h.setAgeHeader(r)
 		if route.IsBlocking {
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
-	r.session.isReplay.Store(playlist.Kind == hlsformat.ReplayPlaylist)
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
 			return "", text, err
@@ -100,6 +103,10 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		prefix += hlsplaylist.BlockingReloadTag
 	}
 	return prefix, text, nil
+}
+
+func (h *Handler) setAgeHeader(r *mediaRequest) {
+	r.writer.Header().Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(r.getNewestEntry())).Milliseconds(), 10))
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.
@@ -253,7 +260,17 @@ func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, 
 		if entry.Sequence < r.recent[0].Sequence {
 			return r.session.chargeFetch(ctx, entry.Renditions[renditionIndex].Digest, int(milliseconds))
 		}
-	} else if r.session.mediaLimiter.WaitN(ctx, int(milliseconds)) != nil {
+		return nil
+	}
+	reservation := r.session.mediaLimiter.ReserveN(time.Now(), int(milliseconds))
+	delay := reservation.Delay()
+	if deadline, _ := ctx.Deadline(); delay > time.Until(deadline) {
+		reservation.Cancel()
+		return errTooFast
+	}
+	w.bodyDelay = max(0, delay-time.Duration(maxHeaderDelayFraction*float64(entry.TargetDuration)))
+	if delay > 0 && wait.Sleep(ctx, delay-w.bodyDelay) != nil {
+		reservation.Cancel()
 		return errTooFast
 	}
 	return nil

@@ -234,7 +234,7 @@ func TestFillerIsMarkedAndKeepsItsURIAfterLateMedia(t *testing.T) {
 		}
 		replaceFiller(source, saved, 0, []byte("media 0"))
 		synctest.Wait()
-		for target, expected := range map[string]string{"0/live.m3u8": "filler 0", "0/replay.m3u8": "media 0", "2/live.m3u8": "media 1", "2/replay.m3u8": "filler 2"} {
+		for target, expected := range map[string]string{"0/live.m3u8": "filler 0", "0/replay.m3u8": "media 0", "2/live.m3u8": "media 1", "2/replay.m3u8": "media 1"} {
 			file := parsePlaylist(edge.getText(ticket, target)).files[1]
 			if body := edge.getText(ticket, path.Join(path.Dir(target), file.uri)); body != expected || file.isFiller != strings.HasPrefix(expected, "filler") {
 				t.Errorf("%s lists %+v with the body %q, expected %q", target, file, body, expected)

@@ -114,7 +114,7 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text viewerhttp.Text, err error) {
 	var playlist hlsformat.MediaPlaylist
 	if r.file.Playlist == hlsformat.ReplayPlaylist {
-		if playlist, err = h.buildPulledReplayPlaylist(ctx, r); err != nil {
+		if playlist, err = h.buildNamedReplayPlaylist(ctx, r); err != nil {
 			return text, err
 		}
 	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Profile == hlsformat.ProfileScript && r.file.TrackID == "" {

@@ -24,6 +24,8 @@ const (
 	moveCountParameter = "moves"
 	// startedParameter tells the new edge that a replay's player has chosen its first segment.
 	startedParameter = "started"
+	// replaySegmentParameter tells it that a segment belongs to a replay, whose ended playlist it may never be asked for.
+	replaySegmentParameter = "in_replay"
 	// segmentSearchInterval after a search has timed out, no segment that this edge can serve waits for another.
 	segmentSearchInterval = 5 * time.Second
 )
@@ -121,6 +123,9 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	query.Set(moveCountParameter, strconv.Itoa(moveCount+1))
 	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Track) || target.moveTime.After(target.firstMoveTime)) {
 		query.Set(startedParameter, "1")
+	}
+	if file.Playlist == "" && s != nil && s.isReplay.Load() {
+		query.Set(replaySegmentParameter, "1")
 	}
 	if position := h.sessions.getMaxPlayhead(newSessionKey(&r.ticket)); position != 0 {
 		query.Set(maxPlayheadParameter, position.String())

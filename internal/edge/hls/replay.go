@@ -3,7 +3,6 @@ package hls
 import (
 	"context"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -13,6 +12,9 @@ import (
 
 // buildReplayPlaylist returns the playlist of the stream that route names.
 func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route) (playlist hlsformat.MediaPlaylist, err error) {
+	if r.file.Scope != hlsformat.ScopeNone {
+		return h.buildNamedReplayPlaylist(ctx, r)
+	}
 	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return route.LiveEnd > 0 && end.GetEnd() >= route.LiveEnd })
 	if err != nil {
 		return playlist, err
@@ -28,25 +30,24 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 	return hlsformat.NewReplayPlaylist(history, presentation.FindStart(history, position), presentation.FindPosition(history, route.LiveEnd-1), &r.file), nil
 }
 
-// buildPulledReplayPlaylist returns the playlist of the stream that the CDN's file names.
-func (h *Handler) buildPulledReplayPlaylist(ctx context.Context, r *mediaRequest) (playlist hlsformat.MediaPlaylist, err error) {
+// buildNamedReplayPlaylist returns the playlist that the name of r's file selects.
+func (h *Handler) buildNamedReplayPlaylist(ctx context.Context, r *mediaRequest) (playlist hlsformat.MediaPlaylist, err error) {
 	file := &r.file
-	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return file.HasStart && end.Discontinuity >= file.LiveDiscontinuity })
+	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool {
+		return file.Scope == hlsformat.ScopeStream && end.Discontinuity >= file.LiveDiscontinuity
+	})
 	if err != nil {
 		return playlist, err
 	}
-	if !file.HasStart {
+	switch newestPeriod := r.getNewestEntry().Discontinuity; {
+	case file.Scope == hlsformat.ScopeNone:
 		return hlsformat.NewChannelPlaylist(history, len(history)-1, file), nil
-	}
-	findPeriod := func(number uint64) int {
-		return sort.Search(len(history), func(index int) bool { return uint64(history[index].Discontinuity) >= number })
-	}
-	// Steering can be one discontinuity ahead of this edge.
-	firstIndex := findPeriod(file.Number)
-	if firstIndex == len(history) || file.LiveDiscontinuity > r.getNewestEntry().Discontinuity+1 {
+	case file.Number > uint64(newestPeriod) || file.LiveDiscontinuity > newestPeriod+1: // Steering can be one period ahead of this edge.
 		return playlist, errNotFound
+	case file.Scope == hlsformat.ScopeChannel:
+		return hlsformat.NewChannelPlaylist(history, presentation.FindPeriod(history, file.Number), file), nil
 	}
-	playlist = hlsformat.NewReplayPlaylist(history, firstIndex, min(findPeriod(uint64(file.LiveDiscontinuity)), len(history)-1), file)
+	playlist = hlsformat.NewReplayPlaylist(history, presentation.FindPeriod(history, file.Number), presentation.FindPeriod(history, uint64(file.LiveDiscontinuity)), file)
 	if file.Epoch != 0 {
 		playhead := time.Since(time.Unix(file.Epoch, 0))
 		position := playhead

@@ -133,9 +133,11 @@ func TestPlaylistsBeginAfterAChangeFromFMP4(t *testing.T) {
 		source := newTestSource(2, media.ContainerFMP4)
 		appendStream(source, media.ContainerMPEGTS, 1)
 		edge := startTestEdge(t, source, ampleCapacity)
-		for _, target := range []string{"0/live.m3u8", "0/replay.m3u8"} {
+		for _, target := range []string{"0/live.m3u8", "0/replay.m3u8", "0/channel-1.m3u8"} {
 			expectListing(t, edge.getText(edge.issueTicket(), target), "MEDIA-SEQUENCE:3 3.ts 4.ts 5.ts ENDLIST")
 		}
+		expectListing(t, edge.getText(edge.issueTicket(), "0/channel-0.m3u8"), "MEDIA-SEQUENCE:1 1.m4s 2.m4s ENDLIST")
+		edge.expectStatus(edge.issueTicket(), "0/channel-2.m3u8", http.StatusNotFound)
 		expectListing(t, edge.getText(edge.issueTicket(), "0/replay.m3u8?replay=9001ms"), "OFFSET=-3.000 MEDIA-SEQUENCE:1 1.m4s 2.m4s ENDLIST")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -36,6 +37,8 @@ type responseWriter struct {
 	hasPriority bool
 	// millisecondsPerByte is the cost in the session's mediaLimiter, if the request has not paid in advance.
 	millisecondsPerByte float64
+	// bodyDelay is the wait after the first byte of a whole body.
+	bodyDelay time.Duration
 }
 
 // sendBody sends a successful response, or the requested ranges of it. After an error
@@ -62,9 +65,18 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	}
 	header := writer.Header()
 	header["Accept-Ranges"], header["Content-Length"] = []string{"bytes"}, []string{strconv.Itoa(len(body))}
-	if r.Method != http.MethodHead {
-		_, _ = writer.Write(body) // Write has counted the error
+	if r.Method == http.MethodHead {
+		return
 	}
+	if writer.bodyDelay > 0 {
+		// A browser shows a script the header only with the first byte.
+		if _, err := writer.Write(body[:1]); err != nil || wait.Sleep(r.Context(), writer.bodyDelay) != nil {
+			r.isAborted = true
+			return
+		}
+		body = body[1:]
+	}
+	_, _ = writer.Write(body) // Write has counted the error
 }
 
 // reservePull waits until length bytes for the CDN fit beside the viewers' floors, and returns false if they do not in time.

@@ -12,7 +12,19 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
-const initPrefix, withInitPrefix, replayPrefix = "init-", "with-init-", "replay-"
+const initPrefix, withInitPrefix, replayPrefix, channelPrefix = "init-", "with-init-", "replay-", "channel-"
+
+// Scope is what the name of a replay playlist selects.
+type Scope uint8
+
+const (
+	// ScopeNone leaves that to the query.
+	ScopeNone Scope = iota
+	// ScopeStream is the stream with the discontinuity File.Number.
+	ScopeStream
+	// ScopeChannel is all streams that one playlist can list together with that one.
+	ScopeChannel
+)
 
 // File is what a path of MediaPattern names.
 type File struct {
@@ -24,8 +36,8 @@ type File struct {
 	Profile Profile
 	// RepeatsInit is set for a segment that begins with its initialization section.
 	RepeatsInit bool
-	// HasStart is set for a replay playlist whose player starts at the discontinuity with Number.
-	HasStart bool
+	// Scope is that of a replay playlist.
+	Scope Scope
 	// LiveDiscontinuity is a discontinuity number of the stream with which that playlist ends.
 	LiveDiscontinuity uint32
 	// Epoch, unless 0, is the Unix time at which that player would have played media time 0. Its playlist is a live window around its playhead.
@@ -53,8 +65,13 @@ func ParseFile(directory, name string) (file File, ok bool) {
 		file.Playlist = kind
 		return file, true
 	}
+	if rest, hasPrefix := strings.CutPrefix(name, channelPrefix); hasPrefix {
+		file.Playlist, file.Scope = ReplayPlaylist, ScopeChannel
+		_, _ = fmt.Sscanf(rest, "%d", &file.Number) // After an invalid number the names differ.
+		return file, rest == fmt.Sprint(file.Number, ".m3u8")
+	}
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
-		file.Playlist, file.HasStart = ReplayPlaylist, true
+		file.Playlist, file.Scope = ReplayPlaylist, ScopeStream
 		_, _ = fmt.Sscanf(rest, "%d-%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch, &file.JoinTime) // After an invalid number the names differ.
 		return file, name == file.formatReplayName()
 	}
@@ -192,7 +209,7 @@ func FormatInitName(discontinuity uint32) string {
 
 func (f *File) formatReplayName() string {
 	switch {
-	case !f.HasStart:
+	case f.Scope != ScopeStream:
 		return string(ReplayPlaylist)
 	case f.Epoch == 0:
 		return f.FormatSharedReplayName()

@@ -34,7 +34,12 @@ type MediaPlaylist struct {
 
 // NewLivePlaylist returns the live playlist of track. recent holds the channel's newest entries.
 func NewLivePlaylist(recent []*media.Entry, track presentation.Track, profile Profile) MediaPlaylist {
-	return MediaPlaylist{Presentation: presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist)), Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}}
+	window := presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist))
+	// Media3 would fail with BehindLiveWindowException, and ffmpeg would leave the backlog out of its recording.
+	if profile == ProfileScript {
+		window.SkipBacklog()
+	}
+	return MediaPlaylist{Presentation: window, Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}}
 }
 
 // Render returns the playlist.
@@ -78,8 +83,12 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 func (p *MediaPlaylist) nameSegment(segment *presentation.Segment) hlsplaylist.Item {
 	entry, source, directory := segment.Entry, p.Track, ""
 	entryIndex := int(entry.Sequence - p.Entries[0].Sequence)
-	if len(p.Substitutes) > 0 && int(p.Substitutes[entryIndex]) != source.RenditionIndex {
+	if len(p.Substitutes) > 0 {
 		source.RenditionIndex = int(p.Substitutes[entryIndex])
+	} else if segment.Content == presentation.ContentFiller && source.TrackID == "" && (p.Profile == ProfileScript || p.Profile == ProfileBlocking) {
+		source.RenditionIndex = ChooseSubstitute(entry, source.RenditionIndex, segment.StorageIndex-1)
+	}
+	if source != p.Track {
 		*segment, directory = source.ListStoredSegments(entry)[0], "../"+strconv.Itoa(source.RenditionIndex)+"/"
 	} else if segment.StandInID != "" {
 		directory = "../" + segment.StandInID + "/"

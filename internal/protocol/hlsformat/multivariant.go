@@ -80,7 +80,7 @@ type Multivariant struct {
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.player = player
-	if player.IgnoresStart && m.replayFile.HasStart {
+	if player.IgnoresStart && m.replayFile.Scope == ScopeStream {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition
 		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()

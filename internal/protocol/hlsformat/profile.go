@@ -2,13 +2,15 @@ package hlsformat
 
 import "strings"
 
-// Profile is the form of media playlist that a kind of player needs. Apart from the dates, they differ only at gaps and discontinuities.
+// Profile is the form of media playlist that a kind of player needs. Apart from the dates, they differ only at missing media and discontinuities.
 type Profile uint8
 
 const (
 	// ProfilePlain lists the presentation as it is.
 	ProfilePlain Profile = iota
-	// ProfileScript never ends with a short gap.
+	// ProfileBlocking lists a lower rendition's media in place of filler. A blocking reload must list the entry for which it has waited.
+	ProfileBlocking
+	// ProfileScript is ProfileBlocking, but never ends with a short gap.
 	ProfileScript
 	// ProfileChromium has no dates, and has a discontinuity after each gap in MPEG-TS.
 	ProfileChromium
@@ -19,14 +21,16 @@ const (
 // A pull of the CDN has no header that shows the player, so the name of a playlist states its Profile there.
 const scriptPlaylistName, vlcPlaylistName, undatedPrefix = "live-script.m3u8", "live-vlc.m3u8", "undated-"
 
-// GetProfile returns the Profile of p. A blocking reload must list the entry for which it has waited.
+// GetProfile returns the Profile of p.
 func (p Player) GetProfile(isBlocking bool) Profile {
 	switch {
 	case p.RepeatsDatedSegment:
 		return ProfileChromium
 	case p.LosesInit:
 		return ProfileVLC
-	case p.FailsAtGap && !isBlocking:
+	case p.FailsAtGap && isBlocking:
+		return ProfileBlocking
+	case p.FailsAtGap:
 		return ProfileScript
 	default:
 		return ProfilePlain

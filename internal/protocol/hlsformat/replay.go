@@ -43,7 +43,7 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	if stream.GetLastEntry().Sequence < newest.Sequence {
 		m.Recent = nil
 	}
-	m.replayFile = File{HasStart: true, Number: uint64(first.Discontinuity), LiveDiscontinuity: first.Discontinuity}
+	m.replayFile = File{Scope: ScopeStream, Number: uint64(first.Discontinuity), LiveDiscontinuity: first.Discontinuity}
 	m.replayPosition = first.Start + first.Duration/2
 	if stream.HasEnded() {
 		m.unlistedDuration = m.LiveEnd - stream.GetEnd()

@@ -1,0 +1,37 @@
+package hls
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(20, media.ContainerMPEGTS)
+		edge := startEdgeWithCDN(t, source)
+		ticket, pullPath := edge.issueTicket(), edge.findLivePullPath()
+		time.Sleep(4 * feedtest.SegmentDuration)
+		for range 4 {
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+		for newest := 24; newest < 34; newest++ {
+			synctest.Wait()
+			for text, expected := range map[string]int{
+				edge.getText(ticket, "0/live.m3u8"):               max(23, newest-5),
+				edge.sendPull(pullPath).Body.String():             max(23, newest-5),
+				edge.getText(ticket, "0/live.m3u8", "Origin", ""): newest - 5,
+				edge.getText(ticket, "0/replay.m3u8"):             1,
+			} {
+				if playlist := parsePlaylist(text); playlist.firstNumber != expected || len(playlist.files) != newest+1-expected {
+					t.Errorf("expected the segments %d to %d in\n%s", expected, newest, text)
+				}
+			}
+			time.Sleep(feedtest.SegmentDuration)
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+	})
+}
