@@ -43,6 +43,8 @@ export function describeNotice(notice, isLive) {
       return notice.seconds < 0.5 ? "" : `Skipped ahead ${Math.round(notice.seconds)} s${isLive ? " to stay live" : ""}.`;
     case "skip":
       return "A moment of the broadcast was skipped.";
+    case "track":
+      return notice.track === "audio" ? "The sound is taking longer to arrive." : "The subtitles are taking longer to arrive.";
     case "rendition":
       return "Many people are watching, so the picture quality is lower for now.";
     default:

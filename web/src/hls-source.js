@@ -1,6 +1,6 @@
 import { TrackChangeError } from "./errors.js";
 import { decodeText, Transfer } from "./loader.js";
-import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, listTracks, listVariants, parseMediaPlaylist, removeAudio } from "./playlist.js";
+import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, isRenditionPlaylist, listTracks, listVariants, nameReplayPeriod, parseMediaPlaylist, readFirstPeriod, removeAudio } from "./playlist.js";
 import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
 import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
@@ -16,6 +16,10 @@ const LATE_AGE_SEGMENTS = 1.5;
 /** A save that seems later than the encoder's pace by more than this is late, and not from a CDN's cache. */
 const MAX_CACHE_DELAY_MS = 3000;
 const ARRIVAL_COUNT = 8;
+/** This many bytes of a media playlist include its first numbers. */
+const HEAD_LENGTH = 512;
+/** A viewer must hear of missing media within 5 s. */
+const TRACK_NOTICE_DELAY_MS = 4000;
 
 /**
  * HLSSource supplies the files of one live playback or replay from an edge's HLS.
@@ -48,7 +52,7 @@ export class HLSSource {
   #targetSeconds;
   /** @type {number | undefined} The media time of the live point. */
   #endSeconds;
-  /** @type {{url: string, endSeconds: number} | undefined} The latest playlist of a rendition if it has ended, and the live point at that time. */
+  /** @type {{url: string, endSeconds: number, lastName?: string} | undefined} The latest playlist of a rendition if it has ended, and the live point at that time. */
   #endedPlaylist;
   #isPollingLivePoint = false;
   #multivariant = "";
@@ -61,6 +65,16 @@ export class HLSSource {
   /** @type {{url: string, timeline: MediaPlaylist} | undefined} The latest live playlist of a rendition that the engine has read. */
   #videoPlaylist;
   #hasAudioResumed = false;
+  /** A discontinuity number that the replay's playlists must include. */
+  #period = Infinity;
+  /** Their URLs name it, because it precedes a change from fMP4. No playlist has both sides of that. */
+  #namesPeriod = false;
+  /** The media between the end of those playlists and the live point when the source opened. */
+  #laterSeconds = 0;
+  /** @type {HLSSource | undefined} Loads the first files of the stream after this one. */
+  #successor;
+  /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}> | undefined} The first files that the previous source has loaded for this one. */
+  #preloadedFiles;
   /** @type {Map<string, {transfer: Transfer, reply: Promise<Reply>}>} The first files by name, until the engine takes them. */
   #firstFiles = new Map();
   /** @type {Set<Transfer>} */
@@ -78,13 +92,20 @@ export class HLSSource {
     const handleHeaders = (/** @type {Headers} */ headers) => this.#readHeaders(headers);
     /** @type {EdgeRoute | undefined} */
     const previousRoute = previous instanceof HLSSource ? previous.#route : undefined;
+    /** @type {HLSSource | undefined} */
+    const preloader = previous instanceof HLSSource ? previous.#successor : undefined;
+    this.#preloadedFiles = preloader && preloader.#firstFiles;
     this.#route = new EdgeRoute(context, { handleHeaders, previous: previousRoute }, signal);
   }
 
   /** @type {Source["open"]} */
-  async open({ library, getPosition, isRetry, followsEnd = false }) {
+  async open({ library, getPosition: getRequestedPosition, isRetry, followsEnd = false }) {
     const route = this.#route;
-    route.isRetry = isRetry;
+    const getPosition = () => {
+      const position = getRequestedPosition();
+      return position && position.sequence === undefined ? { offsetSeconds: position.offsetSeconds + this.#laterSeconds } : position;
+    };
+    route.state.isRetry = isRetry;
     // The placement of a previous source can describe another stream.
     let [isOutdated, hasReloaded, replayPlaylist] = [followsEnd && Boolean(this.#context.placement), false, ""];
     for (;;) {
@@ -100,6 +121,9 @@ export class HLSSource {
       [this.#timeline, route.targetSeconds] = [timeline, timeline?.targetduration ?? route.targetSeconds];
       const position = getPosition();
       const replayTime = timeline && position && !this.#isLive ? locatePosition(timeline, position) : undefined;
+      if (timeline && position && !this.#isLive && (await this.#selectEarlierPlaylists(urls[0], timeline, locateReplayRequest(timeline, position, followsEnd) + (followsEnd ? timeline.targetduration : 0)))) {
+        continue;
+      }
       this.#condition = this.#findObstacle(timeline, followsEnd ? replayTime : undefined, hasLibrary);
       if (timeline?.live && (this.#isLive || isRetry) && position?.sequence === timeline.fragments.slice(-1)[0].sn && findPlayableStart(timeline, locatePosition(timeline, position)).time < locatePosition(timeline, position)) {
         this.#condition ??= "late"; // The previous picture has shown all of the newest segment.
@@ -117,9 +141,9 @@ export class HLSSource {
         await waitForRetry(Math.random() * route.targetSeconds * 500, this.#signal);
       } else if (!timeline || this.#condition) {
         await waitForRetry(route.targetSeconds * 1000, this.#signal);
-      } else if (!hasReloaded && replayStart?.programDateTime && replayStart.discontinuity < timeline.fragments.slice(-1)[0].discontinuity) {
+      } else if (!hasReloaded && replayStart?.programDateTime && (this.#laterSeconds > 0 || replayStart.cc < timeline.fragments.slice(-1)[0].cc)) {
         // An earlier stream may have other renditions and tracks than the newest.
-        [replayPlaylist, hasReloaded] = [(await route.fetchPlacement(buildReplayParameters(timeline, replayStart)))?.playlist ?? "", true];
+        [replayPlaylist, hasReloaded] = [(await route.fetchPlacement(buildReplayParameters(timeline, replayStart, this.#laterSeconds)))?.playlist ?? "", true];
       } else if (!hasReloaded && isOutdated) {
         await route.reloadPlacement(this.#hasTrackChange());
         hasReloaded = true;
@@ -130,13 +154,48 @@ export class HLSSource {
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry, followsEnd });
         this.#context.hasAudioStopped = needsSubstitute;
         this.#interruptedAudio = needsSubstitute ? selectedAudio : undefined;
-        this.#boundary = this.#isLive ? undefined : new ReplayBoundary(findPlayableStart(timeline, start.time).fragment.discontinuity, isRetry);
+        if (!this.#isLive) {
+          this.#period = findPlayableStart(timeline, start.time).fragment.cc;
+          this.#boundary = new ReplayBoundary(this.#period, isRetry);
+        }
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));
         placement.files.clear();
         const downloaded = Promise.all(Array.from(this.#firstFiles.values(), ({ reply }) => reply));
         return { url: placement.url, multivariant, timeline, downloaded, audioName, ...start };
       }
     }
+  }
+
+  /**
+   * Selects the playlists that precede a change from fMP4, if time is before timeline and they have not expired. It reports whether it did.
+   * @param {string} url
+   * @param {MediaPlaylist} timeline
+   * @param {number} time
+   */
+  async #selectEarlierPlaylists(url, { fragments: [first], edge }, time) {
+    if (time >= 0 || first.cc === 0) {
+      return false;
+    }
+    const { status, body } = await this.#route.fetchFile(nameReplayPeriod(url, first.cc - 1), new Transfer(), this.#signal);
+    if (status !== 200 || !(parseMediaPlaylist(decodeText(body), url).fragments.slice(-1)[0]?.sn < first.sn)) {
+      return false;
+    }
+    [this.#period, this.#namesPeriod, this.#laterSeconds] = [first.cc - 1, true, this.#laterSeconds + edge];
+    this.#firstFiles.clear();
+    return true;
+  }
+
+  /** @type {NonNullable<Source["preloadNextStream"]>} */
+  preloadNextStream(request) {
+    if (!this.#successor && (this.#boundary?.getRemainingSeconds() || this.#getUnlistedSeconds() > 0)) {
+      this.#successor = new HLSSource(this.#context, this, this.#signal);
+      this.#successor.open(request).then(({ downloaded }) => downloaded).catch(() => {}); // The next source loads what is missing.
+    }
+  }
+
+  /** Returns the media between the end of an ended playlist and the live point. */
+  #getUnlistedSeconds() {
+    return this.#laterSeconds + Math.max(0, (this.#endSeconds ?? 0) - (this.#endedPlaylist?.endSeconds ?? Infinity));
   }
 
   /**
@@ -240,8 +299,10 @@ export class HLSSource {
 
   /** @param {string} url */
   #prefetchFile(url) {
-    const transfer = new Transfer();
-    const reply = this.#fetchFile(url, transfer, this.#signal);
+    const preloaded = url.includes(".m3u8") ? undefined : this.#preloadedFiles?.get(getFileName(url));
+    const transfer = preloaded?.transfer ?? new Transfer();
+    const fetchFile = () => this.#fetchFile(url, transfer, this.#signal);
+    const reply = preloaded ? preloaded.reply.catch(fetchFile) : fetchFile();
     this.#firstFiles.set(getFileName(url), { transfer, reply });
     return reply;
   }
@@ -249,7 +310,22 @@ export class HLSSource {
   /** @type {Source["readFile"]} */
   async #fetchFile(url, transfer, signal) {
     this.#transfers.add(transfer);
-    return this.#route.fetchFile(url, transfer, signal).finally(() => this.#transfers.delete(transfer));
+    // The picture can continue without a track's segment.
+    const track = /** @type {"audio" | "subtitles" | undefined} */ (/^(audio|subtitles)-.*\/\d/.exec(getFileName(url))?.[1]);
+    const timer = track && setTimeout(() => this.#context.reportNotice({ kind: "track", track }), TRACK_NOTICE_DELAY_MS);
+    try {
+      const reply = await this.#route.fetchFile(this.#namesPeriod ? nameReplayPeriod(url, this.#period) : url, transfer, signal);
+      if (this.#namesPeriod || !url.includes("/replay.m3u8") || reply.status !== 200 || readFirstPeriod(decodeText(reply.body.slice(0, HEAD_LENGTH))) <= this.#period) {
+        return reply;
+      }
+      // The container has changed from fMP4, unless the period has expired.
+      const named = await this.#route.fetchFile(nameReplayPeriod(url, this.#period), transfer, signal);
+      this.#namesPeriod ||= named.status === 200;
+      return named.status === 200 ? named : reply;
+    } finally {
+      clearTimeout(timer);
+      this.#transfers.delete(transfer);
+    }
   }
 
   /** @type {Source["readFile"]} */
@@ -258,10 +334,12 @@ export class HLSSource {
     if (reply.status !== 200 || !url.includes(".m3u8")) {
       return reply;
     }
-    const [text, isRendition] = [decodeText(reply.body), /\/\d+\/\w+\.m3u8/.test(url)];
+    const [text, isRendition] = [decodeText(reply.body), isRenditionPlaylist(url)];
     if (isRendition) {
-      const endSeconds = Number(reply.headers?.get("Spillway-End")) / 1000 || this.#endSeconds;
-      this.#endedPlaylist = endSeconds && text.includes("#EXT-X-ENDLIST") ? { url: url.replace(/_HLS_msn=\d+/, ""), endSeconds } : undefined;
+      // A playlist that ends at a change from fMP4 stays ended while the live point advances.
+      const lastName = /(\d+)\.\w+.*\n#EXT-X-ENDLIST/.exec(text.slice(-200))?.[1];
+      const endSeconds = lastName && lastName === this.#endedPlaylist?.lastName ? this.#endedPlaylist.endSeconds : Number(reply.headers?.get("Spillway-End")) / 1000 || this.#endSeconds;
+      this.#endedPlaylist = endSeconds && text.includes("#EXT-X-ENDLIST") ? { url: url.replace(/_HLS_msn=\d+/, ""), endSeconds, lastName } : undefined;
       if (this.#endedPlaylist && !this.#isPollingLivePoint) {
         this.#pollLivePoint().catch(() => {}); // It rejects when the source is aborted.
       }
@@ -383,10 +461,10 @@ export class HLSSource {
   }
 
   getCondition() {
-    const { condition, targetSeconds } = this.#route;
+    const { state: { condition }, targetSeconds } = this.#route;
     const [now, targetMs] = [performance.now(), targetSeconds * 1000];
     const isSlow = [...this.#transfers].some(({ loading: { first } }) => first > 0 && now - first > targetMs / 2);
-    return condition ?? this.#condition ?? (isSlow ? "slow" : this.#timeline?.live && this.#isLate() ? "late" : undefined);
+    return condition ?? this.#condition ?? (isSlow ? "slow" : this.#timeline?.live && (this.#isLate() || this.#videoPlaylist?.timeline.fragments.slice(-1)[0]?.gap) ? "late" : undefined);
   }
 
   /** @type {Source["getFigures"]} */
@@ -396,7 +474,7 @@ export class HLSSource {
       return { edge };
     }
     const [{ fragments, targetduration, live }, clippedSeconds = 0] = [timeline, timeline === this.#timeline ? 0 : this.#boundary?.getRemainingSeconds()];
-    const remainingSeconds = clippedSeconds + Math.max(0, (this.#endSeconds ?? 0) - (this.#endedPlaylist?.endSeconds ?? Infinity));
+    const remainingSeconds = clippedSeconds + this.#getUnlistedSeconds();
     return {
       edge,
       overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : remainingSeconds,

@@ -235,7 +235,8 @@ export class LibraryEngine {
     if (video.played.length === 0 && (!isLive || this.#start.time >= playlistStart)) {
       return Math.max(this.#start.time, playlistStart);
     }
-    return video.paused && video.played.length > 0 ? null : Reflect.get(Object.getPrototypeOf(this.#hls), "liveSyncPosition", this.#hls);
+    // handleTick moves a replay to its oldest media instead.
+    return (video.paused && video.played.length > 0) || !isLive ? null : Reflect.get(Object.getPrototypeOf(this.#hls), "liveSyncPosition", this.#hls);
   }
 
   /**
@@ -380,6 +381,12 @@ export class LibraryEngine {
     return details?.live === false ? this.#playback.source.describeSegment(details.endSN)?.sequence : undefined;
   }
 
+  /** Reports whether the picture is within two target durations of the playlist's end. */
+  isNearEnd() {
+    const { edge, targetduration } = this.#hls.latestLevelDetails ?? this.#start.timeline;
+    return edge - this.#locatePicture().time < 2 * targetduration;
+  }
+
   getFigures() {
     const { source } = this.#playback;
     const { levels, autoLevelCapping, currentLevel, latestLevelDetails } = this.#hls;
@@ -401,7 +408,7 @@ export class LibraryEngine {
       handleRewind();
     } else if (!isLive && Math.abs(seconds) > MIN_SEEK_SECONDS && (seconds < 0 || getBufferedSeconds(video, previousTime) > MIN_SEEK_SECONDS)) {
       this.#cues.seekTo(video.currentTime);
-      this.#clampSeekToPlaylist();
+      this.#clampToPlaylist();
     } else if (seconds > HOLE_SECONDS) {
       // hls.js has passed a hole in the buffer, or media that the playlist no longer covers.
       this.#reportJump(seconds);
@@ -409,11 +416,13 @@ export class LibraryEngine {
   }
 
   /** hls.js does not load the first segment for a time before a playlist that has not ended. With B-frames, even a stream's first segment starts after time 0. */
-  #clampSeekToPlaylist() {
+  #clampToPlaylist() {
     const [{ video }, details] = [this.#context, this.#hls.latestLevelDetails];
-    if (details?.live && video.currentTime < details.fragmentStart && getBufferedSeconds(video, video.currentTime) === 0) {
-      const seconds = details.fragmentStart - video.currentTime;
-      video.currentTime = this.#expectedTime = details.fragmentStart + TOLERANCE_SECONDS;
+    // The audio's playlist can be newer, and then lacks a further expired segment.
+    const start = Math.max(details?.fragmentStart ?? 0, this.#hls.audioTracks[this.#hls.audioTrack]?.details?.fragmentStart ?? 0);
+    if (details?.live && video.currentTime < start && getBufferedSeconds(video, video.currentTime) < HOLE_SECONDS) {
+      const seconds = start - video.currentTime;
+      video.currentTime = this.#expectedTime = start + TOLERANCE_SECONDS;
       if (seconds > MIN_SEEK_SECONDS) {
         this.#reportJump(seconds);
       }
@@ -480,6 +489,9 @@ export class LibraryEngine {
     }
     if (video.paused && (hasPlayed || !video.autoplay)) {
       return;
+    }
+    if (!isLive && hasPlayed) {
+      this.#clampToPlaylist();
     }
     this.#passGap();
     // The viewer's playhead moves while the licence is requested. The start position follows it, so that the picture need not jump after its first frame.

@@ -2,6 +2,9 @@ import { buildJoinURL } from "./join.js";
 
 /** @import { Context, Engine, Playback, Start } from "./types.js" */
 
+/** The browser starts at a segment's beginning, so its position is known only this well. */
+const MAX_END_ERROR_SECONDS = 4;
+
 /**
  * NativeEngine gives the join URL to a browser without hls.js. Such a browser reports neither
  * a dead edge nor a late stream, so it relies on the watchdog, whose next source finds the cause.
@@ -34,7 +37,7 @@ export class NativeEngine {
       video.removeAttribute("src");
       video.load();
     });
-    const replay = !isLive && `${Math.ceil((start.timeline.edge - start.time) * 1000)}ms`;
+    const replay = !isLive && `${Math.floor((start.timeline.edge - start.time + (start.timeline.live ? 0 : (source.getFigures().overdueSeconds ?? 0))) * 1000)}ms`;
     tokens.getToken("hls").then((token) => signal.aborted || (video.src = buildJoinURL(context, new URL(start.url).host, token, { replay }).href), handleFailure);
   }
 
@@ -48,6 +51,13 @@ export class NativeEngine {
   getPosition() {
     const offsetSeconds = this.#getReplayTime();
     return offsetSeconds === undefined ? undefined : { sequence: this.#start.timeline.fragments[0].sn, offsetSeconds };
+  }
+
+  /** The browser's replay ends with its stream, whose end the first playlist has as a gap before a discontinuity. */
+  getLastSequence() {
+    const { timeline: { fragments }, time } = this.#start;
+    const end = this.#isLive || !this.#context.video.ended ? undefined : fragments.find(({ start, gap, cc }, index) => start > time && gap && fragments[index + 1] && fragments[index + 1].cc !== cc && start > Number(this.#getReplayTime()) - MAX_END_ERROR_SECONDS);
+    return end && end.sn - 1;
   }
 
   getFigures() {

@@ -438,6 +438,14 @@ export class Player extends EventTarget {
     this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
   }
 
+  /** Loads the first segment after a replay's playlist while its last two play. */
+  #preloadNextStream() {
+    const lastSequence = this.#shown?.engine.getLastSequence?.();
+    if (lastSequence && this.#shown?.engine instanceof LibraryEngine && this.#shown.engine.isNearEnd()) {
+      this.#shown?.playback.source.preloadNextStream?.({ library: this.#library, getPosition: () => ({ sequence: lastSequence + 1, offsetSeconds: 0 }), isRetry: false, followsEnd: true });
+    }
+  }
+
   #handleTick() {
     const { video, isLive, seeks } = this.#context;
     this.#shown?.engine.handleTick?.();
@@ -454,6 +462,9 @@ export class Player extends EventTarget {
     } else if (hasEnded && isLive && this.#shown?.isLive === false && !video.ended) {
       // The viewer has left the replay.
       this.#releaseEngine();
+    }
+    if (!isLive && !this.#request) {
+      this.#preloadNextStream();
     }
     if (this.#isStarted && !this.#error) {
       this.#checkProgress();

@@ -10,7 +10,7 @@ import { TrackChangeError } from "./errors.js";
  * @property {string} pathwayID
  */
 
-/** @typedef {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean, discontinuity: number, tagList: string[][]})[]}} MediaPlaylist */
+/** @typedef {Omit<Timeline, "fragments"> & {fragments: (Timeline["fragments"][number] & {fileURLs: string[], isDiscontinuous: boolean, cc: number, tagList: string[][]})[]}} MediaPlaylist */
 
 /** Matches the part of a URL that differs between edges. */
 export const BASE_URL_PATTERN = /https:\/\/[^/]+\/hls\/[^/]+\//;
@@ -21,6 +21,25 @@ const ENTRY_PATTERN = /((?:#.*\n)+)([^#\n].*)\n?/gy;
 /** @param {string} url */
 export function getFileName(url) {
   return url.replace(BASE_URL_PATTERN, "").split("?")[0];
+}
+
+/** @param {string} url */
+export function isRenditionPlaylist(url) {
+  return /\/\d+\/[\w-]+\.m3u8/.test(url);
+}
+
+/**
+ * Returns url, except that a replay playlist becomes the one that includes the discontinuity number period.
+ * @param {string} url
+ * @param {number} period
+ */
+export function nameReplayPeriod(url, period) {
+  return url.replace("/replay.m3u8", `/channel-${period}.m3u8`);
+}
+
+/** @param {string} text A media playlist, or its beginning. */
+export function readFirstPeriod(text) {
+  return Number(/^#EXT-X-DISCONTINUITY-SEQUENCE:(\d+)/m.exec(text)?.[1] ?? 0);
 }
 
 /**
@@ -129,28 +148,30 @@ export function removeAudio(multivariant) {
  * Returns the parameters of a join that gets the renditions and tracks of fragment's stream.
  * @param {MediaPlaylist} timeline
  * @param {MediaPlaylist["fragments"][number]} fragment
+ * @param {number} laterSeconds The media after timeline, whose dates are not known.
  * @returns {Record<string, string>}
  */
-export function buildReplayParameters({ fragments, edge }, { sn, programDateTime, duration, discontinuity }) {
+export function buildReplayParameters({ fragments, edge }, { sn, programDateTime, duration, cc }, laterSeconds) {
   const dateMs = Number(programDateTime) + duration * 500;
-  if (!fragments.some((other) => other.discontinuity > discontinuity && Number(other.programDateTime) <= dateMs)) {
+  if (laterSeconds === 0 && !fragments.some((other) => other.cc > cc && Number(other.programDateTime) <= dateMs)) {
     return { from: new Date(dateMs).toISOString() };
   }
   // The encoder's clock has stepped back, so dateMs can select a later stream. An offset counts from steering's live point, which can be two segments newer.
-  const [earlier] = fragments.filter((other) => other.discontinuity === discontinuity && other.sn >= sn - 2);
-  return { replay: `${Math.round((edge - earlier.start - earlier.duration / 2) * 1000)}ms` };
+  const [earlier] = fragments.filter((other) => other.cc === cc && other.sn >= sn - 2);
+  return { replay: `${Math.round((laterSeconds + edge - earlier.start - earlier.duration / 2) * 1000)}ms` };
 }
 
 /**
  * Ends a media playlist before its first segment with a discontinuity number of at least discontinuity, if it has one.
- * A gap just before that segment is omitted, because it stands for the end of a stream.
+ * The gaps just before that segment are omitted, because hls.js does not end at a gap.
  * @param {string} text
  * @param {number} discontinuity
  */
 export function truncatePlaylist(text, discontinuity) {
   const { fragments } = parseMediaPlaylist(text, "");
-  const index = fragments.findIndex((fragment) => fragment.discontinuity >= discontinuity);
-  return index > 0 ? `${text.match(ENTRY_PATTERN)?.slice(0, index > 1 && fragments[index - 1].gap ? index - 1 : index).join("")}#EXT-X-ENDLIST\n` : text;
+  const index = fragments.findIndex((fragment) => fragment.cc >= discontinuity);
+  const count = fragments.slice(0, index).map(({ gap }) => gap).lastIndexOf(false) + 1 || index;
+  return index > 0 ? `${text.match(ENTRY_PATTERN)?.slice(0, count).join("")}#EXT-X-ENDLIST\n` : text;
 }
 
 /**
@@ -162,7 +183,7 @@ export function truncatePlaylist(text, discontinuity) {
 export function parseMediaPlaylist(text, url) {
   const readNumber = (/** @type {string} */ lines, /** @type {string} */ name) => Number(new RegExp(`^#${name}:([\\d.]+)`, "m").exec(lines)?.[1] ?? 0);
   const firstSequence = readNumber(text, "EXT-X-MEDIA-SEQUENCE");
-  let [edge, initURI, discontinuity] = [0, "", readNumber(text, "EXT-X-DISCONTINUITY-SEQUENCE")];
+  let [edge, initURI, discontinuity] = [0, "", readFirstPeriod(text)];
   const fragments = Array.from(text.matchAll(ENTRY_PATTERN), ([, tags, uri], index) => {
     initURI = /^#EXT-X-MAP:URI="(.*?)"/m.exec(tags)?.[1] ?? initURI;
     const [start, duration, fileURIs] = [edge, readNumber(tags, "EXTINF"), initURI ? [uri, initURI] : [uri]];
@@ -170,7 +191,7 @@ export function parseMediaPlaylist(text, url) {
     discontinuity += tags.split("#EXT-X-DISCONTINUITY\n").length - 1;
     return {
       sn: firstSequence + index, start, duration, gap: tags.includes("#EXT-X-GAP\n"), isDiscontinuous: tags.includes("#EXT-X-DISCONTINUITY\n"),
-      discontinuity, programDateTime: Date.parse(/DATE-TIME:(.*)/.exec(tags)?.[1] ?? ""),
+      cc: discontinuity, programDateTime: Date.parse(/DATE-TIME:(.*)/.exec(tags)?.[1] ?? ""),
       get tagList() {
         return tags.trimEnd().split("\n").map((line) => line.slice(1).split(":"));
       },

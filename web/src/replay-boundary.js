@@ -27,7 +27,7 @@ export class ReplayBoundary {
   addPlaylist(text, hasTrackChange) {
     this.#isFinal ||= hasTrackChange;
     const fragments = this.#isFinal || !text.includes("#EXT-X-DISCONTINUITY\n") ? [] : parseMediaPlaylist(text, "").fragments;
-    for (const [index, { discontinuity }] of fragments.entries()) {
+    for (const [index, { cc: discontinuity }] of fragments.entries()) {
       // A stream begins with a discontinuity, after the gap that stands for the previous stream's end.
       if (discontinuity > this.#lastDiscontinuity && fragments[index - 1]?.gap) {
         this.#isFinal = true;

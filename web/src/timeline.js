@@ -3,7 +3,7 @@
 /**
  * The part of a media playlist that these rules need. The names are those of LevelDetails in hls.js.
  * @typedef {object} Timeline
- * @property {{sn: number, start: number, duration: number, gap?: boolean, tagList?: string[][], programDateTime?: number | null}[]} fragments Not empty.
+ * @property {{sn: number, cc?: number, start: number, duration: number, gap?: boolean, tagList?: string[][], programDateTime?: number | null}[]} fragments Not empty. cc is the discontinuity number.
  * @property {number} edge The end of the newest segment.
  * @property {number} targetduration
  * @property {boolean} live False once the stream has ended.
@@ -69,9 +69,11 @@ export function findPlayableStart({ fragments }, time) {
  * @param {number} time
  */
 export function convertTime(timeline, other, time) {
-  const { start, programDateTime } = timeline.fragments.find(({ start, duration }) => time < start + duration) ?? timeline.fragments[0];
+  const { start, programDateTime, cc } = timeline.fragments.find(({ start, duration }) => time < start + duration) ?? timeline.fragments[0];
   const getDistance = (/** @type {Timeline["fragments"][number]} */ fragment) => (Number(programDateTime) - Number(fragment.programDateTime)) / 1000;
-  const nearest = other.fragments.reduce((a, b) => (Math.abs(getDistance(b)) < Math.abs(getDistance(a)) ? b : a));
+  // An earlier stream can have the same dates.
+  const period = other.fragments.filter((fragment) => fragment.cc === cc);
+  const nearest = (period.length > 0 ? period : other.fragments).reduce((a, b) => (Math.abs(getDistance(b)) < Math.abs(getDistance(a)) ? b : a));
   return Math.max(0, time + (nearest.start + getDistance(nearest) - start || 0));
 }
 

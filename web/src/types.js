@@ -52,6 +52,7 @@
  *   | {kind: "failover", reason: string}
  *   | {kind: "rendition", bitrate: number}
  *   | {kind: "transport", transport: string, reason: string}
+ *   | {kind: "track", track: "audio" | "subtitles"}
  *   | {kind: "stall"}} Notice
  */
 
@@ -115,6 +116,7 @@
  * @property {number} [maxRendition]
  * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean, followsEnd?: boolean}) => Promise<Start>} open
  *   followsEnd means that the playlist of the previous source has ended.
+ * @property {(request: Parameters<Source["open"]>[0]) => void} [preloadNextStream] Loads the first files of the source that will be opened with request.
  * @property {(signal: AbortSignal) => Promise<import("./cues.js").TaggedFragment[]>} [fetchHistory] Lists the segments of the replay window.
  * @property {(url: string, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
  * @property {() => void} [updateTracks] Follows a change of the context's tracks.

@@ -65,7 +65,7 @@ test("a return to live cancels a refused rewind", async (t) => {
   assert.equal(player.getStatus().state, "playing");
 });
 
-test("hls.js recovers at the start position, and leaves a paused picture alone", async (t) => {
+test("hls.js recovers at the start position, and leaves a playing replay alone", async (t) => {
   const { video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
   video.isFrozen = true;
   startPlayer({ replaySeconds: 80 });
@@ -73,6 +73,15 @@ test("hls.js recovers at the start position, and leaves a paused picture alone",
   Object.defineProperty(hls.latencyController, "liveSyncPosition", { value: 194 });
   assert.equal(hls.liveSyncPosition, 120);
   video.isFrozen = false;
+  await clock.tickAsync(200);
+  assert.equal(hls.liveSyncPosition, null);
+});
+
+test("hls.js returns only a live picture that plays to the live point", async (t) => {
+  const { video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
+  startPlayer();
+  const { hls } = await waitForEngine();
+  Object.defineProperty(hls.latencyController, "liveSyncPosition", { value: 194 });
   await clock.tickAsync(200);
   assert.equal(hls.liveSyncPosition, 194);
   video.paused = true;

@@ -30,20 +30,25 @@ async function replayBeforeGaps(t, nextSequence) {
   const { hls, sequence } = await environment.waitForEngine();
   assert.equal(sequence, 81);
   hls.latestLevelDetails.fragments.forEach((fragment) => (fragment.gap = isGap(fragment.sn)));
-  return environment;
+  return { ...environment, hls };
 }
 
-test("expected failure replay-freezes-before-final-gaps: a replay passes the gaps before another stream as soon as it reaches them", async (t) => {
-  const { instances, clock } = await replayBeforeGaps(t, 92);
-  await clock.tickAsync(6300);
-  assert.equal(instances.length, 0, "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md");
+test("a replay passes the gaps before another stream as soon as it reaches them", async (t) => {
+  const { video, waitForEngine, listJumps, hls } = await replayBeforeGaps(t, 92);
+  // hls.js ends the element only if the last listed segment has media.
+  assert.deepEqual([hls.latestLevelDetails.endSN, hls.latestLevelDetails.live], [83, false]);
+  video.ended = true;
+  assert.equal((await waitForEngine()).sequence, 92);
+  assert.deepEqual(listJumps(), [16]);
 });
 
-test("expected failure replay-empties-buffer-between-streams: a replay requests the next stream before its buffer is empty", async (t) => {
-  const { deployment, clock } = await replayBeforeGaps(t, 85);
+test("a replay requests the next stream before its buffer is empty", async (t) => {
+  const { deployment, video, clock, waitForEngine } = await replayBeforeGaps(t, 85);
+  const countRequests = () => deployment.requests.filter(({ pathname }) => pathname.endsWith("/85.ts")).length;
   await clock.tickAsync(5500);
-  const isRequested = deployment.requests.some(({ pathname }) => pathname.endsWith("/85.ts"));
-  assert.ok(!isRequested, "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md");
+  assert.equal(countRequests(), 1);
+  video.ended = true;
+  assert.deepEqual([(await waitForEngine()).sequence, countRequests()], [85, 1]);
 });
 
 test("a replay of an ended stream counts from the live point of the next one", async (t) => {
@@ -140,3 +145,25 @@ for (const [playlistStart, isBuffered, expectedTime, expectedJumps] of [[0.2, fa
     assert.deepEqual(listJumps(), expectedJumps);
   });
 }
+
+test("a replay plays the stream before a change from fMP4, and counts from the live point", async (t) => {
+  const { deployment, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  const fetchFile = deployment.fetch.bind(deployment);
+  deployment.fetch = async (url, init) => {
+    const isEarlier = String(url).includes("/channel-0.m3u8");
+    Object.assign(deployment, isEarlier ? { firstReplaySequence: 1, lastSequence: 70, hasEnded: true } : { firstReplaySequence: 71, lastSequence: 100, hasEnded: false });
+    const response = await fetchFile(url, init);
+    return String(url).includes("/replay.m3u8") ? new Response((await response.text()).replace("\n", "\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"), response) : response;
+  };
+  const player = startPlayer({ replaySeconds: 100 });
+  assert.deepEqual([(await waitForEngine()).sequence, listJumps(), Math.round(player.getStatus().behindLiveSeconds)], [51, [], 100]);
+});
+
+test("a replay whose unbuffered position expires continues at the oldest segment, not at the live point", async (t) => {
+  const { video, clock, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  startPlayer({ replaySeconds: 190 });
+  const { hls } = await waitForEngine();
+  hls.latestLevelDetails.fragmentStart = 14;
+  await clock.tickAsync(200);
+  assert.deepEqual([Math.round(video.currentTime), listJumps().map(Math.round), hls.liveSyncPosition], [14, [4], null]);
+});

@@ -189,8 +189,8 @@ test("a region that goes silent just after a segment is left in time on a long p
   assert.ok(performance.now() - faultTime < RESUME_LIMIT_MS, `it took ${performance.now() - faultTime} ms`);
 });
 
-for (const [prefix, retransmissionMs] of [["", 0], ["expected failure lost-handshake-delays-failover: ", 1000]]) {
-  test(`${prefix}a silent region is left in time if the first connections waited ${retransmissionMs} ms for a retransmission`, async (t) => {
+for (const retransmissionMs of [0, 1000]) {
+  test(`a silent region is left in time if the first connections waited ${retransmissionMs} ms for a retransmission`, async (t) => {
     const roundTripMs = 60;
     const { deployment, fetchSegment, waitForResult } = await openSource(t, {}, undefined, roundTripMs + retransmissionMs);
     deployment.roundTripMs = roundTripMs;
@@ -199,7 +199,7 @@ for (const [prefix, retransmissionMs] of [["", 0], ["expected failure lost-hands
     deployment.faults = { e1: "hung", e2: "hung", s1: "hung", s2: "hung" };
     await waitForResult(fetchSegment());
     const elapsedMs = performance.now() - faultTime;
-    assert.equal(elapsedMs < RESUME_LIMIT_MS, prefix === "", `it took ${elapsedMs} ms; if the bug is fixed, remove prefix and the known issue in README.md`);
+    assert.ok(elapsedMs < RESUME_LIMIT_MS, `it took ${elapsedMs} ms`);
   });
 }
 

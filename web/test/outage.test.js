@@ -2,8 +2,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createLibraryEnvironment, readFile } from "./library.js";
 
-const FIXED_MESSAGE = "the bug did not show; if it is fixed, invert this assertion and remove the known issue in README.md";
-
 /** Makes the edges hold each request whose URL matches pattern until it is aborted, as one that waits for the origin. */
 function holdRequests(deployment, pattern) {
   const fetchFile = deployment.fetch.bind(deployment);
@@ -12,7 +10,7 @@ function holdRequests(deployment, pattern) {
 
 const listFailoverReasons = ({ notice }) => notice.filter(({ kind }) => kind === "failover").map(({ reason }) => reason);
 
-test("expected failure live-gaps-cause-rejoin: a late stream that resumes with gaps causes no join", async (t) => {
+test("a late stream that resumes with gaps causes no join", async (t) => {
   const { deployment, video, clock, events, startPlayer, waitForEngine, loadPlaylist } = createLibraryEnvironment(t);
   Object.assign(deployment, { lastSequence: 100, getTags: (sequence) => (sequence > 100 ? "#EXT-X-GAP\n" : "") });
   const player = startPlayer();
@@ -29,20 +27,25 @@ test("expected failure live-gaps-cause-rejoin: a late stream that resumes with g
   assert.deepEqual([player.getStatus().state, listFailoverReasons(events)], ["late", []]);
   deployment.lastSequence = Infinity;
   await reloadPlaylists(6);
-  assert.deepEqual(listFailoverReasons(events), ["the picture is frozen"], FIXED_MESSAGE);
+  assert.deepEqual(listFailoverReasons(events), []);
+  // An engine that stays frozen although media has returned is still replaced.
+  deployment.getTags = () => "";
+  await reloadPlaylists(1);
+  await clock.tickAsync(3500);
+  assert.deepEqual(listFailoverReasons(events), ["the picture is frozen"]);
 });
 
-test("expected failure pending-track-is-not-reported: a selected track that does not arrive is reported within 5 s", async (t) => {
+test("a selected track that does not arrive is reported within 5 s", async (t) => {
   const { deployment, clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
   const player = startPlayer({ replaySeconds: 40 });
   const { hls, sequence } = await waitForEngine();
   holdRequests(deployment, /\/subtitles-/);
   readFile(hls, { url: `https://e1/hls/first/subtitles-00000001/${sequence}.vtt` });
   await clock.tickAsync(5500);
-  assert.deepEqual([player.getStatus().state, events.notice], ["playing", []], FIXED_MESSAGE);
+  assert.deepEqual([player.getStatus().state, events.notice], ["playing", [{ kind: "track", track: "subtitles" }]]);
 });
 
-test("expected failure replay-leaves-edge-in-origin-outage: a replay does not take an edge that waits for the origin for a hung one", async (t) => {
+test("a replay does not take an edge that waits for the origin for a hung one", async (t) => {
   const { deployment, clock, events, startPlayer, waitForEngine } = createLibraryEnvironment(t);
   startPlayer({ replaySeconds: 40 });
   const { hls, sequence } = await waitForEngine();
@@ -52,7 +55,7 @@ test("expected failure replay-leaves-edge-in-origin-outage: a replay does not ta
   assert.deepEqual(listFailoverReasons(events), []);
   holdRequests(deployment, /\/replay\.m3u8/);
   await clock.tickAsync(2500);
-  assert.deepEqual(listFailoverReasons(events), ["the edge does not answer"], FIXED_MESSAGE);
+  assert.deepEqual(listFailoverReasons(events), []);
 });
 
 /** Seeks to segment 81. Its stream begins at 71, with dates shifted by clockStepSeconds. The previous stream has no audio in 51 to 55. */
@@ -74,6 +77,6 @@ test("a seek ignores the audio gaps of an earlier stream with other dates", asyn
   assert.deepEqual(await seekBeforeClockStep(t, 0), { sequence: 81, jumps: [] });
 });
 
-test("expected failure seek-lands-late-if-dates-overlap: a seek ignores the audio gaps of an earlier stream with the same dates", async (t) => {
-  assert.deepEqual(await seekBeforeClockStep(t, -60), { sequence: 86, jumps: [10] }, FIXED_MESSAGE);
+test("a seek ignores the audio gaps of an earlier stream with the same dates", async (t) => {
+  assert.deepEqual(await seekBeforeClockStep(t, -60), { sequence: 81, jumps: [] });
 });
