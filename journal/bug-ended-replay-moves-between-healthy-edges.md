@@ -17,3 +17,5 @@ The edge sees the same silence from a full buffer, a pause and lost requests, so
 **Open.** A real move still causes the freeze (`hls_js_freezes_at_end_of_first_half_replay`). No fix was tried for it.
 
 **Tests.** `TestViewerOfAnEndedReplayIsNotMovedAfterItsLastSegment`, and `TestViewerOfAnEndedReplayIsNotMovedWhileItsBufferIsFull`, which is expected to fail.
+
+**Superseded** by [a later change](presentation-model.md), which fixes what is called open above.

@@ -6,3 +6,5 @@
 - **Fix.** In such a playback, the gateway splits each fMP4 segment into video and audio.
 - **Cost.** Those segments are no longer the saved bytes.
 - **Test.** `TestPlaylistOfTrailingAudioContinuesWithEmbeddedAudio`.
+
+**Superseded** by [a later change](gateway-audio-alignment.md), which fixes what is called open above.

@@ -7,3 +7,5 @@
 - **Cost.** With trailing fMP4 audio, a script player waits for the second segment at its multivariant playlist instead of at its audio playlist. In a dropout the gateway joins three times, and the application can get the first segment's event twice.
 - **Remaining.** The layout is final once the request has waited 7 s. MPEG-TS had the bug before, and still has it (`gateway_join_before_dropout_of_late_mpegts_audio`).
 - **Test.** `TestScriptPlayerGetsMultiplexedAudioIfItsPlaylistWouldBeginWithAGap`.
+
+**Superseded** by [a later change](gateway-audio-alignment.md), which fixes what is called open above.

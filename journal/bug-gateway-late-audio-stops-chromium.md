@@ -10,3 +10,5 @@
 - **Cost.** With trailing fMP4 audio, a script player's gateway joins twice.
 - **Remaining.** A playlist's layout is fixed at the join. If fMP4 audio becomes late afterwards, Shaka Player still skips (`shaka_skips_behind_gateway_when_audio_becomes_late`). After a pause of the gateway for 9 s, Chromium's own player failed in fMP4.
 - **Test.** `TestBrowserGetsNoDiscontinuityBetweenTrailingAudioAndItsVideo`, `TestScriptPlayerGetsTrailingAudioInAPlaylistThatBeginsWithTheVideo`, `TestChromiumGetsTrailingAudioOnlyInTheSegments`.
+
+**Superseded** by [a later change](gateway-audio-alignment.md), which fixes what is called open above.

@@ -5,3 +5,5 @@
 - **Cause.** `isTrailingAudio` took the gap that covers the previous entry for late audio. The gateway then joined again for an audio playlist, which began with gaps.
 - **Fix.** A gap is not trailing audio.
 - **Test.** `TestAudioGapThatPrecedesTheSegmentIsNotTrailingAudio`.
+
+**Superseded** by [a later change](gateway-audio-alignment.md), which fixes what is called open above.

@@ -9,3 +9,5 @@
 **Open; no fix was tried.** The start could move to the next entry with media. `Multivariant.getStartOffset` has no list of the window's gaps, and the CDN takes the offset from the same place.
 
 **Test.** `hls_js_never_starts_replay_in_gap`, expected to fail.
+
+**Superseded** by [a later change](presentation-model.md), which fixes what is called open above.

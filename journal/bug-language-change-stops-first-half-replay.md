@@ -14,3 +14,5 @@ Neither froze in the finder's scripts afterwards.
 which edges of the previous release cannot parse, and which cannot cover a replay that began before the break.
 
 **Tests.** `TestReplayOfATrackEndsWithTheViewersRenditionPlaylist`, and "a track that a replay loads after the next stream's start…" in `web/test/replay.test.js`.
+
+**Superseded** by [a later change](presentation-model.md), which fixes what is called open above.

@@ -9,3 +9,5 @@
 **Open.** A player whose first request to the new edge is for a segment still counts, because only a playlist's URL shows a replay (`moved_replay_of_ended_stream_counts_as_stalled`).
 
 **Test.** `TestLagOfMovedPlayerCountsAsStallOnlyIfItIsLive`. The first case now gives no warning.
+
+**Superseded** by [a later change](presentation-model.md), which fixes what is called open above.

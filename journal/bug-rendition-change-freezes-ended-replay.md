@@ -12,3 +12,5 @@ With separate audio, such a return within the session's 32 s could freeze before
 **Open.** The CDN and another edge do not know the session, so they keep the fault (`first_half_replay_never_ends_on_cdn_after_language_change`, `hls_js_freezes_at_end_of_first_half_replay`).
 
 **Test.** `TestReplayOfAnotherRenditionEndsWithTheViewersEndedPlaylist`. The first case passes.
+
+**Superseded** by [a later change](presentation-model.md), which fixes what is called open above.

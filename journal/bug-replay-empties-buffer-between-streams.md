@@ -8,3 +8,5 @@
 A fix must open the next source early, and keep it apart from those of a seek or a failure. It has not been attempted.
 
 **Test.** In web/test: "expected failure replay-empties-buffer-between-streams".
+
+**Superseded** by [a later change](browser-routing.md), which fixes what is called open above.

@@ -10,3 +10,5 @@ In seed 13007 (`progress`), the retry began in the last segment before four such
 A model that tested it independently found that a replay restarted 12 to 14 times, and repeated media, if only the top rendition lacked the last two segments.
 
 **Test.** In web/test: "expected failure replay-freezes-before-final-gaps".
+
+**Superseded** by [a later change](browser-routing.md), which fixes what is called open above.

@@ -13,3 +13,5 @@ The player limited the requested time to the playlist's start before it computed
 sequence numbers than the player's positions, and without it the position moves during a pause. It needs a new parameter and CDN file name that select a stream and keep the origin's numbers.
 
 **Tests.** "a replay reports the media that its playlist omits…" and the two after it in `web/test/replay.test.js`.
+
+**Superseded** by [a later change](browser-routing.md), which fixes what is called open above.
