@@ -62,5 +62,10 @@ Media3 fails when its position leaves the playlist, and ffmpeg would lose media 
 
 ## Shaka Player's replay that never ends
 
-It stays open. Shaka Player never requested ffmpeg's last audio file of 21 ms. **Wrong guess:** omitting that file changed nothing. The audio's first date precedes the video's by 21 ms,
-and the duration included that offset while the buffer did not. We infer that the player fits the audio to the duration before it adds the offset.
+ffmpeg's audio begins 21 ms before its video, and is that much longer. Shaka Player cuts both to the shorter duration, then delays the video by the difference of the first dates, and waits for the audio that it has cut.
+
+| Option | Outcome |
+|---|---|
+| Omit a last audio file of one frame | **Wrong guess.** It changed nothing in a stream of 20 s. |
+| Give both the same first date | Not built. A player that starts there would shift the sound. |
+| **Give both the same duration, in the audio's last `EXTINF`** | The player ends. Only a script player's ended replay has it, so such players got a replay playlist of their own on the CDN. |

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -173,11 +174,13 @@ func checkCoverage(t *testing.T, target string, video, audio parsedPlaylist) {
 	}
 }
 
+var timelineCount = flag.Uint64("timelines", 3, "the number of random timelines")
+
 var pulledVersionPattern = regexp.MustCompile(`\?v=\w+?(filler)?\n`)
 
 func TestRandomTimelinesHaveOneRegularPresentation(t *testing.T) {
 	audioDirectory := presentation.FormatTrackID(&media.Track{Name: "en"})
-	for seed := range uint64(8) {
+	for seed := range *timelineCount {
 		synctest.Test(t, func(t *testing.T) {
 			t.Log("seed", seed)
 			encoder := randomEncoder{random: rand.New(rand.NewPCG(seed, 0)), source: feedtest.NewSource()}

@@ -48,7 +48,12 @@ func (p *MediaPlaylist) Render() []byte {
 	if p.Kind == LivePlaylist {
 		listed.Presentation = p.RestoreFiller()
 	}
-	return listed.buildPlaylist().Render()
+	playlist := listed.buildPlaylist()
+	if p.Profile == ProfileScript && p.Kind == ReplayPlaylist && playlist.HasEnded && p.Track.IsAudio() {
+		listed.Track = presentation.Track{}
+		playlist.MatchDuration(listed.buildPlaylist())
+	}
+	return playlist.Render()
 }
 
 func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {

@@ -149,6 +149,18 @@ func TestTargetDurationCoversTheFilesOfATrack(t *testing.T) {
 	}
 }
 
+func TestEndedAudioOfAScriptPlayerIsAsLongAsItsVideo(t *testing.T) {
+	for startOffset, expected := range map[time.Duration]string{-21 * time.Millisecond: "1.979", 0: "2.000", 21 * time.Millisecond: "2.021"} {
+		entries := listEntriesWithAudio()
+		entries[0].Tracks[0].Files, entries[2].IsEnd = []media.File{{Length: 3, StartOffset: startOffset, Duration: 2*time.Second - startOffset}}, true
+		file, _ := ParseFile(presentation.FormatTrackID(&entries[0].Tracks[0]), "replay-0-0-script.m3u8")
+		playlist := NewReplayPlaylist(entries, 0, 0, &file)
+		if text := string(playlist.Render()); !strings.HasSuffix(text, expected+",\n8.m4s\n#EXT-X-ENDLIST\n") {
+			t.Errorf("start offset %v: expected a last duration of %s in\n%s", startOffset, expected, text)
+		}
+	}
+}
+
 func TestDiscontinuityTagsAreBounded(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[2].Discontinuity = 1 << 20

@@ -19,7 +19,7 @@ const (
 )
 
 // A pull of the CDN has no header that shows the player, so the name of a playlist states its Profile there.
-const scriptPlaylistName, vlcPlaylistName, undatedPrefix = "live-script.m3u8", "live-vlc.m3u8", "undated-"
+const scriptSuffix, vlcPlaylistName, undatedPrefix = "-script.m3u8", "live-vlc.m3u8", "undated-"
 
 // GetProfile returns the Profile of p.
 func (p Player) GetProfile(isBlocking bool) Profile {
@@ -42,8 +42,8 @@ func (p Profile) formatName(name string) string {
 	switch {
 	case p == ProfileChromium:
 		return undatedPrefix + name
-	case p == ProfileScript && name == string(LivePlaylist):
-		return scriptPlaylistName
+	case p == ProfileScript:
+		return strings.TrimSuffix(name, ".m3u8") + scriptSuffix
 	case p == ProfileVLC && name == string(LivePlaylist):
 		return vlcPlaylistName
 	default:
@@ -56,8 +56,8 @@ func parseProfileName(name string) (string, Profile) {
 	switch rest, isUndated := strings.CutPrefix(name, undatedPrefix); {
 	case isUndated && strings.HasSuffix(name, ".m3u8"):
 		return rest, ProfileChromium
-	case name == scriptPlaylistName:
-		return string(LivePlaylist), ProfileScript
+	case strings.HasSuffix(name, scriptSuffix):
+		return strings.TrimSuffix(name, scriptSuffix) + ".m3u8", ProfileScript
 	case name == vlcPlaylistName:
 		return string(LivePlaylist), ProfileVLC
 	default:
