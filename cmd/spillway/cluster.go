@@ -24,13 +24,14 @@ import (
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster [SELECTOR...]",
-		Short: "Run this machine's nodes, and restart any that exit",
+		Short: "Run this machine's nodes, and restart any that exit or hang",
 		Long: "Run each node whose address belongs to this machine, or the selected nodes, as a child process.\n\n" +
 			selectorHelp + "\nSIGHUP reloads running nodes, starts added ones and stops removed ones.\n" +
 			"SIGTERM drains the edges and then stops the other nodes.",
 	}
 	configFile := addConfigFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
+	hangTimeout := command.Flags().Duration("hang-timeout", time.Second, "time after which a hung edge or steering node is restarted; 0 for a debugger")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
 		executable, err := findExecutable(os.Args[0])
 		if err != nil {
@@ -39,6 +40,7 @@ func newClusterCommand() *cobra.Command {
 		standardError := command.ErrOrStderr() // Each node has its own log queue.
 		nodes := &supervisor.Supervisor{
 			StopTimeout: *stopTimeout,
+			HangTimeout: *hangTimeout,
 			Logger:      telemetry.NewLogger(openLogQueue(command), slog.LevelInfo),
 			NewCommand: func(entry config.Node) *exec.Cmd {
 				child := exec.Command(executable, string(entry.Role), "--config", configFile.path, "--name", entry.Name)

@@ -52,7 +52,7 @@ type httpsService struct {
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
-	listener, err := viewerhttp.Listen(context.Background(), env.GetNode().ViewerListenAddress, env.Logger)
+	listener, err := env.ListenForViewers(context.Background(), viewerhttp.NewListenConfig(env.Logger))
 	if err != nil {
 		return nil, err
 	}

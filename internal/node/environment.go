@@ -58,6 +58,8 @@ type Environment struct {
 	mux       *http.ServeMux
 	metrics   *processMetrics
 
+	supervisor supervisorLink
+
 	state          atomic.Pointer[state]
 	statusSource   atomic.Pointer[func() any]
 	readinessCheck atomic.Pointer[func() error]

@@ -106,7 +106,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	if err != nil {
 		return err
 	}
-	listener, err := viewerhttp.Listen(ctx, env.GetNode().ViewerListenAddress, env.Logger)
+	listener, err := env.ListenForViewers(ctx, viewerhttp.NewListenConfig(env.Logger))
 	if err != nil {
 		return err
 	}

@@ -10,12 +10,10 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
-	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -33,6 +31,8 @@ type Supervisor struct {
 	NewCommand func(node config.Node) *exec.Cmd
 	// StopTimeout is the time between SIGTERM and SIGKILL.
 	StopTimeout time.Duration
+	// HangTimeout, unless it is 0, is the time after which an edge or steering node without heartbeats and CPU use is killed.
+	HangTimeout time.Duration
 	Logger      *slog.Logger
 
 	children        map[string]*child
@@ -42,6 +42,7 @@ type Supervisor struct {
 type child struct {
 	node           config.Node
 	reloadRequests chan struct{}
+	link           nodeLink
 	cancel         context.CancelFunc
 	done           chan struct{}
 }
@@ -147,6 +148,7 @@ func (s *Supervisor) startChild(node config.Node) *child {
 	started := &child{node: node, reloadRequests: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(started.done)
+		defer started.link.closeListeners()
 		s.restartUntilCancelled(ctx, started)
 	}()
 	return started
@@ -173,32 +175,4 @@ func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration
 		return minRestartDelay
 	}
 	return min(max(2*previousDelay, minRestartDelay), maxRestartDelay)
-}
-
-// runProcess returns when the process has exited.
-func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
-	select {
-	case <-child.reloadRequests: // The new process reads the current files.
-	default:
-	}
-	running, handlerInstalled, err := process.StartReloadable(s.NewCommand(child.node))
-	if err != nil {
-		return err
-	}
-	s.Logger.Info("started node", "node", child.node.Name, "pid", running.GetID())
-	var reloadRequests chan struct{}
-	for {
-		select {
-		case <-handlerInstalled:
-			handlerInstalled, reloadRequests = nil, child.reloadRequests
-		case <-running.Done():
-			return running.Wait()
-		case <-ctx.Done():
-			return running.Stop(s.StopTimeout)
-		case <-reloadRequests:
-			if err := running.Signal(syscall.SIGHUP); err != nil {
-				s.Logger.Error("cannot send SIGHUP", "node", child.node.Name, "error", err)
-			}
-		}
-	}
 }

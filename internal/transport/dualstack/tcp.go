@@ -8,8 +8,18 @@ import (
 	"sync"
 )
 
+// ListenerOpener is implemented by *net.ListenConfig.
+type ListenerOpener interface {
+	Listen(ctx context.Context, network, address string) (net.Listener, error)
+}
+
+// GetLocalAddress returns the address of a TCP listener in the form that Resolve uses.
+func GetLocalAddress(listener net.Listener) netip.AddrPort {
+	return netip.MustParseAddrPort(listener.Addr().String())
+}
+
 // ListenTCP is like config.Listen, but accepts connections on each local address that Resolve returns.
-func ListenTCP(ctx context.Context, config *net.ListenConfig, address string) (net.Listener, error) {
+func ListenTCP(ctx context.Context, config ListenerOpener, address string) (net.Listener, error) {
 	addresses, err := Resolve(ctx, address)
 	if err != nil {
 		return nil, err
@@ -21,7 +31,7 @@ func ListenTCP(ctx context.Context, config *net.ListenConfig, address string) (n
 			return 0, err
 		}
 		merged.listeners = append(merged.listeners, listener)
-		return netip.MustParseAddrPort(listener.Addr().String()).Port(), nil
+		return GetLocalAddress(listener).Port(), nil
 	})
 	if err != nil {
 		return nil, errors.Join(err, merged.Close())

@@ -59,16 +59,21 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Listen opens a TCP listener whose connections use BBR if the kernel offers it.
-func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Listener, error) {
-	listenConfig := net.ListenConfig{
+// NewListenConfig describes a TCP listener whose connections use BBR if the kernel offers it.
+func NewListenConfig(logger *slog.Logger) *net.ListenConfig {
+	listenConfig := &net.ListenConfig{
 		KeepAlive: -1, // every connection has a deadline
 		Control: func(_, _ string, connection syscall.RawConn) error {
 			return connection.Control(func(descriptor uintptr) { tuneSocket(int(descriptor), logger) })
 		},
 	}
 	listenConfig.SetMultipathTCP(false)
-	listener, err := dualstack.ListenTCP(ctx, &listenConfig, address)
+	return listenConfig
+}
+
+// Listen opens a TCP listener with NewListenConfig.
+func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Listener, error) {
+	listener, err := dualstack.ListenTCP(ctx, NewListenConfig(logger), address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
 	}

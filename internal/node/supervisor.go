@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/system/supervision"
+	"github.com/bolero-sports/spillway/internal/transport/dualstack"
+)
+
+// supervisorLink is a node's connection to `spillway cluster`. Its zero value is that of a node without one.
+type supervisorLink struct {
+	channel *supervision.Channel
+	// inheritedListeners are those of the node's previous process, until ListenForViewers.
+	inheritedListeners []net.Listener
+}
+
+// sendHeartbeats returns when the channel is closed.
+func (e *Environment) sendHeartbeats() {
+	for e.supervisor.channel.SendMessage(supervision.Heartbeat{IsReady: e.IsReady()}, nil) == nil {
+		time.Sleep(supervision.HeartbeatInterval)
+	}
+}
+
+// ListenForViewers opens the TCP listener of viewer_listen_address with listenConfig. A supervisor keeps it open between
+// the node's processes, so that a player that connects during a restart waits in the backlog instead of being refused.
+func (e *Environment) ListenForViewers(ctx context.Context, listenConfig *net.ListenConfig) (net.Listener, error) {
+	link := &e.supervisor
+	addresses, err := dualstack.Resolve(ctx, e.GetNode().ViewerListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("viewer_listen_address: %w", err)
+	}
+	// A listener of a former address could conflict with a wildcard.
+	link.inheritedListeners = slices.DeleteFunc(link.inheritedListeners, func(listener net.Listener) bool {
+		isObsolete := !slices.Contains(addresses, dualstack.GetLocalAddress(listener))
+		if isObsolete {
+			listener.Close()
+		}
+		return isObsolete
+	})
+	listener, err := dualstack.ListenTCP(ctx, inheritingOpener{link, listenConfig}, e.GetNode().ViewerListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
+	}
+	return listener, nil
+}
+
+// inheritingOpener implements dualstack.ListenerOpener.
+type inheritingOpener struct {
+	link         *supervisorLink
+	listenConfig *net.ListenConfig
+}
+
+func (o inheritingOpener) Listen(ctx context.Context, network, address string) (listener net.Listener, err error) {
+	index := slices.IndexFunc(o.link.inheritedListeners, func(inherited net.Listener) bool { return dualstack.GetLocalAddress(inherited).String() == address })
+	if index < 0 {
+		listener, err = o.listenConfig.Listen(ctx, network, address)
+	} else {
+		listener = o.link.inheritedListeners[index]
+		// The previous process may have been another version, with other socket options.
+		socket, _ := listener.(syscall.Conn).SyscallConn() // It fails only for a nil listener.
+		err = o.listenConfig.Control(network, address, socket)
+	}
+	if err == nil && o.link.channel != nil {
+		_ = o.link.channel.SendMessage(supervision.Heartbeat{}, listener.(syscall.Conn)) // If the supervisor has exited, the kernel kills this process.
+	}
+	return listener, err
+}

@@ -1,0 +1,97 @@
+package supervisor
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+
+	"github.com/bolero-sports/spillway/internal/system/supervision"
+)
+
+// maxListenerCount is one for IPv4 and one for IPv6.
+const maxListenerCount = 2
+
+// nodeLink is what the supervisor keeps for a node that serves viewers, across its processes.
+type nodeLink struct {
+	receiver sync.WaitGroup
+
+	mutex sync.Mutex
+	// listeners queue the viewers' connections while no process runs.
+	listeners []*os.File
+	current   processState
+}
+
+// processState is what the running process has sent.
+type processState struct {
+	channel        *supervision.Channel
+	heartbeatCount int
+	hasBeenReady   bool
+}
+
+// attachProcess gives command the channel and the listeners. After the start, the caller closes inherited, so that only those
+// listeners stay open that the new process sends back. After the exit, it calls detachProcess.
+func (l *nodeLink) attachProcess(command *exec.Cmd) (inherited []io.Closer, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	channel, childEnd, err := supervision.AttachChannel(command, l.listeners)
+	if err != nil {
+		return nil, err
+	}
+	for _, listener := range l.listeners {
+		inherited = append(inherited, listener)
+	}
+	l.listeners, l.current = nil, processState{channel: channel}
+	l.receiver.Go(func() { l.receiveHeartbeats(channel) })
+	return append(inherited, childEnd), nil
+}
+
+func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
+	for {
+		var heartbeat supervision.Heartbeat
+		listener, err := channel.ReceiveMessage(&heartbeat)
+		if err != nil {
+			return
+		}
+		l.recordHeartbeat(heartbeat, listener)
+	}
+}
+
+func (l *nodeLink) recordHeartbeat(heartbeat supervision.Heartbeat, listener *os.File) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if listener != nil && len(l.listeners) < maxListenerCount {
+		l.listeners = append(l.listeners, listener)
+	} else if listener != nil {
+		listener.Close()
+	}
+	l.current.heartbeatCount++
+	l.current.hasBeenReady = l.current.hasBeenReady || heartbeat.IsReady
+}
+
+func (l *nodeLink) getProcessState() processState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.current
+}
+
+// detachProcess closes the listeners of a process that never became ready. In a crash loop, a refusal serves a player better than a wait.
+func (l *nodeLink) detachProcess() {
+	l.getProcessState().channel.Close()
+	l.receiver.Wait()
+	if !l.getProcessState().hasBeenReady {
+		l.closeListeners()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.current = processState{}
+}
+
+func (l *nodeLink) closeListeners() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, listener := range l.listeners {
+		listener.Close()
+	}
+	l.listeners = nil
+}

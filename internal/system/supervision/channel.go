@@ -1,0 +1,127 @@
+package supervision
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// descriptorsVariable lists a child's inherited file descriptors: the channel, and then the listeners of its predecessor.
+	descriptorsVariable = "SPILLWAY_SUPERVISOR_DESCRIPTORS"
+	maxMessageLength    = 16 << 10
+	descriptorLength    = 4
+)
+
+// Channel is one end of the channel. Only one goroutine may call ReceiveMessage.
+type Channel struct {
+	connection *net.UnixConn
+	buffer     [maxMessageLength]byte
+}
+
+// newChannel closes file.
+func newChannel(file *os.File) (*Channel, error) {
+	defer file.Close()
+	connection, err := net.FileConn(file)
+	unixConnection, isUnix := connection.(*net.UnixConn)
+	if !isUnix {
+		return nil, errors.Join(fmt.Errorf("the first descriptor of %s must be a Unix socket", descriptorsVariable), err)
+	}
+	return &Channel{connection: unixConnection}, nil
+}
+
+// AttachChannel makes command inherit listeners and childEnd, which the caller closes after the start.
+func AttachChannel(command *exec.Cmd, listeners []*os.File) (channel *Channel, childEnd io.Closer, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	childFile := os.NewFile(uintptr(pair[1]), "supervisor")
+	if channel, err = newChannel(os.NewFile(uintptr(pair[0]), "node")); err != nil {
+		return nil, nil, errors.Join(err, childFile.Close())
+	}
+	var descriptors []string
+	for _, file := range append([]*os.File{childFile}, listeners...) {
+		command.ExtraFiles = append(command.ExtraFiles, file)
+		descriptors = append(descriptors, strconv.Itoa(syscall.Stderr+len(command.ExtraFiles)))
+	}
+	command.Env = append(command.Environ(), descriptorsVariable+"="+strings.Join(descriptors, " "))
+	return channel, childFile, nil
+}
+
+// InheritChannel returns what the parent has passed to AttachChannel. channel is nil without such a parent, and in a second call.
+func InheritChannel() (channel *Channel, listeners []net.Listener, err error) {
+	fields := strings.Fields(os.Getenv(descriptorsVariable))
+	_ = os.Unsetenv(descriptorsVariable) // It cannot fail for a valid name.
+	for index, field := range fields {
+		descriptor, err := strconv.ParseUint(field, 10, 31)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", descriptorsVariable, err)
+		}
+		file := os.NewFile(uintptr(descriptor), "inherited")
+		if index == 0 {
+			if channel, err = newChannel(file); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		listener, err := net.FileListener(file)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", descriptorsVariable, err)
+		}
+		listeners = append(listeners, listener)
+	}
+	return channel, listeners, nil
+}
+
+// SendMessage sends message as JSON, with a duplicate of socket unless that is nil. It blocks while the channel is full.
+func (c *Channel) SendMessage(message any, socket syscall.Conn) error {
+	data, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if socket == nil {
+		_, err = c.connection.Write(data)
+		return err
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		_, _, err = c.connection.WriteMsgUnix(data, unix.UnixRights(int(descriptor)), nil)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// ReceiveMessage decodes the next message into message. The caller closes socket, which is nil if the message has none.
+func (c *Channel) ReceiveMessage(message any) (socket *os.File, err error) {
+	control := make([]byte, unix.CmsgSpace(descriptorLength))
+	length, controlLength, _, _, err := c.connection.ReadMsgUnix(c.buffer[:], control)
+	if err != nil {
+		return nil, err
+	}
+	// The kernel omits the descriptor if this process has too many open files.
+	if controlMessages, _ := unix.ParseSocketControlMessage(control[:controlLength]); len(controlMessages) > 0 {
+		if descriptors, _ := unix.ParseUnixRights(&controlMessages[0]); len(descriptors) > 0 {
+			socket = os.NewFile(uintptr(descriptors[0]), "socket")
+		}
+	}
+	if err := json.Unmarshal(c.buffer[:length], message); err != nil {
+		_ = socket.Close() // It may be nil.
+		return nil, fmt.Errorf("decode a message of %d bytes: %w", length, err)
+	}
+	return socket, nil
+}
+
+// Close ends the calls in progress at both ends.
+func (c *Channel) Close() error { return c.connection.Close() }
