@@ -1,0 +1,77 @@
+# Service addresses
+
+## Problem
+
+A playlist's URL names one machine. When that died, Chromium's own player, VLC, mpv, ffmpeg, GStreamer and Media3 without Content Steering stopped for good,
+and the others waited for their timeouts. No playlist can help a player that never asks another host, so the failover has to happen below HTTP.
+
+## The listener
+
+A closed port alone stops several players, although the next process listens 200 ms later.
+
+| Option | Result |
+|---|---|
+| The supervisor opens the listener | Rejected. After a downgrade, the earlier executable could not bind its port. |
+| The node opens it and leaves a copy with the supervisor | Chosen. The supervisor closes its copy when it starts the next process, which sends it back. |
+
+A hang was first defined as no heartbeat and under 1% of a core. A starved process meets that too, so the watchdog now looks for a thread that runs or waits for a core.
+
+## Who votes
+
+| Option | Result |
+|---|---|
+| The region's steering nodes | Rejected. Their outage needs a second rule, and their work grows with the fleet. |
+| A plain majority of peers | Rejected. Of 13 voters, 7 dead ones fence a healthy edge, which is worse than having no service addresses. |
+| A weighted majority, in which the owner needs a third of the others | Chosen. 9 must die, and a takeover still survives 3 further deaths. |
+
+A machine has one vote however many nodes it runs. A region with fewer than five edge machines adds its steering machines as witnesses, but never more than the owner can do without.
+Each address costs 240 datagrams per second, with 60 edges as with 180.
+
+The lease is 750 ms and the promise 850 ms, so that the first retransmission of a lost SYN, after 1 s, finds the successor.
+A claimant first probes without getting promises. Otherwise a machine that can only send would keep its voters promised for ever.
+A successor that was itself paused or cut off waits 400 ms, so that a fault of the whole link moves no address.
+
+### What the simulation found
+
+`go test ./internal/operations/takeover/lease -seeds N` mixes pauses, restarts without memory, one-way partitions, up to 20% loss, duplicates that are 3 s late, clock errors of 3% and changes of the group.
+The first version passed 30 seeds, and gave two holders in 11 of the first 1,051, all with a change of the group. A late renewal taught a voter the former group again, and an owner
+inherited a former group from its successor. The joint step now lasts 5 s, and an owner never goes back. The checker finds each of five deliberately broken rules.
+
+One case remains: an owner that restarts with another group during a partition has forgotten the quorum that it must intersect. Closing it needs durable state on every edge.
+
+## Fencing
+
+An nftables set element with a timeout ends the lease, so a paused supervisor is fenced too. The timeout is relative, and a pause before the system call would extend it.
+Each renewal therefore adds a new element, reads the clock, and only then points the rule at it. `meta time` would be absolute, but follows steps of the wall clock.
+
+## Spreading the viewers
+
+| Option | Result |
+|---|---|
+| One successor takes all | Doubles its load. It remains for routed networks. |
+| Several addresses per edge | A load of 90% needs 9 each. |
+| A proxy or redirects on the holder | A proxy uses the holder's uplink, and Chromium's player fails at a redirected segment. |
+| The holder forwards by a hash of the source address, and successors reply directly | Chosen. |
+
+The nftables library has no `fwd` expression, so a rule sets the Ethernet addresses, sends a copy and drops the original. The supervisor accepts the adopted connections and passes them to the node.
+That is also the way by which a repaired socket could reach it.
+
+In a return, the owner records each SYN in a set, and forwards all other connections as before. The successors answer with `Connection: close`.
+
+## Resets
+
+A waiting client sends nothing, so nothing resets it. A probe with two old bytes makes it state its sequence numbers, and the successor's kernel answers that with a valid reset.
+A NAT drops a probe with arbitrary numbers, so each supervisor copies those of every request to three others.
+
+The kernel of a paused machine accepts connections that its supervisor never sees. An nftables rule therefore also copies each SYN-ACK to those three.
+
+## Content Steering
+
+The edge that serves a player's manifest finds a silent edge after 750 ms, just before the takeover. It now probes the service address, and moves the viewers only after 2 s without an answer.
+That would delay the failover from a lost region, so it does not wait if three other edges of that region are silent too.
+
+## The benchmark
+
+After a takeover, several edges send from one address. Each namespace has its own TTL, by which the generator charges the right uplink. Reading it from every packet
+reported 15 moves from healthy edges in one run, because the probes come from edges that do not serve the viewer. Only the SYN-ACK counts now.
+The generator records a return as a rebalancing move, so the checker forbids it a stall, a skip and a lower rendition.
