@@ -59,6 +59,8 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	flags.BoolVar(&f.options.Playback.BackendPlacement, "backend-placement", false, "HLS viewers get an edge's URL from the broadcaster's backend")
 	flags.StringVar(&f.options.Cluster.Executable, "node-program", "", "run the nodes from this `file`, such as another version of spillway")
 	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
+	flags.BoolVar(&f.options.Cluster.HasServiceAddresses, serviceAddressesFlagName, false,
+		"give the edges service addresses; by default they have them if one with built-in players fails")
 	f.machines = addMachineFlags(command, &f.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runBench(command, arguments[0]) }
 	command.AddCommand(newMergeCommand(), newBenchSecretsCommand(), newPeerCommand())
@@ -70,7 +72,13 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 		return newUsageError("%w", err)
 	}
 	if f.needsNamespace() {
-		return runInNamespace(command, func() error { return f.runScenario(command) })
+		return runInNamespace(command, func() error {
+			f.selectServiceAddresses(command)
+			return f.runScenario(command)
+		})
+	}
+	if f.options.Cluster.HasServiceAddresses {
+		return newUsageError("--%s needs a scenario with HLS viewers, on one machine and without --dashboard", serviceAddressesFlagName)
 	}
 	return f.runScenario(command)
 }

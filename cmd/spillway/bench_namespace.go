@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/bench/cluster"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 )
 
@@ -20,6 +23,26 @@ const isolatedVariable = "SPILLWAY_BENCH_IS_ISOLATED"
 // its HLS viewers. A run that other machines or a browser must reach cannot have one, and needs root instead.
 func (f *benchFlags) needsNamespace() bool {
 	return f.options.Scenario.HasHLSViewers() && len(f.options.Cluster.Hosts) <= 1 && f.machines.partialPath == "" && !f.options.ServesDashboard
+}
+
+const serviceAddressesFlagName = "service-addresses"
+
+// selectServiceAddresses sets the flag's default. A supervisor and a namespace for each edge cost CPU time, so only a run that uses them has them.
+func (f *benchFlags) selectServiceAddresses(command *cobra.Command) {
+	plan := f.options.Scenario
+	failsEdge := slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
+		return (fault.StopsProcess() || fault.Action == scenario.ActionRollingRestart) && (fault.Role == scenario.RoleEdge || fault.Role == "")
+	})
+	// Another program may be an earlier version.
+	if command.Flags().Changed(serviceAddressesFlagName) || !failsEdge || plan.HLSPlatformShare == 0 || f.options.Cluster.Executable != "" {
+		return
+	}
+	if err := cluster.CheckServiceAddresses(plan); err != nil {
+		f.options.Observer.HandleStep("the edges have no service addresses: " + err.Error())
+		return
+	}
+	f.options.Observer.HandleStep("each edge has a service address, a supervisor and a network namespace")
+	f.options.Cluster.HasServiceAddresses = true
 }
 
 // runInNamespace repeats this command in a new network namespace, where it calls run.

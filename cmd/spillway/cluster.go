@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/operations/supervisor"
+	"github.com/bolero-sports/spillway/internal/operations/takeover"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -30,6 +31,7 @@ func newClusterCommand() *cobra.Command {
 			"SIGTERM drains the edges and then stops the other nodes.",
 	}
 	configFile := addConfigFlag(command)
+	impairments := addImpairFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
 	hangTimeout := command.Flags().Duration("hang-timeout", time.Second, "time after which a hung edge or steering node is restarted; 0 for a debugger")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
@@ -41,6 +43,7 @@ func newClusterCommand() *cobra.Command {
 		nodes := &supervisor.Supervisor{
 			StopTimeout: *stopTimeout,
 			HangTimeout: *hangTimeout,
+			LoadConfig:  configFile.loadConfig,
 			Logger:      telemetry.NewLogger(openLogQueue(command), slog.LevelInfo),
 			NewCommand: func(entry config.Node) *exec.Cmd {
 				child := exec.Command(executable, string(entry.Role), "--config", configFile.path, "--name", entry.Name)
@@ -48,11 +51,12 @@ func newClusterCommand() *cobra.Command {
 				return child
 			},
 		}
+		ctx := impairments.adaptSupervisor(nodes)
 		reloadSignals := make(chan os.Signal, 1)
 		signal.Notify(reloadSignals, syscall.SIGHUP)
 		defer signal.Stop(reloadSignals)
 		isReload := false
-		return nodes.Run(command.Context(), reloadSignals, func() (supervisor.NodeList, error) {
+		return nodes.Run(ctx, reloadSignals, func() (supervisor.NodeList, error) {
 			defer func() { isReload = true }()
 			return listClusterNodes(command.Context(), configFile, selectors, isReload)
 		})
@@ -99,7 +103,7 @@ func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []s
 		})
 	}
 	for _, entry := range list.Local {
-		if err := node.CheckSecrets(deployment, entry); err != nil {
+		if err := cmp.Or(node.CheckSecrets(deployment, entry), takeover.CheckMachine(ctx, deployment, entry)); err != nil {
 			return list, fmt.Errorf("node %q: %w", entry.Name, err)
 		}
 	}

@@ -28,10 +28,15 @@ import (
 const (
 	// runMainVariable makes the test executable act as spillway.
 	runMainVariable = "SPILLWAY_TEST_RUN_MAIN"
-	testChannel     = "final"
+	// testResolverVariable also gives it the names of testutil.FormatDualStackName.
+	testResolverVariable = "SPILLWAY_TEST_RESOLVER"
+	testChannel          = "final"
 )
 
 func TestMain(m *testing.M) {
+	if os.Getenv(testResolverVariable) != "" {
+		testutil.InstallTestResolver()
+	}
 	if os.Getenv(runMainVariable) != "" {
 		main()
 	}
@@ -40,8 +45,9 @@ func TestMain(m *testing.M) {
 
 // workspace is a directory in which a test runs spillway commands as processes.
 type workspace struct {
-	t         testing.TB
-	directory string
+	t           testing.TB
+	directory   string
+	environment []string
 }
 
 func newWorkspace(tb testing.TB) *workspace { return &workspace{t: tb, directory: tb.TempDir()} }
@@ -54,6 +60,7 @@ func (w *workspace) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(executable, arguments...)
 	command.Dir = w.directory
 	command.Env = append(os.Environ(), runMainVariable+"=1", "SPILLWAY_CONFIG=", "GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0")
+	command.Env = append(command.Env, w.environment...)
 	return command
 }
 

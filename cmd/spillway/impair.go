@@ -6,13 +6,16 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"os/exec"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/operations/supervisor"
 )
 
 // impairFlag is the hidden flag with which `spillway bench` starts its processes.
@@ -58,4 +61,20 @@ func (f *impairFlag) runNode(options node.Options, run node.RunFunc) (err error)
 		}
 		return run(ctx, env)
 	})
+}
+
+// adaptSupervisor passes the flag and standard input on to the only node of a supervisor under bench.
+// The result ends when that node exits, because a restart would hide a crash.
+func (f *impairFlag) adaptSupervisor(nodes *supervisor.Supervisor) context.Context {
+	if !f.isSet {
+		return f.command.Context()
+	}
+	ctx, cancel := context.WithCancel(f.command.Context())
+	newCommand := nodes.NewCommand
+	nodes.HandleExit, nodes.NewCommand = cancel, func(entry config.Node) *exec.Cmd {
+		child := newCommand(entry)
+		child.Args, child.Stdin = append(child.Args, "--"+impair.FlagName), os.Stdin
+		return child
+	}
+	return ctx
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -30,6 +31,8 @@ func newInitCommand() *cobra.Command {
 	hosts := flags.StringSlice("hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines of the only region")
 	regions := flags.StringArray("region", nil, "a region and its machines, as `NAME=HOST,...`; repeat it for each region")
 	command.MarkFlagsMutuallyExclusive("hosts", "region")
+	addressRanges := flags.StringArray(serviceAddressesFlagName, nil,
+		"unused addresses of the machines' subnet, which survivors take over from a failed node, as `[REGION=]FIRST-LAST`")
 	flags.StringVar(&options.DataDirectory, "data-directory", "data", "`directory` for the origin's data, absolute or relative to the configuration")
 	flags.Var(&options.EdgeCapacity, "edge-capacity", "egress rate of each edge")
 	flags.IntVar(&options.EdgeMaxViewers, "edge-max-viewers", 1000, "concurrent viewers of each edge")
@@ -44,11 +47,16 @@ func newInitCommand() *cobra.Command {
 			}
 			options.Regions = append(options.Regions, config.StarterRegion{Name: name, Hosts: regionHosts})
 		}
+		for _, text := range *addressRanges {
+			if err := applyAddressRange(options.Regions, text); err != nil {
+				return err
+			}
+		}
 		starter, err := config.NewStarter(options)
 		if err != nil {
 			return newUsageError("the flags give an invalid configuration: %w", err)
 		}
-		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "region", "data-directory", "edge-capacity", "edge-max-viewers"}, flags.Changed)
+		hasLayoutFlags := slices.ContainsFunc([]string{"hosts", "region", serviceAddressesFlagName, "data-directory", "edge-capacity", "edge-max-viewers"}, flags.Changed)
 		if err := config.WriteStarter(configFile.path, starter); err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", configFile.path)
 		} else if hasLayoutFlags || !errors.Is(err, fs.ErrExist) {
@@ -75,4 +83,24 @@ func parseRegionFlag(flagName, text string) (name string, hosts []string, err er
 		return "", nil, newUsageError("%s must be a region's name, \"=\" and at least one host, got %q", flagName, text)
 	}
 	return strings.TrimSpace(name), hosts, nil
+}
+
+// applyAddressRange takes a value of the form REGION=FIRST-LAST. The only region needs no name.
+func applyAddressRange(regions []config.StarterRegion, text string) error {
+	name, addresses, hasName := strings.Cut(strings.ReplaceAll(text, " ", ""), "=")
+	if !hasName {
+		name, addresses = regions[0].Name, name
+	}
+	firstText, lastText, _ := strings.Cut(addresses, "-")
+	first, firstErr := netip.ParseAddr(firstText)
+	last, lastErr := netip.ParseAddr(lastText)
+	if firstErr != nil || lastErr != nil || first.Is4() != last.Is4() || !hasName && len(regions) > 1 {
+		return newUsageError("--%s must be a range such as 192.0.2.101-192.0.2.120, after REGION= if there are several regions, got %q", serviceAddressesFlagName, text)
+	}
+	index := slices.IndexFunc(regions, func(region config.StarterRegion) bool { return region.Name == name })
+	if index < 0 {
+		return newUsageError("--%s: there is no region %q", serviceAddressesFlagName, name)
+	}
+	regions[index].FirstServiceAddress, regions[index].LastServiceAddress = first, last
+	return nil
 }

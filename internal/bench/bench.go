@@ -87,6 +87,7 @@ type run struct {
 func Run(ctx context.Context, options Options) (partial *Partial, err error) {
 	r := &run{Options: options, viewerCounts: make([]exchange.Log[map[int]int], len(options.Scenario.Faults))}
 	r.Cluster.HandlePublisherEvent = r.publisherEvents.Append
+	r.Cluster.HasDefaultTCP = r.Playback.DefaultTCP
 	if r.cluster, err = cluster.New(r.Scenario, r.Cluster); err != nil {
 		return nil, err
 	}
@@ -150,6 +151,7 @@ func (r *run) createGenerator() error {
 		Playback:        r.Playback,
 		Start:           r.start,
 		ViewerAddresses: r.cluster.ViewerAddresses,
+		HasMarkedEdges:  r.Cluster.HasServiceAddresses,
 		TokenKey:        keys[0],
 		RegionShares:    r.cluster.Layout.GetViewerShares(r.Cluster.MachineIndex),
 		MachineIndex:    r.Cluster.MachineIndex,

@@ -33,6 +33,7 @@ type Config struct {
 	Steering SteeringSettings `yaml:"steering"`
 	Edge     EdgeSettings     `yaml:"edge"`
 	Overflow OverflowSettings `yaml:"overflow,omitempty"`
+	Takeover TakeoverSettings `yaml:"takeover,omitempty"`
 }
 
 // Region is a group of nodes that are near each other and serve the same viewers.
@@ -63,22 +64,24 @@ type ShieldNode struct {
 
 // SteeringNode is the entry of one steering node. Node documents the fields.
 type SteeringNode struct {
-	Name                string `yaml:"name" required:"true"`
-	Address             string `yaml:"address" required:"true"`
-	ListenAddress       string `yaml:"listen_address,omitempty"`
-	ViewerAddress       string `yaml:"viewer_address" required:"true"`
-	ViewerListenAddress string `yaml:"viewer_listen_address,omitempty"`
+	Name                string       `yaml:"name" required:"true"`
+	Address             string       `yaml:"address" required:"true"`
+	ListenAddress       string       `yaml:"listen_address,omitempty"`
+	ViewerAddress       string       `yaml:"viewer_address" required:"true"`
+	ViewerListenAddress string       `yaml:"viewer_listen_address,omitempty"`
+	ServiceAddresses    []netip.Addr `yaml:"service_addresses,omitempty,flow"`
 }
 
 // EdgeNode is the entry of one edge. Node documents the fields.
 type EdgeNode struct {
-	Name                string     `yaml:"name" required:"true"`
-	Address             string     `yaml:"address" required:"true"`
-	ListenAddress       string     `yaml:"listen_address,omitempty"`
-	ViewerAddress       string     `yaml:"viewer_address" required:"true"`
-	ViewerListenAddress string     `yaml:"viewer_listen_address,omitempty"`
-	Capacity            units.Rate `yaml:"capacity" required:"true"`
-	MaxViewers          int        `yaml:"max_viewers" required:"true"`
+	Name                string       `yaml:"name" required:"true"`
+	Address             string       `yaml:"address" required:"true"`
+	ListenAddress       string       `yaml:"listen_address,omitempty"`
+	ViewerAddress       string       `yaml:"viewer_address" required:"true"`
+	ViewerListenAddress string       `yaml:"viewer_listen_address,omitempty"`
+	ServiceAddresses    []netip.Addr `yaml:"service_addresses,omitempty,flow"`
+	Capacity            units.Rate   `yaml:"capacity" required:"true"`
+	MaxViewers          int          `yaml:"max_viewers" required:"true"`
 }
 
 // NewDefault returns a Config with default settings and no nodes.

@@ -152,7 +152,7 @@ func TestSelectNodes(t *testing.T) {
 
 func TestStarterFileEqualsTheDefaults(t *testing.T) {
 	for _, hosts := range [][]string{{"127.0.0.1"}, {"a.example", "::1"}, {"a", "b", "c", "d"}} {
-		expected, err := NewStarter(StarterOptions{Regions: []StarterRegion{{"main", hosts}, {"007", hosts[:1]}}, DataDirectory: "disk #2: data", EdgeCapacity: units.Gbps, EdgeMaxViewers: 100})
+		expected, err := NewStarter(StarterOptions{Regions: []StarterRegion{{Name: "main", Hosts: hosts}, {Name: "007", Hosts: hosts[:1]}}, DataDirectory: "disk #2: data", EdgeCapacity: units.Gbps, EdgeMaxViewers: 100})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -25,6 +25,8 @@ type Node struct {
 	ViewerAddress string
 	// ViewerListenAddress is the local address to bind for ViewerAddress. It defaults to ViewerAddress.
 	ViewerListenAddress string
+	// ServiceAddresses are those of ViewerListenAddress, if other machines take them over when the node fails.
+	ServiceAddresses ServiceAddresses
 	// DataDirectory holds an origin replica's timeline and segments.
 	DataDirectory string
 	// Capacity is an edge's egress rate to viewers, including headers, repair data and retransmissions.
@@ -129,14 +131,14 @@ func (n ShieldNode) convertToNode() Node {
 func (n SteeringNode) convertToNode() Node {
 	return Node{
 		Role: pki.RoleSteering, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress,
-		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress,
+		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress, ServiceAddresses: newServiceAddresses(n.ServiceAddresses),
 	}
 }
 
 func (n EdgeNode) convertToNode() Node {
 	return Node{
 		Role: pki.RoleEdge, Name: n.Name, Address: n.Address, ListenAddress: n.ListenAddress,
-		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress,
+		ViewerAddress: n.ViewerAddress, ViewerListenAddress: n.ViewerListenAddress, ServiceAddresses: newServiceAddresses(n.ServiceAddresses),
 		Capacity: n.Capacity, MaxViewers: n.MaxViewers,
 	}
 }

@@ -81,3 +81,12 @@ overflow:
   address: ""
   # Share of HLS joins that go to the CDN even while the edges have room.
   share: 0%
+
+# How the network learns that a service address has moved. The defaults suit machines that share an Ethernet link.
+takeover:
+  # Interface on which viewers' packets arrive. Empty means the one whose subnet contains the service addresses.
+  interface: ""
+  # true if the network ignores ARP and neighbour discovery, as with BGP and in most clouds. It needs a command.
+  routed: false
+  # Program and arguments, such as [/usr/local/bin/move-route]. It also gets "acquire" or "release", and the address.
+  command:

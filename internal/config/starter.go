@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,6 +38,8 @@ const redundantNodeCount = 3
 type StarterRegion struct {
 	Name  string
 	Hosts []string
+	// The edges and then the steering nodes get consecutive service addresses of this range, if it is valid.
+	FirstServiceAddress, LastServiceAddress netip.Addr
 }
 
 // StarterOptions describes the machines of a starter configuration.
@@ -94,6 +97,9 @@ func NewStarter(options StarterOptions) (*Config, error) {
 				Name: name, Address: address, ViewerAddress: viewerAddress, Capacity: options.EdgeCapacity, MaxViewers: options.EdgeMaxViewers,
 			})
 		}
+		if err := assignServiceAddresses(&region, listed.FirstServiceAddress, listed.LastServiceAddress); err != nil {
+			return nil, err
+		}
 		starter.Regions = append(starter.Regions, region)
 	}
 	// Each region's first host precedes all second ones.
@@ -106,6 +112,27 @@ func NewStarter(options StarterOptions) (*Config, error) {
 		})
 	}
 	return starter, starter.Validate()
+}
+
+func assignServiceAddresses(region *Region, first, last netip.Addr) (err error) {
+	if !first.IsValid() {
+		return nil
+	}
+	next := first
+	assignNext := func(viewerAddress *string, addresses *[]netip.Addr) {
+		if !next.IsValid() || last.Less(next) {
+			err = fmt.Errorf("region %q needs %d service addresses, got %s to %s", region.Name, len(region.Edges)+len(region.Steering), first, last)
+		}
+		_, port, _ := net.SplitHostPort(*viewerAddress) // allocateNode has joined it.
+		*viewerAddress, *addresses, next = net.JoinHostPort(next.String(), port), []netip.Addr{next}, next.Next()
+	}
+	for index := range region.Edges {
+		assignNext(&region.Edges[index].ViewerAddress, &region.Edges[index].ServiceAddresses)
+	}
+	for index := range region.Steering {
+		assignNext(&region.Steering[index].ViewerAddress, &region.Steering[index].ServiceAddresses)
+	}
+	return err
 }
 
 // WriteStarter writes a configuration from NewStarter to a new file, with a comment on every key.

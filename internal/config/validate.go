@@ -28,7 +28,7 @@ var (
 
 // Validate returns the first problem in the configuration, as a *strictyaml.KeyError.
 func (c *Config) Validate() error {
-	return cmp.Or(
+	err := cmp.Or(
 		strictyaml.Require(c.Version == FormatVersion, "version", strconv.Itoa(FormatVersion), c.Version),
 		strictyaml.Require(c.SecretsDirectory != "", "secrets_directory", "a path", c.SecretsDirectory),
 		strictyaml.Require(len(c.Origins) == OriginReplicaCount, "origins", "a list of 3 replicas", len(c.Origins)),
@@ -40,7 +40,12 @@ func (c *Config) Validate() error {
 		strictyaml.Prefix("steering", c.Steering.validate()),
 		strictyaml.Prefix("edge", c.Edge.validate()),
 		strictyaml.Prefix("overflow", c.Overflow.validate()),
+		strictyaml.Prefix("takeover", c.Takeover.validate()),
 	)
+	if err != nil {
+		return err
+	}
+	return c.validateServiceAddresses()
 }
 
 // CheckShields returns an error if the edges have no source of segments. Validate omits it, because the origin and the publisher need no shield.

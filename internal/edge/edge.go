@@ -133,6 +133,8 @@ func newServer(env *node.Environment) (*server, error) {
 	env.Handle(feed.SegmentsPath, paceResponses(feed.NewHandler(forwardingSource{s.relay, s.shared.Ledger}, env.Metrics), s.shared.Pacer, s.shared.Epoch), pki.RoleEdge)
 	s.registerMetrics()
 	s.registerDrainHandlers()
+	env.SetHeadroomSource(s.countHeadroom)
+	env.OnAddressChange(s.requestReport)
 	env.SetStatusSource(func() any { return s.getStatus() })
 	return s, nil
 }

@@ -49,6 +49,7 @@ type httpsService struct {
 	peers             atomic.Pointer[peerNodes]
 	// staleTime is when the edge last missed the origin's heartbeats, or nil.
 	staleTime atomic.Pointer[time.Time]
+	takeovers *takeoverWatcher
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
@@ -56,7 +57,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	if err != nil {
 		return nil, err
 	}
-	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router}
+	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router, takeovers: newTakeoverWatcher(env.Network)}
 	s.peers.Store(newPeerNodes(env.GetConfig(), env.Name))
 	env.OnReload(func(deployment *config.Config) { s.replacePeers(newPeerNodes(deployment, env.Name)) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{
@@ -70,6 +71,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status := s.handler.GetStatus()
 		status.HasInvalidCertificate = env.CheckViewerCertificate() != nil
+		s.applyAddressStatus(&status)
 		httpcall.WriteJSON(writer, status)
 	}), pki.RoleEdge)
 	env.Handle("GET "+hls.StatusPath+"/{edge}", http.HandlerFunc(s.serveWitnessRequest), pki.RoleEdge)
@@ -89,7 +91,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), mux, viewerhttp.Options{
+	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), s.env.ReturnViewers(mux), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		GetMaxConnectionCount: func() int {
 			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)

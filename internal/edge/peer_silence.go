@@ -113,7 +113,7 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Sta
 	if !isListed {
 		return hls.Status{}, nil
 	}
-	status, err := poller.pollStatus(ctx, &peer)
+	status, err := s.takeovers.pollStatus(ctx, &poller, &peer)
 	// The players of an edge with an invalid certificate verify none.
 	status.HasInvalidCertificate = status.HasInvalidCertificate && s.env.CheckViewerCertificate() == nil
 	return status, err

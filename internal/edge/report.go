@@ -104,6 +104,7 @@ func (s *server) buildReport() loadreport.Report {
 		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
+	report.ServiceAddress, report.Draining = s.env.GetAddressStatus(), report.Draining || s.env.CheckServiceAddress() != nil
 	report.HasStalledFetches = s.relay.HasStalledFetches(time.Now())
 	report.ResumeCount = s.shared.Audience.ResumeCount.Load()
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))

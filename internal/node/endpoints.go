@@ -14,6 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -42,6 +43,8 @@ type Status struct {
 	StartTime      time.Time `json:"start_time"`
 	// Warning names a fault of the node's certificates that affects only some clients.
 	Warning string `json:"warning,omitempty"`
+	// ServiceAddress is nil for a node without one.
+	ServiceAddress *loadreport.AddressStatus `json:"service_address,omitempty"`
 	// Details depends on the role. See Environment.SetStatusSource.
 	Details json.RawMessage `json:"details,omitempty"`
 }
@@ -116,7 +119,7 @@ func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.R
 func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
-		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, Warning: e.state.Load().getWarning(),
+		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(), Warning: e.state.Load().getWarning(),
 	}
 	if err := e.CheckReadiness(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()

@@ -90,6 +90,7 @@ func NewEnvironment(options Options) (*Environment, error) {
 	env.Logger = telemetry.NewLogger(options.LogOutput, &env.logLevel).With("node", env.Name)
 	env.HTTPClient = newClient(observedDialer{env.Network, env}, env.state.Load)
 	env.metrics = newProcessMetrics(env)
+	env.registerAddressMetrics()
 	env.registerCommonEndpoints(registry)
 	return env, nil
 }
@@ -139,6 +140,7 @@ func (e *Environment) OnReload(callback func(*config.Config)) {
 func (e *Environment) Reload() error {
 	e.reloadMutex.Lock()
 	defer e.reloadMutex.Unlock()
+	e.supervisor.reloadCount.Add(1)
 	next, err := loadState(e.options)
 	if err == nil {
 		err = e.state.Load().checkReloadable(next)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -25,6 +26,10 @@ func (e *Environment) SetReadinessCheck(check func() error) { e.readinessCheck.S
 
 // CheckReadiness returns why the node is not ready, or nil.
 func (e *Environment) CheckReadiness() error {
+	return cmp.Or(e.checkProcessReadiness(), e.CheckServiceAddress())
+}
+
+func (e *Environment) checkProcessReadiness() error {
 	if check := e.readinessCheck.Load(); check != nil {
 		if err := (*check)(); err != nil {
 			return err

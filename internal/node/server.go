@@ -18,7 +18,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/system/process"
-	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
@@ -44,12 +43,11 @@ func RunProcess(ctx context.Context, options Options, run RunFunc) error {
 	if err != nil {
 		return err
 	}
-	if env.supervisor.channel, env.supervisor.inheritedListeners, err = supervision.InheritChannel(); err != nil {
+	// The heartbeats continue during the drain that follows ctx.
+	supervisedCtx, disconnect := context.WithCancel(context.WithoutCancel(ctx))
+	defer disconnect()
+	if err := env.connectToSupervisor(supervisedCtx); err != nil {
 		return err
-	}
-	if channel := env.supervisor.channel; channel != nil {
-		defer channel.Close()
-		go env.sendHeartbeats()
 	}
 	done := make(chan struct{})
 	defer close(done)

@@ -126,6 +126,7 @@ func (s *state) checkReloadable(next *state) error {
 		{"listen_address", s.node.ListenAddress != next.node.ListenAddress},
 		{"viewer_address", s.node.ViewerAddress != next.node.ViewerAddress},
 		{"viewer_listen_address", s.node.ViewerListenAddress != next.node.ViewerListenAddress},
+		{"service_addresses", s.node.ServiceAddresses != next.node.ServiceAddresses},
 		{"data_directory", s.node.DataDirectory != next.node.DataDirectory},
 		{"the names of origins", s.node.Role == pki.RoleOrigin && !slices.EqualFunc(s.config.Origins, next.config.Origins,
 			func(current, changed config.OriginNode) bool { return current.Name == changed.Name })},

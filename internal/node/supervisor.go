@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
-	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
@@ -17,12 +19,39 @@ type supervisorLink struct {
 	channel *supervision.Channel
 	// inheritedListeners are those of the node's previous process, until ListenForViewers.
 	inheritedListeners []net.Listener
+	adopted            adoptedListener
+	addressStatus      atomic.Pointer[loadreport.AddressStatus]
+	addressCallback    atomic.Pointer[func()]
+	headroomSource     atomic.Pointer[func() int]
+	reloadCount        atomic.Int64
 }
 
-// sendHeartbeats returns when the channel is closed.
-func (e *Environment) sendHeartbeats() {
-	for e.supervisor.channel.SendMessage(supervision.Heartbeat{IsReady: e.IsReady()}, nil) == nil {
-		time.Sleep(supervision.HeartbeatInterval)
+// connectToSupervisor exchanges messages with the supervisor, if there is one, until ctx ends.
+func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
+	link := &e.supervisor
+	if link.channel, link.inheritedListeners, err = supervision.InheritChannel(); err == nil && link.channel == nil && e.GetNode().HasServiceAddress() {
+		err = ConfigError{fmt.Errorf("node %q has service_addresses, so it must be run by `spillway cluster %[1]s`", e.Name)}
+	}
+	if link.channel == nil {
+		return err
+	}
+	if e.GetNode().HasServiceAddress() {
+		link.addressStatus.Store(&loadreport.AddressStatus{})
+	}
+	link.adopted.connections, link.adopted.closed = make(chan net.Conn), make(chan struct{})
+	context.AfterFunc(ctx, func() { link.channel.Close() })
+	go e.sendHeartbeats(ctx)
+	go link.receiveNotices()
+	return nil
+}
+
+func (e *Environment) sendHeartbeats(ctx context.Context) {
+	for err := ctx.Err(); err == nil; err = wait.Sleep(ctx, supervision.HeartbeatInterval) {
+		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
+		if getHeadroom := e.supervisor.headroomSource.Load(); getHeadroom != nil {
+			heartbeat.Headroom = (*getHeadroom)()
+		}
+		_ = e.supervisor.channel.SendMessage(heartbeat, nil) // It fails while the supervisor is paused.
 	}
 }
 
@@ -45,6 +74,9 @@ func (e *Environment) ListenForViewers(ctx context.Context, listenConfig *net.Li
 	listener, err := dualstack.ListenTCP(ctx, inheritingOpener{link, listenConfig}, e.GetNode().ViewerListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
+	}
+	if e.GetNode().HasServiceAddress() {
+		return dualstack.MergeListeners(listener, &link.adopted), nil
 	}
 	return listener, nil
 }

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/origin"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
@@ -100,4 +102,20 @@ func summarizeEdge(report *edge.Status) string {
 		summary += ", draining"
 	}
 	return summary
+}
+
+// summarizeAddresses returns a continuation of summarizeDetails for the other nodes' viewers that a node serves.
+func summarizeAddresses(status *loadreport.AddressStatus) string {
+	var summary strings.Builder
+	for _, adopted := range cmp.Or(status, &loadreport.AddressStatus{}).Adopted {
+		switch {
+		case adopted.IsReturning:
+			fmt.Fprintf(&summary, ", returns viewers to %s", adopted.Owner)
+		case adopted.IsHolder:
+			fmt.Fprintf(&summary, ", serves %.0f%% of %s and holds its address", 100*adopted.Share, adopted.Owner)
+		default:
+			fmt.Fprintf(&summary, ", serves %.0f%% of %s", 100*adopted.Share, adopted.Owner)
+		}
+	}
+	return summary.String()
 }

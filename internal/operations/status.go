@@ -91,7 +91,7 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 	for _, status := range statuses {
 		uptime, details := "-", status.Error
 		if status.Error == "" {
-			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status)
+			uptime, details = now.Sub(status.StartTime).Round(time.Second).String(), summarizeDetails(status)+summarizeAddresses(status.ServiceAddress)
 			if fault := cmp.Or(status.NotReadyReason, status.Warning); fault != "" {
 				details = fault + "; " + details
 			}

@@ -169,6 +169,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is not ready. `spillway status` says why."}
+      - alert: SpillwayServiceAddressIsUnprotected
+        expr: spillway_node_service_address_fenced + spillway_node_service_address_unprotected > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} lacks its service address, or too few machines answer to take it over."}
       - alert: SpillwayNodeRestarted
         expr: changes(process_start_time_seconds{role=~"origin|shield|steering|edge"}[5m]) > 0
         labels: {severity: info}

@@ -154,3 +154,17 @@ tests:
       - expr: ALERTS{channel="second"}
         eval_time: 62m
         exp_samples: []
+
+  - name: a fenced or unprotected service address raises an alert
+    interval: 10s
+    input_series:
+      - {series: 'spillway_node_service_address_fenced{node="edge-1"}', values: 1x12}
+      - {series: 'spillway_node_service_address_unprotected{node="edge-1"}', values: 0x12}
+      - {series: 'spillway_node_service_address_fenced{node="edge-2"}', values: 0x12}
+      - {series: 'spillway_node_service_address_unprotected{node="edge-2"}', values: 1x12}
+      - {series: 'spillway_node_service_address_fenced{node="edge-3"}', values: 0x12}
+      - {series: 'spillway_node_service_address_unprotected{node="edge-3"}', values: 0x12}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SpillwayServiceAddressIsUnprotected", alertstate="firing"})
+        eval_time: 90s
+        exp_samples: [{labels: '{}', value: 2}]

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/bench/lan"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -66,6 +67,11 @@ type Options struct {
 	BasePort uint16
 	// SharesEdgePort gives each edge its own loopback address for viewers and all the same port, as in a real deployment.
 	SharesEdgePort bool
+	// HasServiceAddresses runs each edge with a service address, in a network namespace of its own. Edges and steering nodes then have
+	// supervisors, which their faults strike too. This process must be alone in its network namespace.
+	HasServiceAddresses bool
+	// HasDefaultTCP omits the settings of `spillway tune` in the edges' namespaces.
+	HasDefaultTCP bool
 	// SecretsDirectory must hold the same secrets on every machine. By default, new ones are created.
 	SecretsDirectory string
 }
@@ -86,6 +92,9 @@ type Cluster struct {
 	isTemporary bool
 	isDense     bool
 	hostClaim   io.Closer
+	// router and network are nil without service addresses.
+	router  *lan.Namespace
+	network *lan.Network
 	// members is nil for the nodes of other machines.
 	members []*member
 	// crashed is closed by the first exit that the launcher did not cause.
@@ -103,7 +112,7 @@ type Cluster struct {
 func New(s *scenario.Scenario, options Options) (*Cluster, error) {
 	c := &Cluster{scenario: s, options: options, members: make([]*member, len(s.Nodes)), crashed: make(chan struct{})}
 	c.requested.isReported = map[string]bool{}
-	for _, step := range []func() error{c.createDirectory, c.planMachines, c.applyDensity, c.assignAddresses, c.writeFiles} {
+	for _, step := range []func() error{c.createDirectory, c.planMachines, c.applyDensity, c.assignAddresses, c.createMachines, c.writeFiles} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -215,12 +224,7 @@ func (c *Cluster) GetDirectory() string { return c.options.Directory }
 func (c *Cluster) Start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	// Replicas become ready only together.
-	origins := c.listMembers(scenario.RoleOrigin)
-	if err := visitConcurrently(origins, (*member).startProcess); err != nil {
-		return err
-	}
-	if err := visitConcurrently(origins, func(m *member) error { return m.waitUntilReady(ctx) }); err != nil {
+	if err := startTogether(ctx, c.listMembers(scenario.RoleOrigin)); err != nil {
 		return err
 	}
 	for _, publisher := range c.listMembers(scenario.RolePublisher) {
@@ -230,11 +234,22 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	// Only a few nodes start at once. Hundreds would saturate the machine with TLS handshakes.
 	for _, role := range []scenario.Role{scenario.RoleShield, scenario.RoleSteering, scenario.RoleEdge} {
+		if role == scenario.RoleEdge && c.options.HasServiceAddresses {
+			return startTogether(ctx, c.listMembers(role))
+		}
 		if err := visitConcurrently(c.listMembers(role), func(m *member) error { return m.startAndWait(ctx) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// startTogether is for members that become ready only with a quorum.
+func startTogether(ctx context.Context, members []*member) error {
+	if err := visitConcurrently(members, (*member).startProcess); err != nil {
+		return err
+	}
+	return visitConcurrently(members, func(m *member) error { return m.waitUntilReady(ctx) })
 }
 
 // StartPublisher starts live publishing at liveStart, if the publisher is on this machine.
@@ -309,6 +324,10 @@ func (c *Cluster) Close() error {
 	}
 	if c.AdminClient != nil {
 		c.AdminClient.CloseIdleConnections()
+	}
+	if c.network != nil {
+		c.network.Close()
+		c.router.Close()
 	}
 	if c.hostClaim != nil {
 		c.hostClaim.Close()

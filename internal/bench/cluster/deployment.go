@@ -48,9 +48,10 @@ func (c *Cluster) assignAddresses() error {
 		if nextPorts[machine] += portsPerNode; nextPorts[machine] > 1<<16 {
 			return fmt.Errorf("the nodes of machine %d need ports above 65535 with base port %d", machine, c.options.BasePort)
 		}
-		c.Addresses[index] = netip.AddrPortFrom(c.options.Hosts[machine], uint16(port))
+		host, viewerHost := c.selectHosts(index)
+		c.Addresses[index] = netip.AddrPortFrom(host, uint16(port))
 		if node.Role == scenario.RoleEdge || node.Role == scenario.RoleSteering {
-			c.ViewerAddresses[index] = netip.AddrPortFrom(c.options.Hosts[machine], uint16(port+1))
+			c.ViewerAddresses[index] = netip.AddrPortFrom(viewerHost, uint16(port+1))
 		}
 		if node.Role == scenario.RoleEdge && c.options.SharesEdgePort {
 			address := c.options.Hosts[machine].As4()
@@ -93,6 +94,7 @@ func (c *Cluster) buildConfig() (*config.Config, error) {
 		case scenario.RoleEdge:
 			region.Edges = append(region.Edges, config.EdgeNode{
 				Name: node.Name, Address: address, ViewerAddress: viewerAddress, Capacity: node.Capacity, MaxViewers: node.MaxViewers,
+				ServiceAddresses: c.listServiceAddresses(index),
 			})
 		case scenario.RolePublisher:
 		}

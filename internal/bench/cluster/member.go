@@ -16,7 +16,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/bench/impair"
+	"github.com/bolero-sports/spillway/internal/bench/lan"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -33,12 +36,16 @@ type member struct {
 	scenario.Node
 	cluster *Cluster
 	index   int
+	// machine is nil for a node in the launcher's network namespace.
+	machine *lan.Machine
 
 	mutex sync.Mutex
 	// child is the newest process, and isRunning is cleared before the launcher kills it.
 	child     *process.Process
 	isRunning bool
 	control   io.WriteCloser
+	// nodeProcess is the child of child, if that is a supervisor and it has been found.
+	nodeProcess *os.Process
 	// cancelRestart ends the latest graceful restart. It is nil before the first.
 	cancelRestart context.CancelCauseFunc
 	// pauseCount counts the overlapping reasons for which the process is stopped.
@@ -53,6 +60,8 @@ func (m *member) startProcess() error {
 	arguments := []string{string(m.Role), "--name", m.Name}
 	if m.Role == scenario.RolePublisher {
 		arguments = m.listLiveArguments()
+	} else if m.isSupervised() {
+		arguments = []string{"cluster", m.Name}
 	}
 	child, err := m.launchCommand(arguments)
 	if err != nil {
@@ -93,12 +102,18 @@ func (m *member) launchCommand(arguments []string) (*process.Process, error) {
 	if m.control, err = command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	child, err := process.StartWithTimerSlack(command, timerSlack)
+	child, err := process.StartFromThread(command, func() error {
+		// The kernel may delay the child's timers by timerSlack, to merge wake-ups. 0 is the default.
+		if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0); err != nil || m.machine == nil {
+			return err
+		}
+		return m.machine.MoveThread()
+	})
 	if err != nil {
 		return nil, err
 	}
 	m.lowerPriority(child.GetID())
-	m.child, m.isRunning, m.pauseCount = child, true, 0
+	m.child, m.isRunning, m.pauseCount, m.nodeProcess = child, true, 0, nil
 	m.earlierCPUTime, m.cpuTime = m.earlierCPUTime+m.cpuTime, 0
 	m.earlierCounters, m.counters = m.earlierCounters.Add(m.counters), Counters{}
 	m.sendConditionsLocked()
@@ -204,19 +219,28 @@ func (m *member) resumeProcess() {
 }
 
 func (m *member) signalLocked(signal syscall.Signal) {
-	if m.isRunning {
-		_ = m.child.Signal(signal) // A parent may always signal its child.
+	if !m.isRunning {
+		return
 	}
+	if len(m.listProcessIDsLocked()) > 1 {
+		_ = m.nodeProcess.Signal(signal) // It fails only after a crash, which the supervisor's exit reports.
+	}
+	_ = m.child.Signal(signal) // A parent may always signal its child.
 }
 
 func (m *member) updateCPUTimeLocked() {
 	if !m.isRunning {
 		return
 	}
-	// After a crash, the last reading stands.
-	if cpuTime, err := usage.GetCPUTime(m.child.GetID()); err == nil {
-		m.cpuTime = cpuTime
+	var total time.Duration
+	for _, processID := range m.listProcessIDsLocked() {
+		cpuTime, err := usage.GetCPUTime(processID)
+		if err != nil {
+			return // After a crash, the last reading stands.
+		}
+		total += cpuTime
 	}
+	m.cpuTime = total
 }
 
 // GetProcessID returns the process ID of a local node, or 0 if it is not running.
@@ -227,5 +251,6 @@ func (c *Cluster) GetProcessID(node int) int {
 	if !m.isRunning {
 		return 0
 	}
-	return m.child.GetID()
+	processIDs := m.listProcessIDsLocked()
+	return processIDs[len(processIDs)-1]
 }

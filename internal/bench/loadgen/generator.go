@@ -48,6 +48,8 @@ type Config struct {
 	Start time.Time
 	// ViewerAddresses holds the UDP address of each edge and steering node, by node index.
 	ViewerAddresses []netip.AddrPort
+	// HasMarkedEdges is set if tcppath.Train.MarkedEdge, and not the address, says which edge has accepted a TCP connection.
+	HasMarkedEdges bool
 	// TokenKey signs a playback token for each viewer.
 	TokenKey []byte
 	// RegionShares is the part of each region's audience that this generator runs; nil means all of it.

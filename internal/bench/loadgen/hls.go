@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -118,10 +119,14 @@ func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 	if v == nil {
 		return
 	}
-	conditions := run.GetConditions(server.node, train.SentAt)
-	pathDelay := conditions.Delay + s.config.Scenario.GetRegionRTT(int(v.visit.region), server.region)/2
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if s.config.HasMarkedEdges && train.MarkedEdge >= 0 {
+		v.senders[server] = &s.network.servers[train.MarkedEdge]
+	}
+	server = cmp.Or(v.senders[server], server)
+	conditions := run.GetConditions(server.node, train.SentAt)
+	pathDelay := conditions.Delay + s.config.Scenario.GetRegionRTT(int(v.visit.region), server.region)/2
 	if train.IsDownstream && server.isEdge {
 		server.lockQueue(conditions.CapacityFactor)
 		defer server.mutex.Unlock()

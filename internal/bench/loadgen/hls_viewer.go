@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -37,12 +38,16 @@ type hlsViewer struct {
 	joinURLs      []string
 	localURLCount int
 	// edge sent the latest segment. It is history.NoEdge before the first from an edge, and after a refusal.
-	edge     int
-	observed observedViewer
+	edge int
+	// addressOwner is the edge at whose address the viewer reached edge. They differ after a takeover.
+	addressOwner *server
+	observed     observedViewer
 
 	// mutex guards the remaining fields against the forwarder.
 	mutex sync.Mutex
 	link  netem.Link
+	// senders holds the edge that last sent from each edge's service address.
+	senders map[*server]*server
 	// sentBytes came from edges since the previous event, and steeringBytes from steering since its previous segment.
 	sentBytes, steeringBytes int64
 }
@@ -59,7 +64,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 	}
 	v := &hlsViewer{
 		shard: s, visit: visit, addressIndex: addressIndex, edge: history.NoEdge, localURLCount: len(s.network.steering[visit.region][0]),
-		link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
+		link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart), senders: map[*server]*server{},
 	}
 	query := url.Values{"region": {plan.Regions[visit.region].Name}, "network": {visit.formatNetworkHint(plan)}}
 	if visit.replayOffset > 0 {
@@ -174,15 +179,23 @@ func (v *hlsViewer) describeMedia(kind history.Kind, source *hlsplayer.Event, no
 }
 
 // recordSender attaches the viewer to an edge that has sent a segment. If steering has, its whole connection counts as media.
-func (v *hlsViewer) recordSender(sender *server, now time.Duration) {
+func (v *hlsViewer) recordSender(owner *server, now time.Duration) {
+	v.mutex.Lock()
+	sender := cmp.Or(v.senders[owner], owner)
+	v.mutex.Unlock()
 	if !sender.isEdge {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		v.shard.observer.run.AddSteeringMediaBytes(now, v.steeringBytes)
 		v.sentBytes, v.steeringBytes = v.sentBytes+v.steeringBytes, 0
 	} else if sender.node != v.edge {
-		v.edge = sender.node
-		v.observeEvent(&history.Event{Kind: history.KindAttached}, now)
+		event := history.Event{Kind: history.KindAttached}
+		// An edge that takes its service address back moves the viewer from a working edge, so the rules for rebalancing apply.
+		if sender == owner && owner == v.addressOwner && v.edge != history.NoEdge {
+			event.Reason = history.ReasonRebalance
+		}
+		v.edge, v.addressOwner = sender.node, owner
+		v.observeEvent(&event, now)
 	}
 }
 

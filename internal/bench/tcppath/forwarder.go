@@ -33,6 +33,8 @@ type Train struct {
 	Server       netip.AddrPort
 	IsDownstream bool
 	SentAt       time.Duration
+	// MarkedEdge is negative except in the SYN-ACK of a sender that uses GetMarkingTTL.
+	MarkedEdge int
 	// Lengths holds the IP length of each packet.
 	Lengths []int
 	// Arrivals has the same length, and is initially Dropped.
@@ -196,6 +198,7 @@ func (f *Forwarder) scheduleFrame(received frame, owner *slab, isDownstream bool
 	train := &f.train
 	train.ViewerIndex = (int(viewer[2])<<8|int(viewer[3]))&(1<<hostBitCount-1) - 1
 	train.Server, train.IsDownstream, train.SentAt = server, isDownstream, f.getTime()
+	train.MarkedEdge = received.getMarkedEdge()
 	train.Lengths, train.Arrivals = received.appendPacketLengths(train.Lengths[:0]), train.Arrivals[:0]
 	for range train.Lengths {
 		train.Arrivals = append(train.Arrivals, Dropped)

@@ -104,6 +104,7 @@ func (o *Overview) Assess() Verdict {
 	stream, audience := o.assessChannels(&verdict), o.assessViewers(&verdict)
 	isComplete := o.assessCompleteness(&verdict)
 	o.assessNodes(&verdict)
+	o.assessServiceAddresses(&verdict)
 	o.assessLostSegments(&verdict)
 	o.assessTicketKeys(&verdict)
 	o.assessTokenKeys(&verdict)

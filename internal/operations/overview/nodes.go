@@ -51,6 +51,9 @@ func (e *Edge) GetState() placement.EdgeState {
 	if e.Status.State == placement.EdgeUnreachable {
 		return EdgeDown
 	}
+	if address := e.Status.ServiceAddress; e.Status.State == placement.EdgeDraining && address != nil && address.Holder != e.Status.Name {
+		return EdgeFenced
+	}
 	if e.Status.State != placement.EdgeActive && e.Status.State != placement.EdgeSilent {
 		return e.Status.State
 	}

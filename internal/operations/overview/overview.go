@@ -23,6 +23,8 @@ const (
 	EdgeDown placement.EdgeState = "down"
 	// EdgeStopped is the state of an edge whose reports have ended during a drain.
 	EdgeStopped placement.EdgeState = "stopped"
+	// EdgeFenced is the state of an edge that runs, but does not hold its service address.
+	EdgeFenced placement.EdgeState = "fenced"
 	// EdgeInvalidCertificate is the state of an edge that can serve only UDP viewers.
 	EdgeInvalidCertificate placement.EdgeState = "invalid viewer.crt"
 )

@@ -4,8 +4,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"reflect"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/operations/takeover"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
@@ -15,15 +20,20 @@ const maxListenerCount = 2
 // nodeLink is what the supervisor keeps for a node that serves viewers, across its processes.
 type nodeLink struct {
 	receiver sync.WaitGroup
+	// agent is nil in a region without service addresses.
+	agent atomic.Pointer[takeover.Agent]
 
 	mutex sync.Mutex
 	// listeners queue the viewers' connections while no process runs.
 	listeners []*os.File
 	current   processState
+	// heartbeatTime is that of the last heartbeat from a process that has been ready.
+	heartbeatTime time.Time
 }
 
 // processState is what the running process has sent.
 type processState struct {
+	supervision.Heartbeat
 	channel        *supervision.Channel
 	heartbeatCount int
 	hasBeenReady   bool
@@ -47,6 +57,7 @@ func (l *nodeLink) attachProcess(command *exec.Cmd) (inherited []io.Closer, err 
 }
 
 func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
+	var sentStatus *loadreport.AddressStatus
 	for {
 		var heartbeat supervision.Heartbeat
 		listener, err := channel.ReceiveMessage(&heartbeat)
@@ -54,19 +65,29 @@ func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
 			return
 		}
 		l.recordHeartbeat(heartbeat, listener)
+		if agent := l.agent.Load(); agent != nil {
+			if status := agent.GetStatus(); !reflect.DeepEqual(status, sentStatus) && channel.SendMessage(supervision.Notice{Addresses: status}, nil) == nil {
+				sentStatus = status
+			}
+		}
 	}
 }
 
 func (l *nodeLink) recordHeartbeat(heartbeat supervision.Heartbeat, listener *os.File) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if listener != nil && len(l.listeners) < maxListenerCount {
+	switch {
+	case listener == nil:
+		l.current.Heartbeat = heartbeat
+	case len(l.listeners) < maxListenerCount:
 		l.listeners = append(l.listeners, listener)
-	} else if listener != nil {
+	default:
 		listener.Close()
 	}
 	l.current.heartbeatCount++
-	l.current.hasBeenReady = l.current.hasBeenReady || heartbeat.IsReady
+	if l.current.hasBeenReady || heartbeat.IsReady {
+		l.current.hasBeenReady, l.heartbeatTime = true, time.Now()
+	}
 }
 
 func (l *nodeLink) getProcessState() processState {

@@ -21,14 +21,15 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 	}
 	command := s.NewCommand(child.node)
 	var inherited []io.Closer
-	var checkTicks <-chan time.Time
 	if child.node.ViewerAddress != "" {
-		var err error
-		if inherited, err = child.link.attachProcess(command); err != nil {
+		err := s.prepareAgent(child)
+		if err == nil {
+			inherited, err = child.link.attachProcess(command)
+		}
+		if err != nil {
 			return err
 		}
 		defer child.link.detachProcess()
-		checkTicks = time.Tick(checkInterval)
 	}
 	running, handlerInstalled, err := process.StartReloadable(command)
 	for _, file := range inherited {
@@ -38,7 +39,16 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 		return err
 	}
 	s.Logger.Info("started node", "node", child.node.Name, "pid", running.GetID())
+	return s.watchProcess(ctx, child, running, handlerInstalled)
+}
+
+func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *process.Process, handlerInstalled <-chan struct{}) error {
+	var checkTicks <-chan time.Time
+	if child.node.ViewerAddress != "" {
+		checkTicks = time.Tick(checkInterval)
+	}
 	var reloadRequests chan struct{}
+	var reloadCount int64
 	logReadiness := sync.OnceFunc(func() { s.Logger.Info("node is ready", "node", child.node.Name) })
 	hangDetector := watchdog{timeout: s.HangTimeout}
 	for {
@@ -57,6 +67,10 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 			state := child.link.getProcessState()
 			if state.hasBeenReady {
 				logReadiness()
+			}
+			if state.ReloadCount != reloadCount {
+				reloadCount = state.ReloadCount
+				s.reloadAgent(child)
 			}
 			if hangDetector.checkProcess(state.heartbeatCount, func() bool { return hasBusyThread(running.GetID()) }) {
 				running.Kill()

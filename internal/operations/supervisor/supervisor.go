@@ -29,6 +29,10 @@ const (
 type Supervisor struct {
 	// NewCommand returns the command that runs node.
 	NewCommand func(node config.Node) *exec.Cmd
+	// LoadConfig reads the configuration. Only a node that serves viewers needs it.
+	LoadConfig func() (*config.Config, error)
+	// HandleExit, if not nil, is called when a node has exited by itself.
+	HandleExit func()
 	// StopTimeout is the time between SIGTERM and SIGKILL.
 	StopTimeout time.Duration
 	// HangTimeout, unless it is 0, is the time after which an edge or steering node without heartbeats and CPU use is killed.
@@ -45,6 +49,8 @@ type child struct {
 	link           nodeLink
 	cancel         context.CancelFunc
 	done           chan struct{}
+	// processEntry is the configuration with which the running process was started.
+	processEntry config.Node
 }
 
 // Run supervises the nodes that listNodes returns until ctx is cancelled, and then stops them.
@@ -148,6 +154,7 @@ func (s *Supervisor) startChild(node config.Node) *child {
 	started := &child{node: node, reloadRequests: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(started.done)
+		defer started.link.closeAgent()
 		defer started.link.closeListeners()
 		s.restartUntilCancelled(ctx, started)
 	}()
@@ -165,6 +172,9 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 		}
 		delay = computeRestartDelay(delay, time.Since(startTime))
 		s.Logger.Warn("node exited; restarting it", "node", child.node.Name, "error", err, "delay", delay)
+		if s.HandleExit != nil {
+			s.HandleExit()
+		}
 		_ = wait.Sleep(ctx, delay) // The loop condition tests ctx.
 	}
 }

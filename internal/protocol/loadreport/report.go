@@ -113,6 +113,8 @@ type Report struct {
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// TicketKeyIDs names the keys whose tickets the edge accepts. It is empty if unknown.
 	TicketKeyIDs []uint32 `json:"ticket_key_ids,omitempty"`
+	// ServiceAddress is nil for an edge without one.
+	ServiceAddress *AddressStatus `json:"service_address,omitempty"`
 	// Draining is set while the edge takes no new viewers.
 	Draining bool `json:"draining,omitempty"`
 }

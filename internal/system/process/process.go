@@ -23,10 +23,12 @@ type Process struct {
 
 // Start starts command in its own process group, so that a terminal's Ctrl-C reaches only the parent.
 // The kernel kills the child when the parent exits for any reason. The caller must not call command.Wait.
-func Start(command *exec.Cmd) (*Process, error) { return StartWithTimerSlack(command, 0) }
+func Start(command *exec.Cmd) (*Process, error) {
+	return StartFromThread(command, func() error { return nil })
+}
 
-// StartWithTimerSlack is Start for a child whose timers the kernel may delay by timerSlack, to merge wake-ups.
-func StartWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) (*Process, error) {
+// StartFromThread is Start, but first calls prepareThread on the thread whose attributes the child inherits. That thread runs nothing else afterwards.
+func StartFromThread(command *exec.Cmd, prepareThread func() error) (*Process, error) {
 	if command.SysProcAttr == nil {
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}
@@ -34,19 +36,18 @@ func StartWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) (*Process,
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	child := &Process{command: command, done: make(chan struct{})}
 	startResult := make(chan error)
-	go func() {
-		// The parent-death signal fires when the creating thread exits, so hold that thread until the child has ended.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		setTimerSlack(timerSlack)
-		err := command.Start()
-		setTimerSlack(0)
+	// The parent-death signal fires when the creating thread exits, so hold that thread until the child has ended.
+	RunOnOwnThread(func() {
+		err := prepareThread()
+		if err == nil {
+			err = command.Start()
+		}
 		startResult <- err
 		if err == nil {
 			child.waitErr = command.Wait()
 			close(child.done)
 		}
-	}()
+	})
 	if err := <-startResult; err != nil {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
@@ -117,7 +118,20 @@ func (p *Process) Stop(timeout time.Duration) error {
 	return p.waitErr
 }
 
-// setTimerSlack sets the slack of the calling thread, which its children inherit. 0 restores the default.
-func setTimerSlack(slack time.Duration) {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // It accepts every value.
+// RunOnOwnThread starts function on a thread that ends with it, so that function may change the thread's attributes.
+func RunOnOwnThread(function func()) {
+	isLocked := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() != os.Getpid() {
+			close(isLocked)
+			function()
+			return
+		}
+		// The main thread cannot end, and its attributes are those of /proc/self.
+		RunOnOwnThread(function)
+		runtime.UnlockOSThread()
+		close(isLocked)
+	}()
+	<-isLocked
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 )
 
 // StartReloadable is Start for a child that calls NotifyReload. SIGHUP would kill the child until handlerInstalled is closed.
+// The child does not inherit the ambient capabilities with which its parent moves service addresses.
 func StartReloadable(command *exec.Cmd) (child *Process, handlerInstalled <-chan struct{}, err error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -32,7 +35,12 @@ func StartReloadable(command *exec.Cmd) (child *Process, handlerInstalled <-chan
 		_ = reader.SetReadDeadline(time.Now().Add(reloadHandlerTimeout)) // Pipes support deadlines.
 		_, _ = reader.Read(make([]byte, 1))                              // It ends with EOF or the deadline.
 	}()
-	child, err = Start(command)
+	child, err = StartFromThread(command, func() error {
+		for _, capability := range []uintptr{unix.CAP_NET_ADMIN, unix.CAP_NET_RAW} {
+			_ = unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_LOWER, capability, 0, 0) // Lowering is always allowed.
+		}
+		return nil
+	})
 	return child, installed, err
 }
 

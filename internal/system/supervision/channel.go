@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +20,7 @@ const (
 	// descriptorsVariable lists a child's inherited file descriptors: the channel, and then the listeners of its predecessor.
 	descriptorsVariable = "SPILLWAY_SUPERVISOR_DESCRIPTORS"
 	maxMessageLength    = 16 << 10
+	sendTimeout         = time.Second
 	descriptorLength    = 4
 )
 
@@ -83,12 +85,13 @@ func InheritChannel() (channel *Channel, listeners []net.Listener, err error) {
 	return channel, listeners, nil
 }
 
-// SendMessage sends message as JSON, with a duplicate of socket unless that is nil. It blocks while the channel is full.
+// SendMessage sends message as JSON, with a duplicate of socket unless that is nil. It fails if the channel stays full for sendTimeout.
 func (c *Channel) SendMessage(message any, socket syscall.Conn) error {
 	data, err := json.Marshal(message)
 	if err != nil {
 		return err
 	}
+	_ = c.connection.SetWriteDeadline(time.Now().Add(sendTimeout)) // After Close, the write fails too.
 	if socket == nil {
 		_, err = c.connection.Write(data)
 		return err

@@ -2,7 +2,11 @@
 // The two ends can be different versions, so each ignores the fields that it does not know.
 package supervision
 
-import "time"
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+)
 
 // HeartbeatInterval is the time between two Heartbeats.
 const HeartbeatInterval = 100 * time.Millisecond
@@ -11,4 +15,14 @@ const HeartbeatInterval = 100 * time.Millisecond
 type Heartbeat struct {
 	// IsReady is set while the node can take viewers.
 	IsReady bool `json:"ready,omitempty"`
+	// Headroom is the number of further viewers that the node can admit.
+	Headroom int `json:"headroom,omitempty"`
+	// ReloadCount counts the process's attempts to reload its configuration and secrets.
+	ReloadCount int64 `json:"reload_count,omitempty"`
+}
+
+// Notice is the supervisor's message. A socket that accompanies one is a viewer's connection to an adopted address.
+type Notice struct {
+	// Addresses is nil if the status is unchanged.
+	Addresses *loadreport.AddressStatus `json:"addresses,omitempty"`
 }

@@ -24,25 +24,31 @@ func ListenTCP(ctx context.Context, config ListenerOpener, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	merged := &mergedListener{results: make(chan connectionResult), closed: make(chan struct{})}
+	var listeners []net.Listener
 	err = bindAll(addresses, func(local netip.AddrPort) (uint16, error) {
 		listener, err := config.Listen(ctx, "tcp", local.String())
 		if err != nil {
 			return 0, err
 		}
-		merged.listeners = append(merged.listeners, listener)
+		listeners = append(listeners, listener)
 		return GetLocalAddress(listener).Port(), nil
 	})
 	if err != nil {
-		return nil, errors.Join(err, merged.Close())
+		return nil, errors.Join(err, MergeListeners(listeners...).Close())
 	}
-	if len(merged.listeners) == 1 {
-		return merged.listeners[0], nil
+	return MergeListeners(listeners...), nil
+}
+
+// MergeListeners returns a listener that accepts the connections of all listeners, and has the address of the first.
+func MergeListeners(listeners ...net.Listener) net.Listener {
+	if len(listeners) == 1 {
+		return listeners[0]
 	}
-	for _, listener := range merged.listeners {
+	merged := &mergedListener{listeners: listeners, results: make(chan connectionResult), closed: make(chan struct{})}
+	for _, listener := range listeners {
 		go merged.forwardConnections(listener)
 	}
-	return merged, nil
+	return merged
 }
 
 type connectionResult struct {

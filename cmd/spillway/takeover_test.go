@@ -1,0 +1,180 @@
+package main
+
+import (
+	"crypto/tls"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/google/nftables"
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+)
+
+var takeoverViewerCount = flag.Int("takeover-viewers", 60, "number of viewers on the edge that fails")
+
+// expectNoRefusal allows only the errors of a broken connection, after which a player tries again.
+func expectNoRefusal(t *testing.T, errs []error) {
+	t.Helper()
+	for _, err := range errs {
+		if _, hasStatus := errors.AsType[*httpcall.StatusError](err); hasStatus || errors.Is(err, syscall.ECONNREFUSED) {
+			t.Fatalf("a viewer was refused: %v", err)
+		}
+	}
+}
+
+// expectClosed fails unless the server's side ends each connection, on which the client sends nothing.
+func expectClosed(t *testing.T, connections []net.Conn) {
+	t.Helper()
+	for _, connection := range connections {
+		testutil.RequireSuccess(t, connection.SetReadDeadline(time.Now().Add(30*time.Second)))
+		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("the waiting connection from %s was not reset", connection.LocalAddr())
+		}
+		connection.Close()
+	}
+}
+
+func TestServiceAddressOutlivesItsMachine(t *testing.T) {
+	for name, fault := range map[string]struct{ begin, end func(d *linkDeployment) }{
+		"kill":  {func(d *linkDeployment) { d.supervisors[1].Kill() }, func(d *linkDeployment) { d.startMachine(1) }},
+		"pause": {func(d *linkDeployment) { d.signalMachine(1, syscall.SIGSTOP) }, func(d *linkDeployment) { d.signalMachine(1, syscall.SIGCONT) }},
+		"dead link": {
+			func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.machines[1].SetConnected(false)) },
+			func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.machines[1].SetConnected(true)) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startLinkDeployment(t, 4, 2**takeoverViewerCount)
+			viewers, bystanders := d.startViewers(*takeoverViewerCount, "edge-1"), d.startViewers(4, "edge-2")
+			var waiting []net.Conn
+			for index := range 2 {
+				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
+				testutil.RequireSuccess(t, tls.Client(waiting[index], d.newTLSConfig()).Handshake())
+			}
+
+			fault.begin(d)
+			// The kernel of a paused machine accepts these.
+			for index := range 2 {
+				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
+			}
+			expectNoRefusal(t, d.waitForReloads(viewers))
+			d.joinViewer(0, "steering-1")
+			for _, edgeName := range []string{"edge-2", "edge-3", "edge-4"} {
+				if count := d.countViewers(edgeName); count < len(viewers)/8 {
+					t.Errorf("%s has %d of %d viewers", edgeName, count, len(viewers))
+				}
+			}
+			if name != "pause" {
+				waiting = waiting[:2]
+			}
+			expectClosed(t, waiting)
+			if output, _ := d.runInside(d.router, "status", "edge-2"); !strings.Contains(output, "% of edge-1") {
+				t.Errorf("the status omits the takeover:\n%s", output)
+			}
+
+			fault.end(d)
+			d.waitUntilReady()
+			testutil.WaitUntil(t, "the viewers are back on edge-1", func() bool { return d.countViewers("edge-1") == len(viewers) })
+			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {
+				t.Errorf("%d requests failed in the return or on another edge, first: %v", len(errs), errs[0])
+			}
+			for _, address := range []string{"198.18.0.101", "2001:db8::101"} {
+				testutil.WaitUntil(t, "takeover.command has followed "+address, func() bool {
+					calls := d.readFile("takeover.log")
+					return strings.Count(calls, "acquire "+address) >= 3 && strings.Count(calls, "release "+address) >= 2
+				})
+			}
+		})
+	}
+}
+
+func TestServiceAddressSurvivesASecondDeath(t *testing.T) {
+	d := startLinkDeployment(t, 5, 4**takeoverViewerCount)
+	viewers := slices.Concat(d.startViewers(*takeoverViewerCount, "edge-1"), d.startViewers(*takeoverViewerCount, "edge-2"))
+	testutil.RequireSuccess(t, d.machines[1].SetConnected(false))
+	time.Sleep(time.Second)
+	d.signalMachine(2, syscall.SIGSTOP)
+	expectNoRefusal(t, d.waitForReloads(viewers))
+}
+
+func TestServiceAddressSurvivesAFirewallReloadAndLeavesNothingBehind(t *testing.T) {
+	d := startLinkDeployment(t, 3, 100)
+	countTables := func() (count int) {
+		testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
+			tables, err := new(nftables.Conn).ListTables()
+			count = len(tables)
+			return err
+		}))
+		return count
+	}
+	tableCount := countTables()
+	testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
+		var batch nftables.Conn
+		batch.FlushRuleset()
+		return batch.Flush()
+	}))
+	testutil.WaitUntil(t, "the fences exist again", func() bool { return countTables() == tableCount })
+	d.joinViewer(0, "steering-1")
+
+	testutil.RequireSuccess(t, d.supervisors[1].Stop(time.Minute))
+	d.joinViewer(1, "steering-1")
+	testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
+		addresses, err := net.InterfaceAddrs()
+		if text := fmt.Sprint(addresses); strings.Contains(text, "101/") || countTables() > 0 {
+			t.Errorf("a stopped machine has %d tables and the addresses %s", countTables(), text)
+		}
+		return err
+	}))
+}
+
+func TestClusterRefusesUnusableServiceAddresses(t *testing.T) {
+	d := initLinkDeployment(t, 3, 100)
+	expectRefusal := func(expected string, arguments ...string) {
+		t.Helper()
+		if output, exitCode := d.runInside(d.machines[1].Namespace, arguments...); exitCode == exitSuccess || !strings.Contains(output, expected) {
+			t.Errorf("spillway %s exited with %d and %q, expected %q", arguments[0], exitCode, output, expected)
+		}
+	}
+	expectRefusal("must be run by `spillway cluster edge-1`", "edge", "--name", "edge-1")
+	validConfig := d.readFile("spillway.yaml")
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"198.18.0.102", "198.19.0.102", "service address 198.19.0.102 is outside the subnets"},
+		{"198.18.0.101", "198.18.0.119", "must resolve to exactly the service_addresses [198.18.0.119 2001:db8::101]"},
+		{`interface: ""`, "interface: eth9", `takeover.interface must be an Ethernet interface of this machine, got "eth9"`},
+		{"[sh,", "[no-such-program,", "takeover.command: "},
+	} {
+		d.writeConfig(validConfig)
+		d.replaceInConfig(test.old, test.replacement)
+		expectRefusal(test.expected, "cluster")
+	}
+	d.writeConfig(validConfig)
+	testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_NET_ADMIN, 0, 0, 0); err != nil {
+			return err
+		}
+		d.expectFailure(exitFailure, "lacks CAP_NET_ADMIN", "cluster")
+		return nil
+	}))
+}
+
+func TestInitRefusesUnusableServiceAddresses(t *testing.T) {
+	for value, expected := range map[string]string{
+		"192.0.2.101":                   "--service-addresses must be",
+		"192.0.2.101-192.0.2.105":       "needs 6 service addresses",
+		"192.0.2.1-192.0.2.9":           "nothing else uses",
+		"north=192.0.2.101-192.0.2.120": `there is no region "north"`,
+	} {
+		newWorkspace(t).expectFailure(exitUsage, expected, "init", "--hosts", "192.0.2.1,192.0.2.2,192.0.2.3", "--service-addresses", value)
+	}
+}

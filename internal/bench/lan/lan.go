@@ -1,0 +1,160 @@
+// Package lan builds an Ethernet link of network namespaces, on which service addresses can move. It needs CAP_SYS_ADMIN and CAP_NET_ADMIN.
+package lan
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/process"
+)
+
+// InterfaceName is the name of the link's interface in the router and in each machine.
+const InterfaceName = "lan0"
+
+// Namespace is a network namespace without a name, which ends with its last process and its last handle.
+type Namespace struct{ handle netns.NsHandle }
+
+// callOnOwnThread lets function change its thread, which no other goroutine uses afterwards.
+func callOnOwnThread(function func() error) error {
+	result := make(chan error)
+	process.RunOnOwnThread(func() { result <- function() })
+	return <-result
+}
+
+// NewNamespace returns a namespace whose loopback device is up. The caller must call Close.
+func NewNamespace() (*Namespace, error) {
+	n := &Namespace{netns.None()}
+	if err := callOnOwnThread(func() (err error) {
+		if n.handle, err = netns.New(); err != nil {
+			return err
+		}
+		return netlink.LinkSetUp(newDevice("lo"))
+	}); err != nil {
+		_ = n.Close() // It may have no handle.
+		return nil, fmt.Errorf("create a network namespace: %w", err)
+	}
+	return n, nil
+}
+
+// OpenOwnNamespace returns the namespace of this process. The caller must call Close.
+func OpenOwnNamespace() (*Namespace, error) {
+	handle, err := netns.Get()
+	return &Namespace{handle}, err
+}
+
+// MoveThread moves the calling thread into the namespace. It must be locked to its goroutine.
+func (n *Namespace) MoveThread() error { return netns.Set(n.handle) }
+
+// CallInside calls function in the namespace. Its sockets and processes stay there; its goroutines are outside.
+func (n *Namespace) CallInside(function func() error) error {
+	return callOnOwnThread(func() error {
+		if err := n.MoveThread(); err != nil {
+			return err
+		}
+		return function()
+	})
+}
+
+// WriteSettings sets kernel parameters, whose keys are paths below /proc/sys/net.
+func (n *Namespace) WriteSettings(values map[string]string) error {
+	return n.CallInside(func() (err error) {
+		for key, value := range values {
+			err = errors.Join(err, os.WriteFile("/proc/sys/net/"+key, []byte(value), 0))
+		}
+		return err
+	})
+}
+
+// Close releases the handle.
+func (n *Namespace) Close() error { return n.handle.Close() }
+
+func newDevice(name string) netlink.Link {
+	return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: name}}
+}
+
+// configureInterface brings InterfaceName up in the namespace, with addresses and a default route through each of gateways.
+func (n *Namespace) configureInterface(addresses, gateways []netip.Prefix) error {
+	return n.CallInside(func() error {
+		device := newDevice(InterfaceName)
+		err := netlink.LinkSetUp(device)
+		for _, address := range addresses {
+			subnet := &net.IPNet{IP: address.Addr().AsSlice(), Mask: net.CIDRMask(address.Bits(), address.Addr().BitLen())}
+			err = errors.Join(err, netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}))
+		}
+		for _, gateway := range gateways {
+			err = errors.Join(err, netlink.RouteAdd(&netlink.Route{Gw: gateway.Addr().AsSlice()}))
+		}
+		return err
+	})
+}
+
+// Network is a bridge in a router's namespace.
+type Network struct {
+	router   *Namespace
+	gateways []netip.Prefix
+	machines []*Machine
+}
+
+// Machine is a namespace with a port of the bridge.
+type Machine struct {
+	*Namespace
+	router   *Namespace
+	portName string
+}
+
+// NewNetwork gives router the bridge, with the addresses of gateways. The caller must call Close.
+func NewNetwork(router *Namespace, gateways ...netip.Prefix) (*Network, error) {
+	// Without an address of its own, the bridge would change it with each port.
+	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: InterfaceName, HardwareAddr: net.HardwareAddr{2, 0, 0, 0, 0, 1}}}
+	if err := router.CallInside(func() error { return netlink.LinkAdd(bridge) }); err != nil {
+		return nil, fmt.Errorf("create a bridge: %w", err)
+	}
+	settings := map[string]string{"ipv4/ip_forward": "1"}
+	if slices.ContainsFunc(gateways, func(gateway netip.Prefix) bool { return gateway.Addr().Is6() }) {
+		settings["ipv6/conf/all/forwarding"] = "1"
+	}
+	return &Network{router: router, gateways: gateways}, errors.Join(router.WriteSettings(settings), router.configureInterface(gateways, nil))
+}
+
+// AddMachine returns a new machine with addresses, which must be in the subnets of all gateways.
+func (n *Network) AddMachine(addresses ...netip.Prefix) (*Machine, error) {
+	namespace, err := NewNamespace()
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{namespace, n.router, fmt.Sprint("port", len(n.machines))}
+	n.machines = append(n.machines, m)
+	if err := n.router.CallInside(func() error {
+		port := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: m.portName}, PeerName: InterfaceName, PeerNamespace: netlink.NsFd(namespace.handle)}
+		return errors.Join(netlink.LinkAdd(port), netlink.LinkSetMaster(port, newDevice(InterfaceName)), netlink.LinkSetUp(port))
+	}); err != nil {
+		return nil, fmt.Errorf("create a veth pair: %w", err)
+	}
+	return m, m.configureInterface(addresses, n.gateways)
+}
+
+// Close releases the machines.
+func (n *Network) Close() (err error) {
+	for _, m := range n.machines {
+		err = errors.Join(err, m.Close())
+	}
+	return err
+}
+
+// SetConnected adds the machine's port to the bridge, or removes it. The machine keeps its carrier, and so cannot tell.
+func (m *Machine) SetConnected(isConnected bool) error {
+	return m.router.CallInside(func() error {
+		if isConnected {
+			return netlink.LinkSetMaster(newDevice(m.portName), newDevice(InterfaceName))
+		}
+		return netlink.LinkSetNoMaster(newDevice(m.portName))
+	})
+}

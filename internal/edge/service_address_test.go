@@ -1,0 +1,57 @@
+package edge
+
+import (
+	"context"
+	"net/netip"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
+	const never, pollTimeout = time.Minute, 750 * time.Millisecond
+	edges := []config.Node{
+		{Name: "silent", Region: "north", Address: "silent", ServiceAddresses: config.ServiceAddresses{IPv4: netip.MustParseAddr("192.0.2.101")}},
+		{Name: "neighbor", Region: "north", Address: "neighbor"},
+		{Name: "own", Region: "south", Address: "own"},
+		{Name: "witness", Region: "south", Address: "witness"},
+	}
+	for name, test := range map[string]struct {
+		isRegionLost                         bool
+		firstAnswer, lastAnswer, minMoveTime time.Duration
+	}{
+		"takeover":    {false, time.Second, never, never},
+		"no takeover": {false, never, never, takeoverTimeout},
+		"lost region": {true, never, never, 0},
+		"later loss":  {false, time.Second, 10 * time.Second, 10*time.Second + takeoverTimeout - addressProbeInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			watcher := takeoverWatcher{watches: map[string]*addressWatch{}, probeAddress: func(context.Context, string) bool {
+				return time.Since(startTime) >= test.firstAnswer && time.Since(startTime) <= test.lastAnswer
+			}}
+			poller := statusPoller{nodes: &peerNodes{own: edges[2], edges: edges}, wasStaleSince: func(time.Time) bool { return false }}
+			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
+				if strings.HasPrefix(target, "silent") || strings.HasPrefix(target, "neighbor") && test.isRegionLost {
+					<-ctx.Done()
+				}
+				return hls.Status{Reason: wire.ReasonFailover}, ctx.Err()
+			}
+			for err := error(nil); err == nil && time.Since(startTime) < never; {
+				ctx, cancel := context.WithTimeout(t.Context(), pollTimeout)
+				_, err = watcher.pollStatus(ctx, &poller, &edges[0])
+				cancel()
+			}
+			if moveTime := time.Since(startTime); moveTime < test.minMoveTime || moveTime > test.minMoveTime+pollTimeout {
+				t.Errorf("%s: the viewers moved after %v, expected %v and at most one poll", name, moveTime, test.minMoveTime)
+			}
+			// synctest fails if the probes continue without polls.
+			time.Sleep(2 * takeoverTimeout)
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/supervision"
+)
+
+var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` on the region's other machines, and UDP on the port of each node's address")
+
+// SetHeadroomSource sets the function that returns how many further viewers the node can admit. The default is the same for all nodes.
+func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
+	e.supervisor.headroomSource.Store(&getHeadroom)
+}
+
+// CheckServiceAddress returns an error if the node has a service address that does not lead to it.
+func (e *Environment) CheckServiceAddress() error {
+	switch status := e.supervisor.addressStatus.Load(); {
+	case status == nil:
+		return nil
+	case status.Holder == "":
+		return errNoLease
+	case status.Holder != e.Name:
+		return fmt.Errorf("%s holds the node's service address", status.Holder)
+	default:
+		return nil
+	}
+}
+
+// GetAddressStatus returns nil for a node without a service address. The caller must not modify the result.
+func (e *Environment) GetAddressStatus() *loadreport.AddressStatus {
+	return e.supervisor.addressStatus.Load()
+}
+
+func (e *Environment) registerAddressMetrics() {
+	addGauge := func(name, help string, getValue func(*loadreport.AddressStatus) int) {
+		promauto.With(e.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if status := e.GetAddressStatus(); status != nil {
+				return float64(getValue(status))
+			}
+			return 0
+		})
+	}
+	numbers := map[bool]int{true: 1}
+	addGauge("spillway_node_service_address_fenced", "1 if the node has a service address that it does not hold, otherwise 0.",
+		func(status *loadreport.AddressStatus) int { return numbers[status.Holder != e.Name] })
+	addGauge("spillway_node_service_address_unprotected", "1 if the node holds its service address and no other could take it over, otherwise 0.",
+		func(status *loadreport.AddressStatus) int {
+			return numbers[status.Holder == e.Name && !status.HasSuccessor]
+		})
+	addGauge("spillway_node_adopted_addresses", "Other nodes on whose service addresses the node serves viewers.",
+		func(status *loadreport.AddressStatus) int { return len(status.Adopted) })
+}
+
+// OnAddressChange sets a function that is called when the result of CheckServiceAddress may have changed.
+func (e *Environment) OnAddressChange(callback func()) { e.supervisor.addressCallback.Store(&callback) }
+
+// receiveNotices returns when the channel is closed.
+func (l *supervisorLink) receiveNotices() {
+	for {
+		var notice supervision.Notice
+		socket, err := l.channel.ReceiveMessage(&notice)
+		if err != nil {
+			return
+		}
+		if notice.Addresses != nil {
+			l.addressStatus.Store(notice.Addresses)
+			if callback := l.addressCallback.Load(); callback != nil {
+				(*callback)()
+			}
+		}
+		if socket == nil {
+			continue
+		}
+		connection, err := net.FileConn(socket)
+		if socket.Close(); err != nil {
+			continue
+		}
+		select {
+		case l.adopted.connections <- connection:
+		case <-l.adopted.closed:
+			connection.Close()
+		}
+	}
+}
+
+// ReturnViewers wraps a handler of ListenForViewers. Once an adopted address is back with its owner, it ends each
+// connection to it after a complete response, so that the player reconnects to the owner without an error.
+func (e *Environment) ReturnViewers(handler http.Handler) http.Handler {
+	if !e.GetNode().HasServiceAddress() {
+		return handler
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if status := e.supervisor.addressStatus.Load(); status != nil && slices.ContainsFunc(status.Adopted, func(adopted loadreport.AdoptedAddress) bool {
+			return adopted.IsReturning && slices.Contains(adopted.Addresses, request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap())
+		}) {
+			writer.Header().Set("Connection", "close")
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// adoptedListener returns the connections that the supervisor has accepted on other nodes' service addresses.
+type adoptedListener struct {
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func (l *adoptedListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.connections:
+		return connection, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *adoptedListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l *adoptedListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}

@@ -1,0 +1,220 @@
+package takeover
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+)
+
+// maxAddressCount bounds the addresses on which one agent votes. It normally votes on 1+lease.MaxSuccessorCount.
+const maxAddressCount = 256
+
+// Node is the local node, across its processes. Its methods are called concurrently.
+type Node interface {
+	GetHealth() lease.Health
+	// PassConnection gives the node a duplicate of connection. It waits while the node's process restarts.
+	PassConnection(ctx context.Context, connection *net.TCPConn) error
+}
+
+// Agent represents one node in the leases of its own and other nodes' service addresses. Its methods are safe for concurrent use.
+type Agent struct {
+	entry    config.Node
+	id       lease.ID
+	settings config.TakeoverSettings
+	node     Node
+	logger   *slog.Logger
+	// link is nil if the node has no service address. The agent then only votes, which needs no privilege.
+	link      *dataplane.Link
+	transport *transport
+	plan      atomic.Pointer[plan]
+	startTime time.Time
+	commands  commandRunner
+	// requests and handshakes hold the connections of the machines whose addresses this one may take.
+	requests, handshakes connectionTable
+
+	cancel             context.CancelFunc
+	members, receivers sync.WaitGroup
+
+	mutex          sync.Mutex
+	membersByOwner map[lease.ID]*member
+}
+
+// StartAgent returns once the node can bind its service addresses, which stay fenced until it is ready. The caller must call Close.
+func StartAgent(deployment *config.Config, entry config.Node, node Node, logger *slog.Logger) (*Agent, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	a := &Agent{
+		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel,
+		requests: connectionTable{lifetime: requestLifetime}, handshakes: connectionTable{lifetime: handshakeLifetime}, membersByOwner: map[lease.ID]*member{},
+	}
+	a.commands = commandRunner{getCommand: func() []string { return a.plan.Load().command }, logger: logger, isHeld: map[netip.Addr]bool{}}
+	err := a.Reload(deployment)
+	if err == nil {
+		a.transport, err = openTransport(ctx, entry.ListenAddress, func() secrets.Keys { return a.plan.Load().keys })
+	}
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	// The bound port proves that no earlier agent of this node still runs.
+	a.startTime = time.Now()
+	if err := a.prepareMachine(ctx, deployment); err != nil {
+		a.Close()
+		return nil, err
+	}
+	a.receivers.Go(func() {
+		a.transport.receiveDatagrams(func(datagramType byte, payload []byte, source netip.AddrPort) {
+			a.handleDatagram(ctx, datagramType, payload, source)
+		})
+	})
+	return a, nil
+}
+
+func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (err error) {
+	if !a.entry.HasServiceAddress() {
+		return nil
+	}
+	if a.link, err = findLink(ctx, deployment, a.entry); err != nil {
+		return err
+	}
+	staleAddresses, err := dataplane.RemoveStaleBindings(a.entry.Name)
+	if err != nil {
+		return err
+	}
+	for _, address := range staleAddresses {
+		a.commands.setHolding(address, false)
+	}
+	if !a.settings.IsRouted {
+		mirrors, err := a.link.CaptureMirrors()
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { mirrors.Close() })
+		a.receivers.Go(func() { mirrors.ReadConnections(a.handshakes.addConnection) })
+	}
+	return a.findMember(ctx, a.id).applyLatestOrder()
+}
+
+// Reload applies the other nodes, the keys and the command of deployment.
+func (a *Agent) Reload(deployment *config.Config) error {
+	next, err := newPlan(deployment, a.entry, a.plan.Load())
+	if err == nil {
+		a.plan.Store(next)
+	}
+	return err
+}
+
+// CanRepresent reports whether the agent can stay for a new process, whose configuration is deployment and entry.
+func (a *Agent) CanRepresent(deployment *config.Config, entry config.Node) bool {
+	return NeedsAgent(deployment, entry) && slices.Equal(listSocketAddresses(entry), listSocketAddresses(a.entry)) &&
+		entry.Address == a.entry.Address && entry.ListenAddress == a.entry.ListenAddress && entry.Region == a.entry.Region &&
+		deployment.Takeover.Interface == a.settings.Interface && deployment.Takeover.IsRouted == a.settings.IsRouted
+}
+
+// Close removes the addresses from the machine, and lets the successors take them at once.
+func (a *Agent) Close() {
+	a.mutex.Lock()
+	a.cancel()
+	a.mutex.Unlock()
+	a.members.Wait()
+	a.transport.socket.Close()
+	a.receivers.Wait()
+	a.commands.workers.Wait()
+}
+
+// GetStatus returns nil for a node without a service address.
+func (a *Agent) GetStatus() *loadreport.AddressStatus {
+	if a.link == nil {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	status, nodes := &loadreport.AddressStatus{}, a.plan.Load().nodes
+	for _, owner := range slices.Sorted(maps.Keys(a.membersByOwner)) {
+		duty := a.membersByOwner[owner].latestOrder.Load().Duty
+		if owner == a.id {
+			status.Holder, status.HasSuccessor, status.IsReturning = nodes[duty.Holder].Name, duty.HasSuccessor, duty.IsReturning
+		} else if duty.IsServing {
+			status.Adopted = append(status.Adopted, loadreport.AdoptedAddress{
+				Owner: nodes[owner].Name, Addresses: nodes[owner].ServiceAddresses.List(),
+				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), IsReturning: duty.IsReturning,
+			})
+		}
+	}
+	return status
+}
+
+func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload []byte, source netip.AddrPort) {
+	switch datagramType {
+	case datagramConnections:
+		for ; len(payload) >= recordLength; payload = payload[recordLength:] {
+			a.requests.addConnection(parseRecord([recordLength]byte(payload)))
+		}
+	case datagramLease:
+		message, err := lease.ParseMessage(payload)
+		if err != nil {
+			a.logger.Debug("ignored a datagram", "source", source, "error", err)
+		} else if recipient := a.findMember(ctx, message.Owner); recipient != nil {
+			select {
+			case recipient.inbox <- receivedMessage{message, source}:
+			default: // The protocol tolerates loss.
+			}
+		}
+	}
+}
+
+// findMember starts the member for the address of owner at its first use, even if this machine's configuration lacks that node.
+// It returns nil after Close, and at maxAddressCount.
+func (a *Agent) findMember(ctx context.Context, owner lease.ID) *member {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.membersByOwner[owner] == nil && ctx.Err() == nil && len(a.membersByOwner) < maxAddressCount {
+		started := newMember(a, owner)
+		a.membersByOwner[owner] = started
+		a.members.Go(func() {
+			started.run(ctx)
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			delete(a.membersByOwner, owner)
+		})
+	}
+	return a.membersByOwner[owner]
+}
+
+// getHealth returns the node's health as a successor of owner, or as that node itself.
+func (a *Agent) getHealth(owner config.Node) lease.Health {
+	socket, _ := a.transport.socket.SyscallConn() // It fails only for a nil socket.
+	if !a.canServe(owner) || !a.link.HasCarrier(socket) {
+		return lease.Health{}
+	}
+	health := a.node.GetHealth()
+	if !a.settings.IsRouted {
+		health.HardwareAddress = a.link.HardwareAddress
+	}
+	return health
+}
+
+func (a *Agent) canServe(owner config.Node) bool {
+	return a.link != nil && owner.Role == a.entry.Role && owner.HasServiceAddress()
+}
+
+// findPeerAddresses omits the nodes that are not configured or not resolved.
+func (a *Agent) findPeerAddresses(ctx context.Context, ids []lease.ID) (addresses []netip.AddrPort) {
+	for _, id := range ids {
+		if address := a.transport.findAddress(ctx, a.plan.Load().addresses[id]); address.IsValid() {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}

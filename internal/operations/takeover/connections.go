@@ -1,0 +1,81 @@
+package takeover
+
+import (
+	"encoding/binary"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+)
+
+const (
+	// requestLifetime exceeds the time for which a node keeps an idle connection or holds a request.
+	requestLifetime = 30 * time.Second
+	// handshakeLifetime covers a takeover. A connection that lasts longer is known from its requests.
+	handshakeLifetime = 5 * time.Second
+	// maxConnectionCount bounds one generation of a connectionTable.
+	maxConnectionCount = 1 << 19
+
+	// A record is the two IPv6 or IPv4-mapped addresses, the client's port and the two sequence numbers.
+	recordLength = 16 + 16 + 2 + 4 + 4
+	// maxBatchLength bytes of records fit in a datagram.
+	maxBatchLength = (maxDatagramLength - 1 - tagLength) / recordLength * recordLength
+)
+
+type connectionKey struct {
+	server netip.Addr
+	client netip.AddrPort
+}
+
+// connectionTable keeps each connection for one to two lifetimes after its last packet. It is safe for concurrent use.
+type connectionTable struct {
+	lifetime time.Duration
+
+	mutex             sync.Mutex
+	current, previous map[connectionKey]dataplane.Connection
+	rotationTime      time.Time
+}
+
+func (t *connectionTable) rotateLocked(now time.Time) {
+	if age := now.Sub(t.rotationTime); age >= t.lifetime {
+		t.current, t.previous, t.rotationTime = map[connectionKey]dataplane.Connection{}, t.current, now
+		if age >= 2*t.lifetime {
+			t.previous = nil
+		}
+	}
+}
+
+func (t *connectionTable) addConnection(connection dataplane.Connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rotateLocked(time.Now())
+	key := connectionKey{connection.Server, connection.Client}
+	if _, isKnown := t.current[key]; isKnown || len(t.current) < maxConnectionCount {
+		t.current[key] = connection
+		delete(t.previous, key)
+	}
+}
+
+func (t *connectionTable) listConnections() []dataplane.Connection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rotateLocked(time.Now())
+	return slices.AppendSeq(slices.Collect(maps.Values(t.current)), maps.Values(t.previous))
+}
+
+func appendRecord(data []byte, connection dataplane.Connection) []byte {
+	server, client := connection.Server.As16(), connection.Client.Addr().As16()
+	data = binary.BigEndian.AppendUint16(append(append(data, server[:]...), client[:]...), connection.Client.Port())
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, connection.ServerSequence), connection.ClientSequence)
+}
+
+func parseRecord(data [recordLength]byte) dataplane.Connection {
+	return dataplane.Connection{
+		Server:         netip.AddrFrom16([16]byte(data[:])).Unmap(),
+		Client:         netip.AddrPortFrom(netip.AddrFrom16([16]byte(data[16:])).Unmap(), binary.BigEndian.Uint16(data[32:])),
+		ServerSequence: binary.BigEndian.Uint32(data[34:]), ClientSequence: binary.BigEndian.Uint32(data[38:]),
+	}
+}

@@ -1,0 +1,163 @@
+package dataplane
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+)
+
+// maxInstallationDelay leaves half of the tolerance for the kernel's clock, whose ticks last up to 10 ms.
+const maxInstallationDelay = lease.FenceTolerance / 2
+
+// State is what a kernel does for an address. The zero value fences it.
+type State struct {
+	// Expiry is when the kernel fences the address by itself.
+	Expiry time.Time
+	// IsHolder makes the machine answer ARP and neighbour discovery.
+	IsHolder bool
+	// Servers holds the destination of each bucket's packets, or zero for this machine. IsReturning exempts new connections.
+	Servers     [lease.BucketCount]HardwareAddress
+	IsReturning bool
+	// Replicas get a copy of each SYN-ACK.
+	Replicas []HardwareAddress
+}
+
+// Binding is a service address that is local to this machine, behind an nftables table. Both outlive a process that is
+// killed, so that the address stays fenced. It is not safe for concurrent use.
+type Binding struct {
+	link    *Link
+	address netip.AddrPort
+	batch   *nftables.Conn
+	table   *nftables.Table
+	// leases has an element with a timeout for each renewal. The rules look up that of generation.
+	leases, servers, newConnections *nftables.Set
+	generation                      uint32
+	state                           State
+}
+
+// formatTablePrefix returns what precedes the address in a table's name, which has "_" for each ":" so that the nft program can parse it.
+func formatTablePrefix(nodeName string) string { return "spillway-address/" + nodeName + "/" }
+
+// NewBinding makes address local and fenced. nodeName is the local node that serves it. The caller must call Close.
+func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner bool) (*Binding, error) {
+	// Closing a netlink socket after a deletion waits for an RCU grace period.
+	batch, err := nftables.New(nftables.AsLasting())
+	if err != nil {
+		return nil, err
+	}
+	table := &nftables.Table{Family: nftables.TableFamilyNetdev, Name: formatTablePrefix(nodeName) + strings.ReplaceAll(address.Addr().String(), ":", "_")}
+	// Without IDs, the library would number the sets with a global counter that has no lock.
+	b := &Binding{
+		link: link, address: address, batch: batch, table: table,
+		leases:  &nftables.Set{Table: table, ID: 1, Name: "leases", KeyType: nftables.TypeMark, HasTimeout: true},
+		servers: &nftables.Set{Table: table, ID: 2, Name: "servers", KeyType: nftables.TypeMark, IsMap: true, DataType: nftables.TypeEtherAddr},
+		newConnections: &nftables.Set{
+			Table: table, ID: 3, Name: "new_connections", Dynamic: true, Size: maxNewConnectionCount,
+			KeyType: nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService),
+		},
+	}
+	b.addFence(isOwner)
+	if err = errors.Join(batch.AddSet(b.leases, nil), batch.AddSet(b.servers, nil), batch.AddSet(b.newConnections, nil), batch.Flush()); err != nil {
+		return nil, errors.Join(fmt.Errorf("add the nftables table %s, which needs Linux 5.16: %w", table.Name, err), batch.CloseLasting())
+	}
+	if err := errors.Join(setAddress(loopbackIndex, address.Addr(), true), setAddress(link.Index, address.Addr(), false)); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
+}
+
+// SetState makes only the changes from the previous state. After an error, the caller must replace the Binding.
+func (b *Binding) SetState(state State) error {
+	previous := b.state
+	b.state = state
+	if !state.Expiry.Equal(previous.Expiry) || state.IsHolder != previous.IsHolder {
+		if err := b.addLease(); err != nil {
+			return fmt.Errorf("renew the lease in the nftables table %s: %w", b.table.Name, err)
+		}
+	}
+	if !slices.Equal(state.Replicas, previous.Replicas) {
+		b.addMirrors(state.Replicas)
+	}
+	var err error
+	if state.Servers != previous.Servers || state.IsReturning != previous.IsReturning {
+		err = b.addForwarding(&state)
+	}
+	if err = errors.Join(err, b.batch.Flush()); err != nil {
+		return fmt.Errorf("change the nftables table %s: %w", b.table.Name, err)
+	}
+	if state.IsHolder == previous.IsHolder {
+		return nil
+	}
+	return setAddress(b.link.Index, b.address.Addr(), state.IsHolder)
+}
+
+// addLease installs an element that expires with the state, and queues the rules that use it. Its timeout is relative, so a
+// pause of this process before the system call would extend it. No rule therefore uses an element whose installation was slow.
+func (b *Binding) addLease() error {
+	for {
+		startTime := time.Now()
+		timeout := b.state.Expiry.Sub(startTime)
+		if timeout < time.Millisecond {
+			b.flushChains(servingChain, holdingChain)
+			b.addRule(servingChain, applyVerdict(expr.VerdictDrop))
+			return nil
+		}
+		b.generation++
+		key := encodeUint32(b.generation)
+		if err := errors.Join(b.batch.SetAddElements(b.leases, []nftables.SetElement{{Key: key, Timeout: timeout}}), b.batch.Flush()); err != nil {
+			return err
+		}
+		if time.Since(startTime) > maxInstallationDelay {
+			continue
+		}
+		isValid := slices.Concat(loadValue(key), lookUpValue(b.leases))
+		b.flushChains(servingChain, holdingChain)
+		b.addRule(servingChain, isValid, applyVerdict(expr.VerdictReturn))
+		b.addRule(servingChain, applyVerdict(expr.VerdictDrop))
+		if b.state.IsHolder {
+			b.addRule(holdingChain, isValid, applyVerdict(expr.VerdictAccept))
+		}
+		return nil
+	}
+}
+
+// Close removes the address from the machine.
+func (b *Binding) Close() error {
+	return errors.Join(removeBinding(b.batch, b.table, b.address.Addr(), []Link{*b.link}), b.batch.CloseLasting())
+}
+
+// removeBinding keeps the fence of an address that it cannot delete.
+func removeBinding(batch *nftables.Conn, table *nftables.Table, address netip.Addr, links []Link) error {
+	for _, link := range append(slices.Clone(links), Link{Index: loopbackIndex}) {
+		if err := setAddress(link.Index, address, false); err != nil {
+			return err
+		}
+	}
+	batch.DelTable(batch.AddTable(table))
+	return batch.Flush()
+}
+
+// RemoveStaleBindings removes what a killed process has left of the Bindings of nodeName, and returns their addresses.
+func RemoveStaleBindings(nodeName string) (addresses []netip.Addr, err error) {
+	var batch nftables.Conn
+	tables, tablesErr := batch.ListTablesOfFamily(nftables.TableFamilyNetdev)
+	links, linksErr := ListLinks()
+	if err = errors.Join(tablesErr, linksErr); err != nil {
+		return nil, fmt.Errorf("list the nftables tables and the interfaces: %w", err)
+	}
+	for _, table := range tables {
+		text, isOwn := strings.CutPrefix(table.Name, formatTablePrefix(nodeName))
+		if address, parseErr := netip.ParseAddr(strings.ReplaceAll(text, "_", ":")); isOwn && parseErr == nil {
+			addresses, err = append(addresses, address), errors.Join(err, removeBinding(&batch, table, address, links))
+		}
+	}
+	return addresses, err
+}

@@ -1,0 +1,141 @@
+package dataplane
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// servingChain returns while the machine serves the address, and holdingChain accepts while it holds it.
+	servingChain, holdingChain                 = "serving", "holding"
+	inboundChain, outboundChain, neighborChain = "inbound", "outbound", "neighbor"
+	forwardingChain, pathMTUChain, mirrorChain = "forwarding", "path_mtu", "mirror"
+
+	// mirrorEtherType is for local use (IEEE 802). No IP stack takes a frame with it, so a machine that routes does not pass it on.
+	mirrorEtherType = 0x88b5
+	// maxCopyRate, per second, keeps a flood of forged packets from being amplified further.
+	maxCopyRate = 20_000
+	// maxNewConnectionCount bounds the connections that a returning owner tells from the earlier ones.
+	maxNewConnectionCount = 1 << 20
+)
+
+func (b *Binding) addRule(chain string, statements ...statement) {
+	b.batch.AddRule(&nftables.Rule{Table: b.table, Chain: &nftables.Chain{Name: chain}, Exprs: slices.Concat(statements...)})
+}
+
+func (b *Binding) flushChains(names ...string) {
+	for _, name := range names {
+		b.batch.FlushChain(&nftables.Chain{Table: b.table, Name: name})
+	}
+}
+
+// addFence replaces the table with one that drops the address's TCP, ARP and neighbour discovery. Only the owner receives its UDP.
+func (b *Binding) addFence(isOwner bool) {
+	b.batch.DelTable(b.batch.AddTable(b.table))
+	b.batch.AddTable(b.table)
+	for _, name := range []string{servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain} {
+		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
+	}
+	for name, hook := range map[string]*nftables.ChainHook{"ingress": nftables.ChainHookIngress, "egress": nftables.ChainHookEgress} {
+		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name, Device: b.link.Name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityMangle})
+	}
+	address, family := b.address.Addr().AsSlice(), getFamily(b.address.Addr())
+	isInbound := slices.Concat(matchEtherType(family.etherType), family.destination.matchValue(address...), matchMetadata(expr.MetaKeyPKTTYPE, unix.PACKET_HOST))
+	isOutbound := slices.Concat(matchEtherType(family.etherType), family.source.matchValue(address...))
+	isTCP, isICMP, drop := matchProtocol(unix.IPPROTO_TCP), matchProtocol(family.icmpProtocol), applyVerdict(expr.VerdictDrop)
+	b.addRule(servingChain, drop)
+
+	b.addRule("ingress", isInbound, jumpToChain(inboundChain))
+	b.addRule(inboundChain, isTCP, jumpToChain(servingChain))
+	b.addRule(inboundChain, isTCP, jumpToChain(forwardingChain))
+	b.addRule(inboundChain, isICMP, icmpTypeAndCode.matchValue(family.packetTooBig...), limitRate(maxCopyRate), jumpToChain(pathMTUChain))
+	if !isOwner {
+		b.addRule(inboundChain, matchProtocol(unix.IPPROTO_UDP), drop)
+	}
+
+	b.addRule("egress", isTCP, isOutbound, etherType.matchValue(encodeUint16(family.etherType)...), jumpToChain(outboundChain))
+	b.addRule(outboundChain, jumpToChain(servingChain))
+	// A refusal has sequence number 0, and would stop a player that reconnects between the supervisor's death and the takeover.
+	b.addRule(outboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), matchTCPFlag(flagRST), tcpSequence.matchValue(0, 0, 0, 0), drop)
+	b.addRule(outboundChain, matchTCPFlag(flagSYN), limitRate(maxCopyRate), jumpToChain(mirrorChain))
+
+	b.addRule(neighborChain, jumpToChain(holdingChain))
+	if family == &familyIPv4 {
+		b.addRule("egress", matchEtherType(unix.ETH_P_ARP), arpSender.matchValue(address...), jumpToChain(neighborChain))
+		// The kernel asks for the gateway with the source address of the waiting packet, and needs the answer.
+		b.addRule(neighborChain, arpOperation.matchValue(arpRequest), arpSender.setValue(b.link.findOwnIPv4().AsSlice()), applyVerdict(expr.VerdictAccept))
+	} else {
+		b.addRule("egress", isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborAdvertisement)), neighborTarget.matchValue(address...), jumpToChain(neighborChain))
+		b.addRule("egress", isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborSolicitation)), isOutbound, jumpToChain(neighborChain))
+	}
+	b.addRule(neighborChain, drop)
+}
+
+func (l *Link) findOwnIPv4() netip.Addr {
+	for _, subnet := range l.Subnets {
+		if subnet.Addr().Is4() && !subnet.IsSingleIP() {
+			return subnet.Addr()
+		}
+	}
+	return netip.IPv4Unspecified()
+}
+
+// addForwarding replaces the rules that pass each bucket's packets to its server, which replies directly.
+func (b *Binding) addForwarding(state *State) error {
+	family, ownAddress := getFamily(b.address.Addr()), b.link.HardwareAddress[:]
+	b.flushChains(forwardingChain, pathMTUChain)
+	b.batch.FlushSet(b.servers)
+	if !state.IsReturning {
+		b.batch.FlushSet(b.newConnections)
+	}
+	var elements []nftables.SetElement
+	for bucket, server := range state.Servers {
+		if server == (HardwareAddress{}) {
+			continue
+		}
+		elements = append(elements, nftables.SetElement{Key: encodeUint32(uint32(bucket)), Val: server[:]})
+		if !slices.Contains(state.Servers[:bucket], server) {
+			b.addRule(pathMTUChain, ethernetDestination.setValue(server[:]), ethernetSource.setValue(ownAddress), sendCopy(b.link))
+		}
+	}
+	if len(elements) == 0 {
+		return nil
+	}
+	if state.IsReturning {
+		loadClient := slices.Concat(family.source.loadInto(valueRegister), sourcePort.loadInto(unix.NFT_REG32_00+family.source.length/4))
+		b.addRule(forwardingChain, matchTCPFlag(flagSYN), loadClient,
+			statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_ADD}})
+		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), applyVerdict(expr.VerdictAccept))
+	}
+	// The port is not hashed, because all connections of a viewer must reach the edge that has admitted it.
+	b.addRule(forwardingChain, hashField(family.source), lookUpValue(b.servers),
+		ethernetDestination.storeFrom(valueRegister), ethernetSource.setValue(ownAddress), sendCopy(b.link), applyVerdict(expr.VerdictDrop))
+	return b.batch.SetAddElements(b.servers, elements)
+}
+
+// addMirrors replaces the rules that copy each SYN-ACK to the replicas. A kernel accepts connections while its supervisor is paused too.
+func (b *Binding) addMirrors(replicas []HardwareAddress) {
+	b.flushChains(mirrorChain)
+	for _, replica := range replicas {
+		header := slices.Concat(replica[:], b.link.HardwareAddress[:], encodeUint16(mirrorEtherType))
+		b.addRule(mirrorChain, ethernetHeader.loadInto(savedRegister), ethernetHeader.setValue(header), sendCopy(b.link), ethernetHeader.storeFrom(savedRegister))
+	}
+}
+
+// CheckKernel returns an error unless the kernel accepts the expressions that only a takeover adds. It leaves no rule behind.
+func CheckKernel() error {
+	b := Binding{batch: &nftables.Conn{}, table: &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "spillway-check"}}
+	b.batch.AddChain(&nftables.Chain{Table: b.batch.AddTable(b.table), Name: forwardingChain})
+	b.addRule(forwardingChain, hashField(familyIPv4.source), ethernetSource.setValue(make([]byte, ethernetSource.length)), sendCopy(&Link{}))
+	b.batch.DelTable(b.table)
+	if err := b.batch.Flush(); err != nil {
+		return fmt.Errorf("the kernel refuses an nftables rule that hashes, changes and copies a packet: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package takeover
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const (
+	// replicationInterval is the longest that a record waits for others to share its datagram.
+	replicationInterval = 20 * time.Millisecond
+	// maxPendingRecordCount per replicationInterval keeps a flood of forged packets from displacing the replicas' renewals.
+	maxPendingRecordCount = 2048
+	acceptRetryInterval   = 100 * time.Millisecond
+)
+
+// Announcements and probes are repeated after each of these pauses, for lost packets and for servers that were not yet prepared.
+// The later ones cover a takeover.command that is slow.
+var repetitionPauses = []time.Duration{
+	0, 30 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second,
+}
+
+// endpoint is one service address on this machine, with the goroutines that work for it.
+type endpoint struct {
+	member                   *member
+	address                  netip.AddrPort
+	binding                  *dataplane.Binding
+	applied                  order
+	cancel, cancelRepetition context.CancelFunc
+	tasks                    sync.WaitGroup
+}
+
+func (e *endpoint) open() (err error) {
+	m := e.member
+	ctx, cancel := context.WithCancel(context.Background())
+	e.cancel, e.cancelRepetition = cancel, func() {}
+	if e.binding, err = dataplane.NewBinding(m.link, m.entry.Name, e.address, m.ownerID == m.id); err != nil {
+		return err
+	}
+	if m.ownerID != m.id {
+		listener, err := viewerhttp.Listen(ctx, e.address.String(), slog.New(slog.DiscardHandler)) // The node has logged the same warnings.
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { listener.Close() })
+		e.tasks.Go(func() { e.passConnections(ctx, listener) })
+	}
+	capture, err := m.link.CaptureRequests(e.address)
+	if err != nil {
+		return err
+	}
+	records := make(chan dataplane.Connection, maxPendingRecordCount)
+	context.AfterFunc(ctx, func() { capture.Close() })
+	m.receivers.Go(func() {
+		capture.ReadConnections(func(connection dataplane.Connection) {
+			select {
+			case records <- connection:
+			default: // The connection's next request makes up for it.
+			}
+		})
+	})
+	e.tasks.Go(func() { e.replicateConnections(ctx, records) })
+	return nil
+}
+
+// close may follow a failed applyOrder.
+func (e *endpoint) close() error {
+	e.cancel()
+	e.cancelRepetition()
+	e.tasks.Wait()
+	if e.applied.Holder == e.member.id {
+		e.member.commands.setHolding(e.address.Addr(), false)
+	}
+	if e.binding == nil {
+		return nil
+	}
+	return e.binding.Close()
+}
+
+func (e *endpoint) applyOrder(next *order) error {
+	if e.binding == nil {
+		if err := e.open(); err != nil {
+			return err
+		}
+	}
+	state, previous := e.buildState(next), e.applied
+	if err := e.binding.SetState(state); err != nil {
+		return err
+	}
+	if e.applied = *next; state.IsHolder != (previous.Holder == e.member.id) {
+		e.member.commands.setHolding(e.address.Addr(), state.IsHolder)
+	}
+	if next.Holder == previous.Holder && next.Assignment == previous.Assignment || next.Holder == 0 || !next.IsServing {
+		return nil
+	}
+	e.cancelRepetition()
+	ctx, cancel := context.WithCancel(context.Background())
+	e.cancelRepetition = cancel
+	if state.IsHolder && !e.member.settings.IsRouted {
+		e.repeatAction(ctx, func() error { return e.member.link.Announce(e.address.Addr()) })
+	}
+	e.repeatAction(ctx, func() error {
+		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.listConnections(), e.member.requests.listConnections()))
+	})
+	return nil
+}
+
+func (e *endpoint) buildState(next *order) (state dataplane.State) {
+	if !next.IsServing {
+		return state
+	}
+	state.Expiry, state.IsHolder = e.member.startTime.Add(next.Expiry), next.Holder == e.member.id
+	state.IsReturning = state.IsHolder && next.IsReturning
+	for bucket := range lease.BucketCount {
+		if server := next.Assignment.GetServer(bucket); state.IsHolder && server.ID != e.member.id {
+			state.Servers[bucket] = server.HardwareAddress
+		}
+	}
+	for _, replica := range next.replicas {
+		if replica.HardwareAddress != (dataplane.HardwareAddress{}) {
+			state.Replicas = append(state.Replicas, replica.HardwareAddress)
+		}
+	}
+	return state
+}
+
+func (e *endpoint) repeatAction(ctx context.Context, action func() error) {
+	e.tasks.Go(func() {
+		for _, pause := range repetitionPauses {
+			if wait.Sleep(ctx, pause) != nil {
+				return
+			}
+			// The fence refuses the packets of a machine that has lost the address meanwhile.
+			if err := action(); err != nil && e.member.latestOrder.Load().Holder == e.member.id {
+				e.member.logger.Warn("cannot send from a service address", "address", e.address, "error", err)
+			}
+		}
+	})
+}
+
+func (e *endpoint) passConnections(ctx context.Context, listener net.Listener) {
+	for ctx.Err() == nil {
+		connection, err := listener.Accept()
+		if err != nil {
+			_ = wait.Sleep(ctx, acceptRetryInterval) // The loop condition tests ctx.
+			continue
+		}
+		_ = e.member.node.PassConnection(ctx, connection.(*net.TCPConn)) // It fails only when ctx ends.
+		connection.Close()
+	}
+}
+
+func (e *endpoint) replicateConnections(ctx context.Context, records <-chan dataplane.Connection) {
+	for {
+		var pending []byte
+		select {
+		case connection := <-records:
+			pending = appendRecord(nil, connection)
+		case <-ctx.Done():
+			return
+		}
+		_ = wait.Sleep(ctx, replicationInterval) // After the end of ctx, the last records are still sent.
+		for range len(records) {
+			pending = appendRecord(pending, <-records)
+		}
+		var replicas []lease.ID
+		for _, replica := range e.member.latestOrder.Load().replicas {
+			replicas = append(replicas, replica.ID)
+		}
+		destinations := e.member.findPeerAddresses(ctx, replicas)
+		for batch := range slices.Chunk(pending, maxBatchLength) {
+			e.member.transport.sendDatagram(datagramConnections, batch, destinations...)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package takeover
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	inboxLength = 256
+	// replicaCount machines know each connection, so that it can be reset after two further deaths.
+	replicaCount = 3
+	// idleTimeout without a message ends the member for another node's address.
+	idleTimeout = 2 * time.Minute
+	// failureBackoff is how long a machine leaves an address to the others after its kernel has refused a change.
+	failureBackoff = 5 * time.Second
+)
+
+type receivedMessage struct {
+	*lease.Message
+	source netip.AddrPort
+}
+
+// order is a duty, with the configuration to which it applies. owner is zero if the machine should not have the addresses.
+type order struct {
+	lease.Duty
+	owner    config.Node
+	replicas []lease.Server
+}
+
+// member runs a lease.Participant for the service addresses of one node. Another goroutine changes the kernel, which can be slow.
+type member struct {
+	*Agent
+	ownerID     lease.ID
+	participant *lease.Participant
+	inbox       chan receivedMessage
+	latestOrder atomic.Pointer[order]
+	hasNewOrder chan struct{}
+	// backoffEnd is a time of the participant's clock.
+	backoffEnd atomic.Int64
+
+	// kernelMutex guards endpoints.
+	kernelMutex sync.Mutex
+	endpoints   map[netip.AddrPort]*endpoint
+}
+
+func newMember(agent *Agent, owner lease.ID) *member {
+	m := &member{
+		Agent: agent, ownerID: owner, participant: lease.NewParticipant(agent.id, owner, rand.Uint64()|1, 0),
+		inbox: make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1), endpoints: map[netip.AddrPort]*endpoint{},
+	}
+	initial := &order{}
+	if owner == agent.id {
+		initial.owner = agent.entry
+	}
+	m.latestOrder.Store(initial)
+	return m
+}
+
+func (m *member) run(ctx context.Context) {
+	var applier sync.WaitGroup
+	applier.Go(func() {
+		for range m.hasNewOrder {
+			if m.applyLatestOrder() != nil {
+				_ = wait.Sleep(ctx, failureBackoff) // After the end of ctx, the last order removes the addresses.
+			}
+		}
+	})
+	defer applier.Wait()
+	defer close(m.hasNewOrder)
+	defer m.runStep(ctx, config.Node{}, receivedMessage{})
+	timer := time.NewTimer(0)
+	for receiveTime := time.Now(); m.ownerID == m.id || time.Since(receiveTime) < idleTimeout; {
+		var received receivedMessage
+		select {
+		case received = <-m.inbox:
+			receiveTime = time.Now()
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		timer.Reset(time.Until(m.runStep(ctx, m.plan.Load().nodes[m.ownerID], received)))
+	}
+}
+
+// runStep returns the time of the next one. A zero owner gives the addresses up.
+func (m *member) runStep(ctx context.Context, owner config.Node, received receivedMessage) time.Time {
+	health, now := m.getHealth(owner), time.Since(m.startTime)
+	if now < time.Duration(m.backoffEnd.Load()) {
+		health = lease.Health{}
+	}
+	if m.participant.SetHealth(health); m.ownerID == m.id {
+		m.participant.SetGroup(m.plan.Load().group)
+	}
+	if received.Message != nil {
+		m.participant.HandleMessage(now, received.Message)
+		// A takeover must not wait for DNS.
+		m.findPeerAddresses(ctx, received.Claim.Membership.Current.ListMembers())
+	}
+	nextTime := m.participant.Advance(now)
+	next := order{Duty: m.participant.GetDuty(now)}
+	if m.canServe(owner) && (next.IsServing || m.ownerID == m.id) {
+		next.owner, next.replicas = owner, m.participant.ListReplicas(replicaCount)
+	}
+	m.submitOrder(&next)
+	for _, envelope := range m.participant.TakeMessages() {
+		destinations := []netip.AddrPort{received.source}
+		if envelope.Message.Kind != lease.KindReply {
+			destinations = m.findPeerAddresses(ctx, envelope.Recipients)
+		}
+		m.transport.sendDatagram(datagramLease, envelope.Message.AppendTo(nil), destinations...)
+	}
+	return m.startTime.Add(nextTime)
+}
+
+// submitOrder waits for the kernel only if next ends the holding, because a release lets another machine hold the address.
+func (m *member) submitOrder(next *order) {
+	previous := m.latestOrder.Swap(next)
+	wasHolder, isHolder := previous.Holder == m.id, next.Holder == m.id
+	if wasHolder && !isHolder {
+		if m.applyLatestOrder() != nil {
+			time.Sleep(time.Until(m.startTime.Add(previous.Expiry + lease.FenceTolerance)))
+		}
+		m.logger.Warn("released service address", "owner", previous.owner.Name)
+	} else if isHolder && !wasHolder {
+		m.logger.Info("acquired service address", "owner", next.owner.Name)
+	}
+	if previous.owner.Name != "" || next.owner.Name != "" {
+		select {
+		case m.hasNewOrder <- struct{}{}:
+		default: // The pending signal covers this order.
+		}
+	}
+}
+
+// applyLatestOrder makes a second attempt with new tables, because a reload of the firewall may have deleted them.
+func (m *member) applyLatestOrder() error {
+	m.kernelMutex.Lock()
+	defer m.kernelMutex.Unlock()
+	err := m.applyOrder(m.latestOrder.Load())
+	if err != nil {
+		m.logger.Warn("configuring a service address again", "error", err)
+		err = m.applyOrder(m.latestOrder.Load())
+	}
+	if err != nil {
+		m.logger.Error("cannot configure a service address", "error", err)
+		m.backoffEnd.Store(int64(time.Since(m.startTime) + failureBackoff))
+	}
+	return err
+}
+
+func (m *member) applyOrder(next *order) (err error) {
+	addresses := listSocketAddresses(next.owner)
+	for address, obsolete := range m.endpoints {
+		if !slices.Contains(addresses, address) {
+			err = errors.Join(err, obsolete.close())
+			delete(m.endpoints, address)
+		}
+	}
+	for _, address := range addresses {
+		current := m.endpoints[address]
+		if current == nil {
+			current = &endpoint{member: m, address: address}
+		}
+		m.endpoints[address] = current
+		if applyErr := current.applyOrder(next); applyErr != nil {
+			err = errors.Join(err, applyErr, current.close())
+			delete(m.endpoints, address)
+		}
+	}
+	return err
+}

@@ -1,0 +1,86 @@
+// Package takeover keeps a service address reachable after its node has failed. It runs in `spillway cluster`, and connects the
+// decisions of package lease to the other machines, the kernel and the local node. docs/guides/service-addresses.md describes it.
+package takeover
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+)
+
+// plan is what an Agent needs of one version of the configuration and the secrets. It is immutable.
+type plan struct {
+	// nodes holds the region's edges and steering nodes.
+	nodes map[lease.ID]config.Node
+	// addresses also has the nodes that a reload has removed, which vote until each owner has changed its group.
+	addresses map[lease.ID]string
+	// group votes on the local node's address.
+	group   lease.Group
+	keys    secrets.Keys
+	command []string
+}
+
+func computeID(nodeName string) lease.ID { return lease.ID(xxhash.Sum64String(nodeName)) }
+
+// listVoters returns the region's nodes that serve viewers, which are those with the ticket keys.
+func listVoters(deployment *config.Config, region string) []config.Node {
+	return slices.DeleteFunc(deployment.ListNodes(), func(node config.Node) bool { return node.Region != region || node.ViewerAddress == "" })
+}
+
+// NeedsAgent reports whether entry has a service address, or may have to vote on one.
+func NeedsAgent(deployment *config.Config, entry config.Node) bool {
+	return entry.ViewerAddress != "" && slices.ContainsFunc(append(listVoters(deployment, entry.Region), entry), config.Node.HasServiceAddress)
+}
+
+func newPlan(deployment *config.Config, entry config.Node, previous *plan) (p *plan, err error) {
+	voters := listVoters(deployment, entry.Region)
+	p = &plan{nodes: map[lease.ID]config.Node{}, addresses: map[lease.ID]string{}, group: selectGroup(voters, entry), command: deployment.Takeover.Command}
+	if previous != nil {
+		maps.Copy(p.addresses, previous.addresses)
+	}
+	for _, node := range append(voters, entry) {
+		id := computeID(node.Name)
+		p.nodes[id], p.addresses[id] = node, node.Address
+	}
+	p.keys, err = secrets.Directory(deployment.SecretsDirectory).ReadTicketKeys()
+	return p, err
+}
+
+// selectGroup takes one node of each other machine, in the order of a ring of hashed names. So each node
+// is in about as many groups as a group has members, and an added node changes one member of a group.
+func selectGroup(voters []config.Node, owner config.Node) lease.Group {
+	ownerID := computeID(owner.Name)
+	slices.SortFunc(voters, func(a, b config.Node) int { return cmp.Compare(computeID(a.Name)-ownerID, computeID(b.Name)-ownerID) })
+	hasMember := map[string]bool{strings.ToLower(owner.GetHost()): true}
+	selectNodes := func(isEligible func(config.Node) bool) (ids []lease.ID) {
+		for _, node := range voters {
+			if host := strings.ToLower(node.GetHost()); !hasMember[host] && isEligible(node) {
+				ids, hasMember[host] = append(ids, computeID(node.Name)), true
+			}
+		}
+		return ids
+	}
+	successors := selectNodes(func(node config.Node) bool { return node.Role == owner.Role && node.HasServiceAddress() })
+	return lease.NewGroup(ownerID, successors, selectNodes(func(config.Node) bool { return true }))
+}
+
+// listSocketAddresses returns the service addresses of entry with its viewer port.
+func listSocketAddresses(entry config.Node) (addresses []netip.AddrPort) {
+	// The configuration is valid.
+	_, portText, _ := net.SplitHostPort(entry.ViewerListenAddress)
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	for _, address := range entry.ServiceAddresses.List() {
+		addresses = append(addresses, netip.AddrPortFrom(address, uint16(port)))
+	}
+	return addresses
+}
