@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 )
 
@@ -16,12 +15,10 @@ type wireMessage struct {
 	Envelope       replica.Envelope
 	Raft, LogReply []byte
 	SentUnixNanos  int64
-	// Offers holds those that the sender has received from publishers since its last message.
-	Offers []presence.Offer
 }
 
-func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time, offers []presence.Offer) error {
-	encoded := wireMessage{Envelope: message.Envelope, SentUnixNanos: now.UnixNano(), Offers: offers}
+func encodeMessage(encoder *gob.Encoder, message *replica.Message, now time.Time) error {
+	encoded := wireMessage{Envelope: message.Envelope, SentUnixNanos: now.UnixNano()}
 	var err error
 	if encoded.Raft, err = proto.Marshal(message.Raft); err != nil {
 		return err

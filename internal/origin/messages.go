@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
@@ -37,8 +36,6 @@ type peerLink struct {
 	clock clockOffset
 	// outbox is nil while the peer has no stream open.
 	outbox chan *replica.Message
-	// offers holds those that the next message carries. It needs no mutex.
-	offers chan presence.Offer
 	// fetchContext is the context of all running fetches from the peer.
 	fetchContext  context.Context
 	cancelFetches context.CancelFunc
@@ -48,7 +45,7 @@ func newPeerLinks(ctx context.Context, env *node.Environment, ownID uint64) map[
 	peers := make(map[uint64]*peerLink)
 	for index, origin := range env.GetConfig().Origins {
 		if id := getReplicaID(index); id != ownID {
-			peer := &peerLink{name: origin.Name, offers: make(chan presence.Offer, outboxLength)}
+			peer := &peerLink{name: origin.Name}
 			peer.fetchContext, peer.cancelFetches = context.WithCancel(ctx)
 			peers[id] = peer
 		}
@@ -66,27 +63,6 @@ func (s *server) SendMessage(message *replica.Message) {
 	select {
 	case s.peers[message.To].outbox <- message:
 	default:
-	}
-}
-
-// forwardOffer tells the peers, because the publishers of a channel can use different replicas. The next poll repeats a dropped offer.
-func (s *server) forwardOffer(offer presence.Offer) {
-	for _, peer := range s.peers {
-		select {
-		case peer.offers <- offer:
-		default:
-		}
-	}
-}
-
-func (p *peerLink) takeOffers() (offers []presence.Offer) {
-	for {
-		select {
-		case offer := <-p.offers:
-			offers = append(offers, offer.UpdateAge())
-		default:
-			return offers
-		}
 	}
 }
 
@@ -114,7 +90,7 @@ func (s *server) serveMessages(writer http.ResponseWriter, request *http.Request
 	for {
 		select {
 		case message, isOpen := <-outbox:
-			if !isOpen || encodeMessage(encoder, message, s.getLocalTime(), peer.takeOffers()) != nil || len(outbox) == 0 && controller.Flush() != nil {
+			if !isOpen || encodeMessage(encoder, message, s.getLocalTime()) != nil || len(outbox) == 0 && controller.Flush() != nil {
 				return
 			}
 		case <-request.Context().Done():
@@ -130,9 +106,6 @@ func (s *server) receiveMessages(ctx context.Context, peerID, ownID uint64) {
 		url := fmt.Sprintf("https://%s%s%d", s.getPeerAddress(peerID), messagesPath, ownID)
 		err := s.readMessageStream(ctx, url, func(message *replica.Message, encoded wireMessage) {
 			isFailureLogged = false
-			for _, offer := range encoded.Offers {
-				s.presence.RecordOffer(offer)
-			}
 			s.feedReplica(func() {
 				s.peers[peerID].clock.recordMessage(encoded.SentUnixNanos, s.getLocalTime())
 				s.replica.HandleMessage(message)

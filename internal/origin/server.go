@@ -17,7 +17,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
-	"github.com/bolero-sports/spillway/internal/origin/presence"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
@@ -43,7 +42,6 @@ type server struct {
 	storage    *storage.Storage
 	failpoints storage.FailpointHook
 	window     *feed.Window
-	presence   *presence.Table
 	metrics    *metrics
 	startTime  time.Time
 	peers      map[uint64]*peerLink
@@ -80,7 +78,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	defer cancel()
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
-		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), presence: presence.NewTable(),
+		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(),
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)

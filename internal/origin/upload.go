@@ -34,8 +34,7 @@ var errNoQuorum = errors.New("replica has no quorum")
 
 var errOlderPeer = errors.New("candidates need all three origin replicas at this release; upgrade and start the others")
 
-func (s *server) serveUploadHealth(writer http.ResponseWriter, request *http.Request) {
-	s.presence.RecordProbe(request.URL.Query())
+func (s *server) serveUploadHealth(writer http.ResponseWriter, _ *http.Request) {
 	var err error
 	s.updateReplica(func() { err = s.checkUploadsAccepted() })
 	if err != nil {
@@ -61,12 +60,6 @@ func (s *server) hasRecentQuorum() bool {
 
 func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Request) {
 	channel := request.PathValue("channel")
-	if offer, err := s.presence.RecordPoll(channel, request.URL.Query()); err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
-	} else if offer != nil {
-		s.forwardOffer(*offer)
-	}
 	if err := s.waitForConfirmation(request.Context()); err != nil {
 		http.Error(writer, errNoQuorum.Error(), http.StatusServiceUnavailable)
 		return
@@ -75,11 +68,7 @@ func (s *server) serveChannelStatus(writer http.ResponseWriter, request *http.Re
 	s.updateReplica(func() {
 		timelines := s.replica.GetServedTimelines()
 		reply = upload.ChannelReply{ChannelStatus: timelines.GetChannelStatus(channel), Lease: timelines.GetLease(channel, s.GetReplicaTime)}
-		if reply.Lease != nil && !s.replica.HasCurrentPeers() {
-			reply.Lease.NeedsReservation = false
-		}
 	})
-	s.presence.CompleteReply(channel, &reply)
 	httpcall.WriteJSON(writer, reply)
 }
 
@@ -118,9 +107,6 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
-	}
-	if !entries[0].IsCandidate() {
-		s.forwardOffer(s.presence.RecordUpload(&entries[0]))
 	}
 	result, err := s.saveUpload(ctx, entries, request.Body, startTime, func() {
 		if request.Header.Get(upload.ReceiptHeader) != "" {

@@ -43,17 +43,11 @@ func (s *State) GetLease(name string, getTime func(replicaID uint64) time.Time) 
 	}
 	lease := &upload.Lease{
 		PublisherID: channel.PublisherID, Remaining: max(0, channel.LeaseEnd-s.Clock), HasEnded: last.IsEnd,
-		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge, NeedsReservation: channel.canReserve(),
-		ReservedSequences: make(map[uint64]uint64),
+		SourceUnixNanos: last.Source.UnixNanos, SourceAge: last.Source.Age + saveAge,
 	}
 	for _, entry := range channel.ListEntries(channel.LastSequence-1, 2) {
 		if !entry.IsEnd {
 			lease.Duration = entry.Duration
-		}
-	}
-	for _, earlier := range channel.EarlierPublishers {
-		if earlier.ReservedCount > 0 {
-			lease.ReservedSequences[earlier.PublisherID] = earlier.NextSequence - 1
 		}
 	}
 	return lease

@@ -8,6 +8,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
+// No upload has a reservation any more. This file gives the commands in a log of version 5 their original effect.
+
 // canReserve reports whether the newest entry is retained, is an upload with a source time, and leaves its stream open.
 func (c *Channel) canReserve() bool {
 	newest := c.findEntry(c.LastSequence)

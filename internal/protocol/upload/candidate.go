@@ -139,8 +139,8 @@ func (e *Entry) validateCandidate() error {
 	switch candidate := &e.Candidate; {
 	case candidate.Session == 0 || candidate.Index == 0:
 		return fmt.Errorf("session and index must not be 0, got %d and %d", candidate.Session, candidate.Index)
-	case e.Sequence != 0 || e.Reservation != Reservation{}:
-		return fmt.Errorf("the entry must have no sequence or reservation, got %d and %+v", e.Sequence, e.Reservation)
+	case e.Sequence != 0:
+		return fmt.Errorf("the entry must have no sequence, got %d", e.Sequence)
 	case candidate.Kind == KindIdle && (e.IsLate || len(AppendSegments(nil, e.Renditions, e.Tracks...)) > 0):
 		return errors.New("an idle candidate must not be late or have a segment")
 	case candidate.Kind > KindIdle || candidate.Kind != KindIdle && !e.IsLate && candidate.Kind != e.DeriveKind():

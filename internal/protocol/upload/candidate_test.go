@@ -1,11 +1,13 @@
 package upload
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func newCandidateEntry() Entry {
@@ -39,6 +41,15 @@ func TestValidateCandidate(t *testing.T) {
 		if err := entry.Validate(); (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%s: expected the error %q, got %v", name, test.expectedError, err)
 		}
+	}
+}
+
+func TestManifestReservesNothing(t *testing.T) {
+	entry := newCandidateEntry()
+	entry.Reservation = Reservation{Count: 2, Duration: time.Second}
+	entries, err := ReadManifest(bytes.NewReader(testutil.RequireValue(EncodeManifest([]Entry{entry}))))
+	if err != nil || entries[0].Reservation != (Reservation{}) {
+		t.Errorf("expected an entry without a reservation, got %+v and the error %v", entries, err)
 	}
 }
 

@@ -2,8 +2,8 @@ package upload
 
 import "time"
 
-// Source says when the source of an Entry produced the end of its media. Live sources of one
-// channel produce the same content at the same time, so a publisher learns from it what another has saved.
+// Source says when the source of a numbered Entry produced the end of its media. Live sources of one
+// channel produce the same content at the same time, so it shows which candidates the entry covers.
 type Source struct {
 	// UnixNanos is that time by the publisher's clock. It is compared only with other times of that publisher.
 	UnixNanos int64 `json:"unix_nanos,string"`
@@ -29,10 +29,6 @@ type Lease struct {
 	Duration time.Duration `json:"duration,omitempty"`
 	// HasEnded is true if the entry ends a stream.
 	HasEnded bool `json:"ended,omitempty"`
-	// NeedsReservation is true if the publisher may hold later segments, and the origin accepts a Reservation for them.
-	NeedsReservation bool `json:"needs_reservation,omitempty"`
-	// ReservedSequences maps the IDs of earlier publishers to the last sequence number that was reserved for each.
-	ReservedSequences map[uint64]uint64 `json:"reserved_sequences,omitempty"`
 }
 
 // ChannelReply is a replica's reply at ChannelsPath.
@@ -40,6 +36,4 @@ type ChannelReply struct {
 	ChannelStatus
 	// Lease is nil if the origin has no record of an upload to the channel.
 	Lease *Lease `json:"lease,omitempty"`
-	// Offers holds the latest Offer of each publisher that has recently polled the channel.
-	Offers []Offer `json:"offers,omitempty"`
 }

@@ -64,8 +64,15 @@ type Entry struct {
 	Candidate Candidate `json:"candidate,omitzero"`
 	// Source is optional. The origin reports the newest in the channel's Lease.
 	Source Source `json:"source,omitzero"`
-	// Reservation is optional. Sequence follows its gaps.
+	// Reservation occurs only in a log of version 5. Sequence follows its gaps.
 	Reservation Reservation `json:"reservation,omitzero"`
+}
+
+// Reservation describes gaps before the first entry of a takeover, for the backlog of the previous publisher.
+type Reservation struct {
+	Count uint64 `json:"count"`
+	// Duration is that of each gap.
+	Duration time.Duration `json:"duration"`
 }
 
 // Outcome is the origin's decision on an Entry.

@@ -41,8 +41,6 @@ func (e *Entry) Validate() error {
 		return fmt.Errorf("target_duration must be in [%s, %s], got %s", MinTargetDuration, MaxDuration, e.TargetDuration)
 	case e.HoldDuration < 0 || e.HoldDuration > e.TargetDuration:
 		return fmt.Errorf("hold_duration must be in [0s, %s], got %s", e.TargetDuration, e.HoldDuration)
-	case e.Reservation != Reservation{} && !e.Reservation.IsValid():
-		return fmt.Errorf("reservation must have 1 to %d gaps that last at most %s in all, got %+v", MaxReservedCount, MaxReservedDuration, e.Reservation)
 	case e.Container > media.ContainerFMP4:
 		return fmt.Errorf("container must be at most %d, got %d", media.ContainerFMP4, e.Container)
 	case len(e.Renditions) == 0 || len(e.Renditions) > media.MaxRenditionCount:
