@@ -119,7 +119,10 @@ type candidateChecker struct {
 func (c *candidateChecker) checkPublishedEntry(p *process, entry *media.Entry) {
 	c.shieldStatuses[entry.Channel] = c.shieldStatuses[entry.Channel].SelectLater(upload.ChannelStatus{LastSequence: entry.Sequence, End: entry.GetEnd(), SavedAt: entry.SavedAt})
 	key, digest, lossTime := entryKey{entry.Channel, entry.Sequence}, getDigest(entry.Renditions), c.checker.lastLossTime
-	previous := c.published[entryKey{entry.Channel, entry.Sequence - 1}]
+	previousKey := entryKey{entry.Channel, entry.Sequence - 1}
+	previous := c.published[previousKey]
+	// The candidate of a lost entry can be published again under another key.
+	isPreviousSafe := c.lastEntries[previous].entryKey == previousKey && c.lastEntries[previous].time > lossTime
 	switch earlier, isRepeated := c.published[key]; {
 	case entry.HasGap():
 		if !entry.IsEnd && lossTime == 0 {
@@ -131,7 +134,7 @@ func (c *candidateChecker) checkPublishedEntry(p *process, entry *media.Entry) {
 		}
 	case c.lastEntries[digest].time > lossTime:
 		c.checker.reportViolation("selection: candidate %v is both %v and %v", c.keys[digest], c.lastEntries[digest].entryKey, key)
-	case entry.Channel == encodedChannelName && c.keys[digest].Index <= c.keys[previous].Index && c.lastEntries[previous].time > lossTime:
+	case entry.Channel == encodedChannelName && c.keys[digest].Index <= c.keys[previous].Index && isPreviousSafe:
 		c.checker.reportViolation("selection: candidate %v follows %v", c.keys[digest], c.keys[previous])
 	default:
 		c.published[key], c.lastEntries[digest] = digest, publishedEntry{key, c.now}
