@@ -40,3 +40,24 @@ We simulated 400 edge deaths with each rule, a third on mobile links and the res
 | **The viewer's rendition, if its deadline allows** | 2,493 | 535, 1,337 | 1,962, 3,005 | 0.95 | 0 |
 
 The rule more than accounts for the difference. It stays: the time comes from the buffer, and the viewer sees neither a stall nor a lower quality.
+
+## Steering's probe replaces the confirming ones
+
+The failover p99 of `kickoff.yaml` ranged from 2,773 to 3,142 ms with the phase of the death. The slowest viewers had just received a segment, so they are the last to notice.
+By then the first ones have made steering probe the edge. Its reply now says so if that probe has failed, and the viewer omits its last five probes.
+
+| Option | Verdict |
+|---|---|
+| Fewer probes on a link without loss | Not built. A pause of the edge's process for 600 ms would move all those viewers. |
+| Trust a suspension | Not built. It rests only on viewers' reports, which such a pause causes too. |
+| A lower rendition for the first segment | Rejected above. |
+| **Trust a failed probe** | It needs no further message, and a viewer whose own link is at fault never gets the flag. |
+
+These runs had that scenario's 6,000 viewers and links at a twentieth of the bytes. Each pair shared 6 cores, and was invalid because the generator was late.
+
+| Phase of the death | 0 | 0.5 s | 1 s | 1.5 s |
+|---|---|---|---|---|
+| Failover p99 before, ms | 3,064 | 3,438 | 3,064 | 2,959 |
+| After | 2,843 | 3,003 | 2,857 | 2,664 |
+
+A killed process refuses the probe at once. A silent machine fails it after 1 s, so fewer of its viewers gain.

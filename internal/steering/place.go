@@ -45,6 +45,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		h.candidates = s.placer.AppendFailoverCandidates(h.candidates, address)
 	}
 	isUnreachable := decision.HasOnlyUnreachableEdges()
+	h.responder.IsEdgeDown = join.Reason == wire.ReasonFailover && s.placer.IsUnreachable(join.CurrentEdge)
 	s.mutex.Unlock()
 	if isUnreachable && !decision.IsRepeat && join.Reason == wire.ReasonFailover && join.WaitTime > 0 {
 		s.recordUnreachableEdges(now, join)

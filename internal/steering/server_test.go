@@ -105,6 +105,14 @@ func TestJoinGetsATicketForTheLiveEdge(t *testing.T) {
 		ticket.Candidates[0] != wire.ComputeEdgeID("edge-1") || ticket.Demand != 1e6 {
 		t.Errorf("ticket %+v does not match reply %+v", ticket, result)
 	}
+	for name, isDown := range map[string]bool{"edge-1": false, "edge-2": true} {
+		for _, acceptsEdgeState := range []bool{false, true} {
+			request := wire.JoinRequest{Reason: wire.ReasonFailover, CurrentEdge: wire.ComputeEdgeID(name), AcceptsEdgeState: acceptsEdgeState}
+			if result := exchangeJoin(t, target, target.GetTokenKeys()[0], request); result.IsEdgeDown != (isDown && acceptsEdgeState) {
+				t.Errorf("%s with AcceptsEdgeState %t: IsEdgeDown is %t", name, acceptsEdgeState, result.IsEdgeDown)
+			}
+		}
+	}
 
 	if result := exchangeJoin(t, target, make([]byte, auth.MinKeyLength), wire.JoinRequest{}); result.Status != wire.JoinInvalidToken {
 		t.Errorf("token with an unknown key: got %v", result.Status)

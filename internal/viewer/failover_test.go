@@ -354,3 +354,29 @@ func TestLossyLinkAtTheLowestBitrateCausesNoMove(t *testing.T) {
 		s.finish()
 	}
 }
+
+func TestFailoverIsSoonerIfSteeringHasFoundTheEdgeDead(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		attachTimes := map[bool]time.Duration{}
+		for _, probesEdges := range []bool{false, true} {
+			s := newSimulation(t, seed)
+			for _, node := range s.steering {
+				node.probesEdges = probesEdges
+			}
+			s.start()
+			s.runFor(8*second + time.Duration(seed)*segmentDuration/5)
+			s.edges[0].isDead = true
+			s.runFor(6 * second)
+			s.expectCounts(map[EventKind]int{EventAttached: 2, EventSkip: 0})
+			attached := s.getLastEvent(EventAttached)
+			if attachTimes[probesEdges] = attached.Time; attached.Reason != wire.ReasonFailover {
+				t.Errorf("seed %d: the move has the reason %s, expected a failover", seed, attached.Reason)
+			}
+			s.finish()
+		}
+		if gain := attachTimes[false] - attachTimes[true]; gain < 200*millisecond {
+			t.Errorf("seed %d: steering's probe saves %s, expected at least 200ms", seed, gain)
+		}
+	}
+}

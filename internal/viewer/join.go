@@ -118,7 +118,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 	}
 	request := wire.JoinRequest{
 		Session: id, Channel: v.config.Channel, NetworkHint: v.config.NetworkHint, RegionHint: v.config.RegionHint,
-		Bitrate: v.config.MaxBitrate, Excluded: v.search.excluded,
+		Bitrate: v.config.MaxBitrate, Excluded: v.search.excluded, AcceptsEdgeState: true,
 		Reason: reason, CurrentEdge: v.lastEdge, CurrentBitrate: v.playhead.bitrate, WaitTime: now - v.search.startTime,
 	}
 	if reason != wire.ReasonJoin {
@@ -255,7 +255,9 @@ func (v *Viewer) acceptTicket(now time.Duration, result *auth.JoinResult) {
 		v.setPhase(now, phaseStopped)
 		v.emitEvent(now, Event{Kind: EventPrepared})
 	case len(result.Candidates) > 0:
-		if s := v.session; s != nil && !v.search.wasRefused {
+		if s := v.session; s != nil && result.IsEdgeDown && !v.isEdgeAnswering() && !s.isOverloaded {
+			s.missCount, s.silentMissCount = failedMissCount, failedMissCount // Steering's probe replaces the confirming ones.
+		} else if s != nil && !v.search.wasRefused {
 			s.missCount = min(s.missCount, failedMissCount-confirmingMissCount)
 		}
 		v.attempt.beginHandshake(v.resolveTicket(result))

@@ -35,6 +35,8 @@ type testSteering struct {
 	refusal    wire.JoinStatus
 	retryAfter time.Duration
 	joinCount  int
+	// probesEdges lets the node know which edges are dead.
+	probesEdges bool
 	// clockOffset is added to the node's wall clock.
 	clockOffset time.Duration
 	// lastRequest is the latest request, without its slices.
@@ -93,6 +95,9 @@ func (n *testSteering) SendReply(announcement *wire.Announcement) int {
 	}
 	var candidates []wire.Candidate
 	for _, edge := range n.edges {
+		if join.CurrentEdge == edge.shared.EdgeID {
+			n.responder.IsEdgeDown = n.probesEdges && edge.isDead
+		}
 		isCurrent := join.Reason == wire.ReasonRebalance && join.CurrentEdge == edge.shared.EdgeID
 		if !slices.Contains(join.Excluded, edge.shared.EdgeID) && !isCurrent && join.Reason != wire.ReasonPrepare {
 			candidates = append(candidates, wire.Candidate{ID: edge.shared.EdgeID, Address: viewerAddress})

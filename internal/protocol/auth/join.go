@@ -161,6 +161,8 @@ type JoinResponder struct {
 	Request wire.JoinRequest
 	// Grant is set by a Verify that accepts.
 	Grant Grant
+	// IsEdgeDown is for wire.JoinReply. Parse clears it, and the caller may then set it.
+	IsEdgeDown bool
 
 	message           []byte // the bytes that tag covers
 	tag               derivedValue
@@ -180,7 +182,7 @@ func (r *JoinResponder) Parse(datagram []byte) error {
 	if len(datagram) < wire.MinJoinSize || len(trailer) < joinTrailerSize {
 		return wire.ErrMalformed
 	}
-	r.message = datagram[:len(datagram)-len(trailer)]
+	r.message, r.IsEdgeDown = datagram[:len(datagram)-len(trailer)], false
 	r.tag, r.echoTime = derivedValue(trailer), wire.Timestamp(binary.BigEndian.Uint16(trailer[wire.JoinTagSize:]))
 	r.maxReplySize = min(wire.AmplificationLimit*len(datagram), wire.MaxDatagramSize)
 	return nil
@@ -235,7 +237,7 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 
 	start := len(buffer)
 	reply := wire.JoinReply{
-		Session: r.Request.Session, Status: wire.JoinAccepted, EchoTime: r.echoTime,
+		Session: r.Request.Session, Status: wire.JoinAccepted, EchoTime: r.echoTime, IsEdgeDown: r.IsEdgeDown && r.Request.AcceptsEdgeState,
 		Ticket: r.ticket, Candidates: candidates, TokenLifetime: ticket.getTokenLifetime(),
 	}
 	if firstPart != nil {

@@ -77,6 +77,8 @@ type JoinRequest struct {
 	WaitTime time.Duration
 	// NeedsFirstPart asks steering to send the first part of a live viewer's first segment.
 	NeedsFirstPart bool
+	// AcceptsEdgeState says that the viewer can parse JoinReply.IsEdgeDown.
+	AcceptsEdgeState bool
 	// AddressProof is a ticket that the viewer received earlier, or empty. It lifts AmplificationLimit once.
 	AddressProof []byte
 	// Tracks is Attach.Tracks, for the first part. A flag says whether it is on the wire.
@@ -91,7 +93,7 @@ func (r *JoinRequest) Append(buffer []byte) []byte {
 	buffer = AppendPrefixed(buffer, r.NetworkHint)
 	buffer = AppendPrefixed(buffer, r.RegionHint)
 	buffer = binary.AppendUvarint(buffer, uint64(r.Bitrate))
-	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart, r.Tracks != ""))
+	buffer = append(AppendEdgeIDs(buffer, r.Excluded), byte(r.Reason), packFlags(r.NeedsFirstPart, r.Tracks != "", r.AcceptsEdgeState))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.CurrentEdge))
 	buffer = binary.AppendUvarint(buffer, uint64(r.CurrentBitrate))
 	buffer = AppendPrefixed(AppendDuration(buffer, r.WaitTime), r.AddressProof)
@@ -120,7 +122,7 @@ func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	r.Excluded = reader.ReadEdgeIDs(r.Excluded[:0], MaxExcludedEdgeCount)
 	r.Reason = JoinReason(reader.ReadUvarint(uint64(ReasonPrepare)))
 	var hasTracks bool
-	reader.readFlags(&r.NeedsFirstPart, &hasTracks)
+	reader.readFlags(&r.NeedsFirstPart, &hasTracks, &r.AcceptsEdgeState)
 	r.CurrentEdge, r.CurrentBitrate = EdgeID(reader.ReadUint64()), int64(reader.ReadUvarint(math.MaxInt64))
 	r.WaitTime, r.AddressProof = reader.ReadDuration(), reader.ReadPrefixed()
 	if hasTracks {
@@ -165,10 +167,15 @@ type Candidate struct {
 	HTTPSHost string
 }
 
+// edgeDownFlag is JoinReply.IsEdgeDown in the byte of the status.
+const edgeDownFlag = 0x80
+
 // JoinReply answers a JoinRequest. On the wire it is followed by a tag.
 type JoinReply struct {
 	Session SessionID
 	Status  JoinStatus
+	// IsEdgeDown says that the request's CurrentEdge has failed steering's probe too.
+	IsEdgeDown bool
 	// EchoTime is the Timestamp of the copy of the request that this answers.
 	EchoTime Timestamp
 	// RetryAfter is set for a retryable Status. It already includes jitter.
@@ -187,7 +194,11 @@ type JoinReply struct {
 // Append appends the header and the fields of r to buffer.
 func (r *JoinReply) Append(buffer []byte) []byte {
 	buffer = Header{Type: TypeJoinReply, Session: r.Session}.Append(buffer)
-	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(r.Status)), uint16(r.EchoTime))
+	status := byte(r.Status)
+	if r.IsEdgeDown {
+		status |= edgeDownFlag
+	}
+	buffer = binary.BigEndian.AppendUint16(append(buffer, status), uint16(r.EchoTime))
 	if r.Status != JoinAccepted {
 		return AppendDuration(buffer, r.RetryAfter)
 	}
@@ -209,7 +220,8 @@ func (r *JoinReply) Parse(datagram []byte) (trailer []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	*r = JoinReply{Session: session, Status: JoinStatus(reader.ReadUint8()), EchoTime: Timestamp(reader.ReadUint16())}
+	status := reader.ReadUint8()
+	*r = JoinReply{Session: session, Status: JoinStatus(status &^ edgeDownFlag), IsEdgeDown: status&edgeDownFlag != 0, EchoTime: Timestamp(reader.ReadUint16())}
 	if r.Status == JoinAccepted {
 		r.TokenLifetime, r.FirstPart = reader.ReadDuration(), reader.ReadPrefixed()
 		r.Ticket = reader.ReadPrefixed()

@@ -19,7 +19,7 @@ var (
 	}
 	sampleJoinReplies = []wire.JoinReply{
 		{Session: 1, Status: wire.JoinNoCapacity, RetryAfter: time.Second},
-		{Session: 1, Status: wire.JoinAccepted, EchoTime: 7, TokenLifetime: time.Hour, FirstPart: []byte("announcement"), Ticket: []byte("ticket"), Candidates: []wire.Candidate{
+		{Session: 1, Status: wire.JoinAccepted, IsEdgeDown: true, EchoTime: 7, TokenLifetime: time.Hour, FirstPart: []byte("announcement"), Ticket: []byte("ticket"), Candidates: []wire.Candidate{
 			{ID: 2, Address: netip.MustParseAddrPort("192.0.2.1:443"), HTTPSHost: "edge-1.example.com:443"},
 			{ID: 3, Address: netip.MustParseAddrPort("[2001:db8::1]:8443")},
 		}},

@@ -168,6 +168,12 @@ func (p *Placer) HandleProbe(now time.Duration, name string, isReady bool) {
 	p.refreshLocal(now)
 }
 
+// IsUnreachable reports whether the edge with id is a local one that has failed its latest probe.
+func (p *Placer) IsUnreachable(id wire.EdgeID) bool {
+	e := p.local.edgesByID[id]
+	return e != nil && e.health.isUnreachable
+}
+
 // isOverdue reports whether the edge may have died, although no probe has failed yet.
 func (e *edge) isOverdue(now time.Duration) bool {
 	return !e.health.isUnreachable && now-e.health.aliveTime > reportTimeout
