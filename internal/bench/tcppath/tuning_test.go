@@ -56,6 +56,9 @@ func fetchSegment(t *testing.T, forwarderIndex, length int, tune func(port uint1
 	testutil.RequireValue(forwarder.Close())
 	metrics = map[string]float64{}
 	for _, family := range testutil.RequireValue(registry.Gather()) {
+		if family.GetName() != "spillway_https_tuned_connections_total" {
+			continue
+		}
 		for _, metric := range family.Metric {
 			for _, label := range metric.Label {
 				metrics[label.GetValue()] = metric.Counter.GetValue()
