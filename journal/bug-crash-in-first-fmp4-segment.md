@@ -1,4 +1,4 @@
-# A crash in a restarted encoder's first segment stops fMP4 (open)
+# A crash in a restarted encoder's first segment stops fMP4 (a limit)
 
 - **Found by** a model that tested the ingest fixes independently.
 - **Symptom.** Without `-hls_fmp4_init_resend`, nothing more is saved until the encoder restarts. `error_count` was still 0 after 16 s.
@@ -8,4 +8,4 @@
 - **Failed attempt.** Reusing the stored section when the declared variants and the options in x264's SEI message are unchanged carried an unchanged ffmpeg.
   It also saved the old section, without an error, after a restart with `-ar 44100`, `-ac 2`, `-aspect 4:3` or `-color_primaries bt2020 -color_trc smpte2084`.
 - **Why no reuse is safe.** Two runs of ffmpeg that differ in that color description write byte-identical segments and playlists. Only the lost section tells them apart.
-- **Tests.** `TestCrashDuringAFirstSegmentReportsTheMissedInitSection`, and `crash_in_first_segment_stops_fmp4` in `test/cases`, which is expected to fail.
+- **Limit.** The [guide](../docs/guides/ingest.md) names the remedy.

@@ -18,4 +18,4 @@ Comparing only file numbers in the second fix missed a backup that had not reach
 **Open** (`encoder-takeover-loses-audio-file`). A file is still lost at a failure between a video and its audio, and at a failure or stall within the first two segments, also with different directories.
 So it is if timestamps are under half a segment apart and the backup's video continues the primary's run, so that no takeover passes the backup's held audio.
 
-**Tests.** `TestEncodersWithEqualNamesLoseNoAudio`, `TestBackupAudioReplacesStoppedAudio`, and `TestKnownIssuesOfRedundantEncoders`, which is expected to fail.
+**Tests.** `TestEncodersWithEqualNamesLoseNoAudio`, `TestBackupAudioReplacesStoppedAudio`, and `TestRedundantEncodersWithCloseTimestamps`, which is expected to fail.

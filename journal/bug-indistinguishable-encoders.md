@@ -5,5 +5,5 @@
 - **Cause.** Only the uploads' content was compared.
 - **Fix.** If a segment continues several runs, the sender's IP address, `User-Agent` and user name decide. They never separate a segment from its only run, so an encoder can change its address.
 - **Cost.** Such a pair now changes over with a discontinuity, unless its bytes are equal.
-- **Not possible.** If those are equal too, no field of a request identifies its encoder: ffmpeg opens a connection for each file. `TestKnownIssues/indistinguishable-encoders` shows that.
+- **Not possible.** If those are equal too, no field of a request identifies its encoder: ffmpeg opens a connection for each file. `TestEncodersWithEqualPathsNumbersAndTimestamps` shows that.
 - **Test.** `TestEncodersWithEqualNamesAndTimestampsAreToldApartBySender`.

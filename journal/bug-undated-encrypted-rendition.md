@@ -5,5 +5,5 @@
 - **Cause.** The new process [related the playlists by their arrivals](opaque-position.md).
 - **Fix.** The state has the exact time of each playlist's newest segment. It applies if the next playlist lists that path at about the saved time of arrival.
 - **Cost.** None beyond the state's write.
-- **Not possible.** A longer downtime is [covered](bug-backlog-after-outage-is-misplaced.md) if the renditions have equal numbers. A publisher with a new spool gets the same uploads from a lagging rendition as from one with shifted numbers. `TestKnownIssues/undated-encrypted-rendition` shows that.
+- **Not possible.** A longer downtime is [covered](bug-backlog-after-outage-is-misplaced.md) if the renditions have equal numbers. A publisher with a new spool gets the same uploads from a lagging rendition as from one with shifted numbers. `TestLaggingEncryptedRenditionOfAJoinedStreamNeedsDates` shows that.
 - **Test.** `TestLaggingEncryptedRenditionKeepsItsEntriesThroughARestart`.

@@ -1,5 +1,7 @@
 # Redundant encoders: tell them apart by their timestamps
 
+[Sessions](encoder-sessions.md) have replaced this design. Commit 9d3e4b67 has its code.
+
 ## Problem
 
 A backup ffmpeg that pushed the same channel to the same publisher was interleaved with the first: 52 s of timeline in 28 s, and no error. Each step back in time looked like a restart.

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -16,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/publisher/ingest"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -179,6 +182,19 @@ func TestEdgeLogsEachSessionWithoutItsCredential(t *testing.T) {
 	}
 }
 
+// fetchIngestMetrics returns the metrics of an ingest server with one channel.
+func fetchIngestMetrics(t *testing.T) string {
+	listener := testutil.RequireValue(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	options := ingest.Options{Token: "test", StateDirectory: t.TempDir(), SegmentDuration: time.Second, RenditionDeadline: time.Second, Logger: slog.New(slog.DiscardHandler)}
+	result := make(chan error)
+	go func() { result <- ingest.Serve(t.Context(), listener, options) }()
+	t.Cleanup(func() { testutil.RequireSuccess(t, <-result) })
+	prefix := "http://" + listener.Addr().String() + "/token/test"
+	sendRequest(t, http.DefaultClient, http.MethodPut, prefix+"/ingest/"+testChannel+"/0.ts")
+	_, body := sendRequest(t, http.DefaultClient, http.MethodGet, prefix+"/metrics")
+	return body
+}
+
 func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
@@ -190,6 +206,7 @@ func TestAlertRulesAndManualNameOnlyExistingMetrics(t *testing.T) {
 		_, body := sendRequest(t, httpClient, http.MethodGet, "https://"+target.Address+node.MetricsPath)
 		exposition.WriteString(body)
 	}
+	exposition.WriteString(fetchIngestMetrics(t))
 	for _, path := range []string{"../../packaging/prometheus/alerts.yaml", "../../docs/guides/operations.md", "../../docs/reference/monitoring.md"} {
 		text, err := os.ReadFile(path)
 		testutil.RequireSuccess(t, err)

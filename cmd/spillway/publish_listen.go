@@ -25,6 +25,7 @@ type listenFlags struct {
 	address, tokenPath          string
 	certificatePath, keyPath    string
 	renditionDeadline, endDelay time.Duration
+	hasSharedTimestamps         bool
 }
 
 func addListenFlags(command *cobra.Command) *listenFlags {
@@ -36,11 +37,14 @@ func addListenFlags(command *cobra.Command) *listenFlags {
 	flags.StringVar(&f.keyPath, "tls-key", "", "PEM `file` with the key of --tls-certificate")
 	flags.DurationVar(&f.renditionDeadline, "rendition-deadline", ingest.DefaultRenditionDeadline, "how long a segment waits for its other renditions")
 	flags.DurationVar(&f.endDelay, "end-delay", ingest.DefaultEndDelay, "how long after EXT-X-ENDLIST an encoder can restart without ending the stream")
+	// This makes takeovers exact. It is off because most encoders count from their own start. Turn it on for
+	// encoders that copy one feed's timestamps. See journal/encoder-sessions.md.
+	flags.BoolVar(&f.hasSharedTimestamps, "shared-timestamps", false, "all encoders of a channel give one frame the same timestamp, which makes a takeover exact")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	for _, name := range []string{"channel", "plan", "renditions", "size-variation", "history", "history-only", "seed", "start"} {
 		command.MarkFlagsMutuallyExclusive("listen", name)
 	}
-	for _, name := range []string{"token-file", "tls-certificate", "rendition-deadline", "end-delay"} {
+	for _, name := range []string{"token-file", "tls-certificate", "rendition-deadline", "end-delay", "shared-timestamps"} {
 		command.MarkFlagsMutuallyExclusive(name, "channel", "plan")
 	}
 	return f
@@ -51,7 +55,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 	spoolDirectory := common.options.SpoolDirectory
 	options := ingest.Options{
 		StateDirectory: filepath.Join(spoolDirectory, "ingest"), SegmentDuration: segmentDuration, RenditionDeadline: f.renditionDeadline,
-		EndDelay: f.endDelay,
+		EndDelay: f.endDelay, HasSharedTimestamps: f.hasSharedTimestamps,
 	}
 	if err := options.Validate(); err != nil {
 		return newUsageError("%w", err)

@@ -90,6 +90,14 @@ groups:
         expr: spillway_origin_lost_files > 0 or spillway_origin_lost_entries > 0
         labels: {severity: critical, promise: durability}
         annotations: {summary: "{{ $labels.node }} needs saved segments that no replica has."}
+      - alert: SpillwayEncoderIsRefused
+        expr: increase(spillway_ingest_conflicts_total[1m]) > 0
+        labels: {severity: critical, promise: durability}
+        annotations: {summary: "A publisher refuses an encoder of {{ $labels.channel }}. Give each encoder its own directory @ID."}
+      - alert: SpillwaySegmentsAreUnplaced
+        expr: increase(spillway_ingest_unplaced_files_total[5m]) > 0
+        labels: {severity: warning, promise: durability}
+        annotations: {summary: "A publisher has accepted segments of {{ $labels.channel }} that viewers do not get. Its /status names the cause."}
       - alert: SpillwayOriginHasArchivedData
         expr: spillway_origin_archived_logs > 0
         labels: {severity: warning, promise: durability}

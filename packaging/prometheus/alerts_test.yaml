@@ -130,6 +130,19 @@ tests:
         eval_time: 40s
         exp_samples: [{labels: '{}', value: 2}]
 
+  - name: a publisher refuses one encoder, and cannot place another's segments
+    interval: 10s
+    input_series:
+      - {series: 'spillway_ingest_conflicts_total{channel="first"}', values: 0+5x6}
+      - {series: 'spillway_ingest_conflicts_total{channel="second"}', values: 0x6}
+      - {series: 'spillway_ingest_unplaced_files_total{channel="second"}', values: 0 1x5}
+    promql_expr_test:
+      - expr: count by (alertname, channel) (ALERTS{channel!=""})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="SpillwayEncoderIsRefused", channel="first"}', value: 1}
+          - {labels: '{alertname="SpillwaySegmentsAreUnplaced", channel="second"}', value: 1}
+
   - name: an expiring viewer certificate
     interval: 10s
     input_series:

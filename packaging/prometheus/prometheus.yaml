@@ -18,3 +18,7 @@ scrape_configs:
       server_name: node.spillway.internal
     file_sd_configs:
       - files: [/etc/prometheus/spillway/targets.json]
+  # For the alerts on encoders, add each `spillway publish --listen` with a copy of its token.
+  # - job_name: spillway-ingest
+  #   authorization: {credentials_file: /etc/prometheus/spillway/ingest.token}
+  #   static_configs: [{targets: ["HOST:8080"]}]

@@ -35,9 +35,9 @@ type trackPart struct {
 	bitrate      int64
 	// uploadInterval is that upload's duration, or the usual one of its playlist if that is shorter.
 	uploadInterval time.Duration
-	// period tells apart media with equal timestamps. It rises with each encoder, and each marked discontinuity at which they go back.
+	// period tells apart media with equal timestamps. It rises whenever they go back.
 	period int
-	// isSplice means that a marked discontinuity separates the part from the one before it in the playlist, which is on air.
+	// isSplice means that a marked discontinuity separates the part from the one before it in the playlist.
 	isSplice bool
 	// spliceCount counts those of its track up to the part.
 	spliceCount int
@@ -140,8 +140,6 @@ type slot struct {
 	lastSplice splice
 	// skipped holds what the playlists say about renditions that have not arrived.
 	skipped map[string]segmentTags
-	// declaredLadder is that of the slot's encoder, if another one has taken over before its submission.
-	declaredLadder ladder
 	// submission is nil until the slot is submitted.
 	submission *submittedSlot
 }
@@ -161,7 +159,7 @@ type aligner struct {
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
 	hasLostAudio bool
-	// isInBacklog lifts maxSlotCount, because the uploads of a pause arrive in any order.
+	// isInBacklog lifts maxSlotCount, because the segments of a pause complete in any order.
 	isInBacklog bool
 	// isAudioSuspended means that audioQueue does not expire before the next segment.
 	isAudioSuspended bool

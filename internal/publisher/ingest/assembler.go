@@ -27,14 +27,12 @@ type assembler struct {
 	// audioTime is when it last sent separate audio.
 	audioTime         time.Time
 	hasEncryptedMedia bool
-	// embedsAudio is that of the channel.
+	// embedsAudio is that of the session.
 	embedsAudio bool
 	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
 	minPartCount int
 	fileGaps     []*fileGaps
 	savedEntries []savedEntry
-	// encoderStartTime is after the creation of every slot of an earlier encoder.
-	encoderStartTime time.Time
 	// encodeCheckpoint returns the progress up to the newest output.
 	encodeCheckpoint func() json.RawMessage
 	// isRestorable is nil before a shutdown. It reports whether the next process will find an upload.
@@ -70,24 +68,6 @@ func newAssembler(channel string, catalog *catalog, minTargetDuration, rendition
 	}
 }
 
-// beginEncoder forgets what is known of the previous encoder.
-func (a *assembler) beginEncoder() {
-	a.aligner.audioQueue, a.hasEncryptedMedia, a.minPartCount, a.lastSlot = nil, false, 0, nil
-	a.target.reset()
-	for _, pending := range a.aligner.slots {
-		if pending.submission == nil && pending.declaredLadder.isEmpty() {
-			pending.declaredLadder = a.declaredLadder
-		}
-	}
-	if count := len(a.aligner.slots); count > 0 {
-		a.savedEntries, a.encoderStartTime = nil, a.aligner.slots[count-1].creationTime.Add(time.Nanosecond)
-	}
-	maps.DeleteFunc(a.textQueues, func(_ string, queue *textQueue) bool { return queue.uploadCredit < 0 })
-	for _, queue := range a.textQueues {
-		queue.gaps, queue.missedSequences = nil, nil
-	}
-}
-
 // addSegment aligns segment.
 func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 	if segment.text != nil {
@@ -106,7 +86,9 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {
 			a.promoteQueuedAudio(now)
 		}
-		a.recordError(segment.path, a.addParts(now, whole))
+		if err := a.addParts(now, whole); err != nil {
+			a.errs = append(a.errs, &unplacedError{segment.upload, err})
+		}
 	}
 	a.aligner.distributeAudio(now, a.getPartDuration())
 }
@@ -128,7 +110,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 	}
 	a.textQueues[segment.track] = queue
 	evictOldest(a.textQueues, maxTrackCount, func(queue *textQueue) time.Time { return queue.arrivalTime })
-	if !a.declaredLadder.isEmpty() && !a.declaredLadder.hasTrack(segment.track) && queue.uploadCredit > 1 {
+	if (a.catalog.hasDeclaredPeer || !a.declaredLadder.isEmpty()) && !a.declaredLadder.hasTrack(segment.track) && queue.uploadCredit > 1 {
 		a.recordOmission("the track %s, which is not in the channel's ladder", segment.track)
 	}
 }
@@ -195,7 +177,7 @@ func (a *assembler) isSeparateAudio(now time.Time, next trackPart) bool {
 	case tracks.hasTrack(next.track):
 		return !tracks.hasVariant(next.track)
 	default:
-		return a.aligner.hasRecentVideo(now) || !a.aligner.isVideoOverdue(now)
+		return a.catalog.hasDeclaredPeer || a.aligner.hasRecentVideo(now) || !a.aligner.isVideoOverdue(now)
 	}
 }
 
@@ -205,7 +187,7 @@ func (a *assembler) getPromotionTime() (time.Time, bool) {
 		return time.Time{}, false
 	}
 	oldest := a.aligner.audioQueue[0]
-	expectsVideo := a.aligner.hasRecentVideo(oldest.arrivalTime) || a.getLadder().hasAudioTrack(oldest.track) ||
+	expectsVideo := a.catalog.hasDeclaredPeer || a.aligner.hasRecentVideo(oldest.arrivalTime) || a.getLadder().hasAudioTrack(oldest.track) ||
 		!oldest.restoredTime.IsZero() && a.lastHeader != nil && a.lastHeader.Renditions[0].AudioGroup != ""
 	return oldest.arrivalTime.Add(videoTimeout), !expectsVideo
 }
@@ -341,7 +323,7 @@ func (a *assembler) isComplete(pending *slot, tracks ladder) bool {
 // awaitsFirstText reports whether a slot waits for a subtitle track that has had no file in this process.
 func (a *assembler) awaitsFirstText() bool {
 	return a.lastHeader == nil || a.activeLadder.isEmpty() ||
-		a.entryCount == 1 && slices.ContainsFunc(a.catalog.pending, func(file upload) bool { return classifyFile(file) == kindWebVTT })
+		a.entryCount == 1 && a.catalog.hasWaitingText
 }
 
 // hasMissedText reports whether a subtitle track only seems paused, because a listed file has not arrived.
@@ -383,8 +365,6 @@ func (a *assembler) chooseLadder(pending *slot) (tracks ladder, isCertain bool) 
 	switch {
 	case slices.ContainsFunc(slices.Collect(maps.Keys(pending.parts)), a.declaredLadder.hasTrack):
 		return a.declaredLadder, !a.declaredLadder.mayGrow || !a.activeLadder.isEmpty()
-	case slices.ContainsFunc(names, pending.declaredLadder.hasTrack):
-		return pending.declaredLadder, true
 	case len(usable) == 0:
 		return a.activeLadder, true
 	case !a.activeLadder.isEmpty() && pending.epoch == a.lastEpoch && (isFull || !hasNewVideo && (!hasNewTrack || lacksTrack)):

@@ -99,7 +99,7 @@ func TestTimestampWrapIsNoDiscontinuity(t *testing.T) {
 func TestLastEntryWaitsForItsAudio(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options, sink := newTestOptions(t)
-		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source := &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 		source.putSegment("audio", 0, encodeAudio(t, 0, 2048))
 		source.putRound(0, "video")
 		source.putFile("video/1.ts", encodeVideo(t, 2, 2, 2))

@@ -1,45 +1,51 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
 
 const backlogPauseOffset, backlogResumeOffset = 120 * tick, 220 * tick
 
-// addPause postpones the uploads during a pause of the publisher to its end, plus the result of drawDelay.
-func addPause(uploads []timedUpload, drawDelay func() time.Duration) []timedUpload {
+// addPause postpones the uploads during a pause of the publisher to its end. They keep their order, as with uploadOrder,
+// except that the body of a segment takes the result of drawDelay, which can be nil.
+func addPause(uploads []timedUpload, pauseOffset, resumeOffset time.Duration, drawDelay func() time.Duration) []timedUpload {
+	slices.SortStableFunc(uploads, func(a, b timedUpload) int { return cmp.Compare(a.offset, b.offset) })
 	for index, next := range uploads {
-		if next.offset > backlogPauseOffset && next.offset < backlogResumeOffset {
-			uploads[index].offset = backlogResumeOffset + drawDelay()
+		if next.offset <= pauseOffset || next.offset >= resumeOffset {
+			continue
+		}
+		if uploads[index].offset = resumeOffset; drawDelay != nil && strings.HasSuffix(next.path, ".seg") {
+			uploads[index].offset += drawDelay()
 		}
 	}
-	return append(uploads, timedUpload{offset: backlogPauseOffset, path: "pause"})
+	return append(uploads, timedUpload{offset: pauseOffset, path: "pause"})
+}
+
+func newDelaySource(seed uint64, limit time.Duration) func() time.Duration {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return func() time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 }
 
 func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
 	const expected = "|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6"
-	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
-		uploads := scheduleRestartInPause(t)
-		slices.Reverse(uploads)
-		source.pushUploads(uploads)
-		source.checkLabels(expected, "v")
-	})
 	for name, tracks := range map[string][]testTrack{
-		"fMP4": {{name: "v", width: 160}}, "AES-128": {{name: "v", isEncrypted: true}}, "all kinds": {{name: "low"}, {name: "high"}, {name: "a"}, {name: "s"}},
+		"MPEG-TS": {{name: "v"}}, "fMP4": {{name: "v", width: 160}}, "AES-128": {{name: "v", isEncrypted: true}}, "all kinds": {{name: "low"}, {name: "high"}, {name: "a"}, {name: "s"}},
 	} {
 		for seed := range *broadcastCount / 40 {
 			runScheduled(t, fmt.Sprint(name, " ", seed), func(t *testing.T, source *encoder) {
-				random, restarted := rand.New(rand.NewPCG(seed, 0)), slices.Clone(tracks)
+				restarted := slices.Clone(tracks)
 				for index := range restarted {
 					restarted[index].delay = 150 * tick
 				}
 				uploads := append(scheduleBroadcast(t, cutPeriod("q", 0, 112), restarted...), scheduleBroadcast(t, cutPeriod("p", 0, 128), tracks...)...)
-				source.pushUploads(addPause(uploads, func() time.Duration { return time.Duration(random.Int64N(int64(70 * time.Millisecond))) }))
+				source.pushUploads(addPause(uploads, backlogPauseOffset, backlogResumeOffset, newDelaySource(seed, 70*time.Millisecond)))
 				for _, track := range tracks {
 					source.checkLabels(expected, track.name)
 				}
@@ -58,7 +64,7 @@ func TestBacklogWithOnePathForAllSegmentsKeepsItsTags(t *testing.T) {
 		for index, next := range uploads {
 			uploads[index].path, uploads[index].body = namePattern.ReplaceAllString(next.path, "all.seg"), namePattern.ReplaceAll(next.body, []byte("all.seg?number=$1"))
 		}
-		source.pushUploads(addPause(uploads, func() time.Duration { return 0 }))
+		source.pushUploads(addPause(uploads, backlogPauseOffset, backlogResumeOffset, nil))
 		source.checkLabels(joinNames(segments), "v")
 		for index, entry := range source.sink.listSubmissions() {
 			if entry.Tags != segments[index].tags {
@@ -107,38 +113,12 @@ func TestAudioWaitsForItsVideoThroughAPauseOfTheEncoder(t *testing.T) {
 	}
 }
 
-func TestBacklogOfALongPauseKeepsOvertakenFiles(t *testing.T) {
-	const pauseOffset, resumeOffset = 56 * tick, 56*tick + 100*time.Second
-	for seed := range *broadcastCount / 100 {
-		runScheduled(t, seed, func(t *testing.T, source *encoder) {
-			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 896)
-			uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"})
-			for index, next := range uploads {
-				if next.offset > pauseOffset && next.offset < resumeOffset {
-					uploads[index].offset = resumeOffset + next.offset/100
-					if random.IntN(8) == 0 {
-						uploads[index].offset += time.Duration(random.Int64N(int64(resumeOffset-next.offset) / 100))
-					}
-				}
-			}
-			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
-			source.checkLabels(joinNames(segments), "low", "high")
-		})
-	}
-}
-
-func TestBacklogOfALongPauseIsReadInAnyOrder(t *testing.T) {
-	const pauseOffset, resumeOffset = 56 * tick, 56*tick + 100*time.Second
+func TestSegmentsOfALongPauseCompleteInAnyOrder(t *testing.T) {
 	for seed := range *broadcastCount / 50 {
 		runScheduled(t, seed, func(t *testing.T, source *encoder) {
-			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 896)
+			segments := cutPeriod("p", 0, 896)
 			uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"})
-			for index, next := range uploads {
-				if next.offset > pauseOffset && next.offset < resumeOffset {
-					uploads[index].offset = resumeOffset + time.Duration(random.Int64N(int64(time.Second)))
-				}
-			}
-			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.pushUploads(addPause(uploads, 56*tick, 56*tick+100*time.Second, newDelaySource(seed, time.Second)))
 			source.checkLabels(joinNames(segments), "low", "high")
 		})
 	}
@@ -160,5 +140,14 @@ func TestEncoderThatRestartsDuringAPauseIsDatedFromItsStart(t *testing.T) {
 		if offset, expected := entries[len(entries)-1].ProgramTime.Sub(startTime), restartOffset+144*tick; (offset - expected).Abs() > roundDuration {
 			t.Errorf("the last entry is dated %v after the start, expected %v", offset, expected)
 		}
+	})
+}
+
+// The last segment of the first process, p7, follows four segments of the second.
+func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
+	runScheduled(t, "second process first", func(t *testing.T, source *encoder) {
+		second, first := scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", delay: 150 * tick}), scheduleBroadcast(t, cutPeriod("p", 0, 128), testTrack{name: "v"})
+		source.pushUploads(addPause(second, backlogPauseOffset, backlogResumeOffset, nil), addPause(first, backlogPauseOffset, backlogResumeOffset, nil))
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
 	})
 }

@@ -88,7 +88,7 @@ type encoder struct {
 
 func newEncoder(t *testing.T) *encoder {
 	options, sink := newTestOptions(t)
-	return &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+	return &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 }
 
 func (e *encoder) putFile(path string, body []byte) {
@@ -200,16 +200,6 @@ var timelineCases = map[string]struct {
 	"rendition dropped across a restart": {
 		script:   func(e *encoder) { e.putRounds(0, 2); e.putRound(4, "low"); e.putRound(0, "low"); e.putRounds(2, 4) },
 		expected: "|2xx 2xx 2x- |2x- 2xx 2xx", hasNewEncoder: true,
-	},
-	"rendition delayed across a restart": {
-		script: func(e *encoder) {
-			e.putRounds(0, 2, 4)
-			e.putRound(6, "low")
-			e.putRounds(0)
-			e.putTracks(6, "high")
-			e.putRounds(2)
-		},
-		expected: "|2xx 2xx 2xx 2xx+ |2xx 2xx", hasNewEncoder: true,
 	},
 	"rendition too late": {
 		script: func(e *encoder) {
@@ -379,11 +369,11 @@ var timelineCases = map[string]struct {
 			e.putTracks(2, "high")
 			e.putRounds(4, 6, 8, 10, 12, 14)
 		},
-		expected: "|2xx 2-x 2-x 2-x 2-x 2xx 2xx 2xx",
+		expected: "|2xx 2-x 2xx 2xx 2xx 2xx 2xx 2xx",
 	},
 	"leading rendition returns after a restart that another one began": {
 		script:   func(e *encoder) { e.putRound(0, "low"); e.putRounds(100, 102, 104, 106) },
-		expected: "|2x- |2-x 2-x 2xx 2xx", hasNewEncoder: true,
+		expected: "|2x- |2xx 2xx 2xx 2xx", hasNewEncoder: true,
 	},
 	"two segments overtake their predecessor": {
 		script: func(e *encoder) {
@@ -440,7 +430,7 @@ func TestTimeline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				options, sink := newTestOptions(t)
-				reporter := newReporter(options.Logger, prometheus.NewRegistry())
+				reporter := newReporter(&options, prometheus.NewRegistry())
 				source := &encoder{t, newChannel("final", &options, reporter, &memoryBudget{freeLength: maxHeldMemory}), sink}
 				source.putFile("master.m3u8", []byte("\uFEFF"+strings.ReplaceAll(twoVariants, "\n", "\r\n")))
 				testCase.script(source)
@@ -467,7 +457,7 @@ func TestTimeline(t *testing.T) {
 func TestSegmentsPostponeEndWhileOneTracksPlaylistIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options, sink := newTestOptions(t)
-		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source := &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 		source.putFile("master.m3u8", []byte(twoVariants))
 		source.putRounds(0)
 		source.putFile("high/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n"))
@@ -487,7 +477,7 @@ func TestReorderedUploadsOfOneEncoderCauseNoPanic(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			options, sink := newTestOptions(t)
 			options.Logger = slog.New(slog.DiscardHandler)
-			source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+			source := &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 			var files []upload
 			for _, track := range []string{"low", "high"} {
 				for number := range 4 {
@@ -512,7 +502,7 @@ func FuzzAddUpload(f *testing.F) {
 	f.Add([]byte(twoVariants), []byte(listing), encodeVideo(f, 0, 6, 2), encodeVideo(f, 10, 2, 2))
 	f.Fuzz(func(t *testing.T, multivariant, listing, first, second []byte) {
 		options, sink := newTestOptions(t)
-		target := newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
+		target := newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
 		for _, file := range []upload{{path: "master.m3u8", body: multivariant}, {path: "low/index.m3u8", body: listing}, {path: "low/0.ts", body: first}, {path: "low/0.ts", body: second}} {
 			file.arrivalTime = time.Now()
 			_ = target.addUpload(file)

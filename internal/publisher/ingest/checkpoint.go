@@ -8,7 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-// checkpoint is the part of channelState that a submission changes. It is spooled with
+// checkpoint is the part of sessionState that a submission changes. It is spooled with
 // that submission, because a crash can precede the next write of the state file.
 type checkpoint struct {
 	// Revision is that of the file that it updates.
@@ -17,8 +17,8 @@ type checkpoint struct {
 	ProgramTime time.Time                `json:"program_time"`
 }
 
-func (c *channel) encodeCheckpoint() json.RawMessage {
-	data, _ := json.Marshal(checkpoint{c.catalog.stateRevision, c.encodeProgress(), c.assembler.nextProgramTime}) // saveState reports the error.
+func (s *session) encodeCheckpoint() json.RawMessage {
+	data, _ := json.Marshal(checkpoint{s.catalog.stateRevision, s.encodeProgress(), s.assembler.nextProgramTime}) // saveState reports the error.
 	if len(data) > publisher.MaxSourceStateLength {
 		return nil
 	}
@@ -33,12 +33,11 @@ func (a *assembler) attachCheckpoint() {
 }
 
 // reconcileState adds to a loaded state what has been submitted since its write, and removes the entries whose indexes the Sink will use again.
-func (c *channel) reconcileState(state *channelState) {
-	lastIndex, data := c.options.Sink.GetLastSubmission(c.name, 0)
-	c.catalog.stateRevision = state.Revision
+func (c *channel) reconcileState(state *sessionState) {
+	lastIndex, data := c.options.Sink.GetLastSubmission(c.name, state.Number)
 	state.OpenEntries = slices.DeleteFunc(state.OpenEntries, func(entry savedEntry) bool { return entry.Index > lastIndex })
 	var last checkpoint
-	if json.Unmarshal(data, &last) != nil || last.Revision != state.Revision {
+	if json.Unmarshal(data, &last) != nil || last.Revision != c.stateRevision {
 		return
 	}
 	if state.Progress = last.Progress; state.LastEntry != nil {

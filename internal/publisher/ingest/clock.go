@@ -27,10 +27,6 @@ type playlistClock struct {
 	isOpaque bool
 	// isEnded means that the newest version had EXT-X-ENDLIST.
 	isEnded bool
-	// hasRepeatedStart means that the first file has been uploaded again since, as by an encoder that restarts on the same input.
-	hasRepeatedStart bool
-	// isRestart means that the playlist has had an earlier clock.
-	isRestart bool
 	// missedCount is the number of segments before the newest in the first version that has arrived.
 	missedCount int
 	// originDate is when the sum was 0 by the playlist's dates, or zero. originTime is the latest such
@@ -81,38 +77,19 @@ func (p *playlistClock) recordNewestVersion(playlist upload, segments []listedSe
 // findClock returns the clock for a version of track's playlist. startOffset makes the starts of segments continue the earlier versions.
 func (c *catalog) findClock(now time.Time, track string, segments []listedSegment) (clock *playlistClock, startOffset time.Duration, wasOpaque bool) {
 	clock, first, last := c.clocks[track], segments[0], segments[len(segments)-1]
-	// A restarted encoder uses the same names, and lists at first one segment. In a burst, its next versions can overtake that one.
-	overlapping := segments[:len(segments)-1]
-	switch {
-	case clock == nil || first.sequence > 0:
-	case clock.isEnded && !last.isLast && last.sequence+1 < clock.nextSequence && c.hasRepeatedUpload(clock):
-		overlapping = nil
-	case clock.beginsStream && clock.missedCount > 0 && !clock.isEnded && now.Sub(clock.beginTime) <= reorderWindow:
-		overlapping = segments
-	}
 	// If only a query tells the files apart, their one listing is the newest.
-	for _, segment := range slices.Backward(overlapping) {
-		if known, ok := c.listings[segment.path]; ok && known.clock == clock {
+	for index, segment := range slices.Backward(segments) {
+		if known, ok := c.listings[segment.path]; ok && known.clock == clock && (index < len(segments)-1 || known.sequence == segment.sequence) {
 			return clock, known.start - segment.start, known.isOpaque
 		}
 	}
+	// Versions can be lost, or overtaken by later ones. Those of a playlist without EXT-X-MEDIA-SEQUENCE must overlap.
+	if clock != nil && last.sequence+1 != clock.nextSequence {
+		return clock, clock.end + time.Duration(first.sequence-clock.nextSequence)*cmp.Or(last.usualDuration, last.duration) - first.start, false
+	}
 	beginsStream := first.sequence == 0 || len(segments) == 1
-	if clock != nil {
-		// Versions can be lost, or overtaken by later ones.
-		missingCount := int64(first.sequence - clock.nextSequence)
-		outageCount := int64(now.Sub(clock.updateTime) / max(last.usualDuration, minAudioSpan))
-		if missingCount == 0 && (!beginsStream || clock.listsOneSegment) || !beginsStream && missingCount >= -maxListedSegments && missingCount <= maxListedSegments+outageCount {
-			return clock, clock.end + time.Duration(missingCount)*last.usualDuration - first.start, false
-		}
-	}
-	if clock != nil {
-		clock.playlist = nil
-	}
-	if beginsStream {
-		c.recordRestart(clock)
-	}
 	clock = &playlistClock{
-		isExact: beginsStream, beginsStream: beginsStream, isRestart: clock != nil, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
+		isExact: beginsStream, beginsStream: beginsStream, missedCount: len(segments) - 1, beginTime: now, updateTime: now,
 		originDate: advanceTime(last.programTime, -last.start), originTime: now.Add(-last.start - last.duration),
 	}
 	delete(c.clocks, track)
@@ -123,22 +100,8 @@ func (c *catalog) findClock(now time.Time, track string, segments []listedSegmen
 	return clock, 0, false
 }
 
-// hasRepeatedUpload reports whether a pending file has the path of a segment of clock that has already left the catalog, and is no retry.
-func (c *catalog) hasRepeatedUpload(clock *playlistClock) bool {
-	return slices.ContainsFunc(c.pending, func(file upload) bool {
-		listed := c.listings[file.path]
-		return listed.clock == clock && listed.isUsed && !c.isRetryAfterEnd(file)
-	})
-}
-
-// recordRestart marks the multivariant playlists from before a media playlist's new beginning. previous is nil if this process has not seen it before.
-func (c *catalog) recordRestart(previous *playlistClock) {
-	for path, earlier := range c.multivariants {
-		if earlier.updateTime.IsZero() || previous != nil && earlier.updateTime.Before(previous.updateTime.Add(maxUploadSkew)) {
-			earlier.restartCount++
-			c.multivariants[path], c.hasUnsavedState = earlier, c.hasUnsavedState || len(c.multivariants) > 1
-		}
-	}
+func (c *catalog) hasFirstVersion(track string) bool {
+	return c.clocks[track] != nil && c.clocks[track].hasFirstVersion
 }
 
 // alignClock corrects an offset that came from a delayed upload. Renditions only advance to the foremost one, because an
@@ -151,7 +114,7 @@ func (c *catalog) alignClock(now time.Time, track string, clock *playlistClock) 
 	}
 }
 
-// followOpaquePeers reports whether an audio or video playlist of listed's encoder process is opaque. Its
+// followOpaquePeers reports whether an audio or video playlist is opaque. Its
 // clock then takes the offset of a rendition that has had timestamps.
 func (c *catalog) followOpaquePeers(listed listing) (hasOpaquePeer bool) {
 	tracks, clock := c.findLadder(listed.track), listed.clock
@@ -161,12 +124,10 @@ func (c *catalog) followOpaquePeers(listed listing) (hasOpaquePeer bool) {
 	hasOpaquePeer = c.wasOpaque && clock.missedCount > 0 &&
 		(slices.ContainsFunc(tracks.listAudioTracks(), lacksClock) || slices.ContainsFunc(tracks.Variants, func(v variant) bool { return lacksClock(v.Track) }))
 	for track, other := range c.clocks {
-		isSameProcess := other.beginTime.Sub(clock.beginTime).Abs() < listed.duration*3/4 || !other.updateTime.Before(clock.beginTime) ||
-			!clock.isRestart && (clock.missedCount > 0 || !other.isRestart && clock.beginTime.Sub(other.beginTime) < listed.duration)
-		if isSameProcess && tracks.hasVariant(track) && other.hasTimestamps {
+		if tracks.hasVariant(track) && other.hasTimestamps {
 			reference = other
 		}
-		hasOpaquePeer = hasOpaquePeer || isSameProcess && other.isOpaque && (tracks.hasVariant(track) || tracks.hasAudioTrack(track))
+		hasOpaquePeer = hasOpaquePeer || other.isOpaque && (tracks.hasVariant(track) || tracks.hasAudioTrack(track))
 	}
 	if hasOpaquePeer && reference != nil && !clock.hasTimestamps {
 		if clock.offset += clock.getZeroTime().Sub(reference.getZeroTime()); clock.beginsStream && reference.beginsStream {

@@ -378,3 +378,20 @@ func TestEncryptedRenditionsWithShiftedNumbersStayAligned(t *testing.T) {
 		}
 	})
 }
+
+// A lagging rendition sends the same playlists as one whose numbers an outage has shifted, so only dates can align it.
+func TestLaggingEncryptedRenditionOfAJoinedStreamNeedsDates(t *testing.T) {
+	for hasDates, expected := range map[bool]string{true: "|p10 p11", false: "|p9 p10 p11"} {
+		runScheduled(t, hasDates, func(t *testing.T, source *encoder) {
+			segments := cutPeriod("p", 0, 192)
+			for index := range segments {
+				if hasDates {
+					segments[index].tags = fmt.Sprintln("#EXT-X-PROGRAM-DATE-TIME:" + time.Now().Add(time.Duration(index)*roundDuration).Format(time.RFC3339Nano))
+				}
+			}
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "low", isEncrypted: true}, testTrack{name: "high", isEncrypted: true, delay: roundDuration})
+			source.pushUploads(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > 0 && next.offset < 11*roundDuration }))
+			source.checkLabels(expected, "high")
+		})
+	}
+}

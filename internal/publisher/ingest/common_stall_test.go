@@ -40,7 +40,12 @@ func formatAudioMarker(id byte, languageIndex, segmentIndex int) []byte {
 
 func (e stalledEncoder) pushSegments(target *encoder) {
 	startTime, counters := time.Now(), []remux.Counters{{}, {}, {}}
-	target.putFile(e.directory+"master.m3u8", []byte(`#EXTM3U
+	putFile := func(path string, body []byte) {
+		if err := target.channel.addUpload(upload{path: e.directory + path, body: body, arrivalTime: time.Now(), sender: 1 + e.sender}); err != nil {
+			target.t.Error(err)
+		}
+	}
+	putFile("master.m3u8", []byte(`#EXTM3U
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="es",LANGUAGE="es",DEFAULT=YES,URI="es/index.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",LANGUAGE="en",URI="en/index.m3u8"
 #EXT-X-STREAM-INF:BANDWIDTH=300000,AUDIO="a"
@@ -67,9 +72,8 @@ video/index.m3u8
 				body = encodeFrames(target.t, firstFrame, 20, time.Second/10, 100+int(e.id))
 			}
 			counters[trackIndex].Renumber(body)
-			file := upload{path: fmt.Sprintf("%s%s/%d.ts", e.directory, track, index), body: body, arrivalTime: time.Now(), sender: e.sender}
-			testutil.RequireSuccess(target.t, target.channel.addUpload(file))
-			target.putFile(e.directory+track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%[1]d.ts\n", index))
+			putFile(fmt.Sprintf("%s/%d.ts", track, index), body)
+			putFile(track+"/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%[1]d.ts\n", index))
 		}
 	}
 }
@@ -160,7 +164,7 @@ func TestAudioOfAnotherSenderThatStartsFirstStaysOnAir(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const firstVideoIndex = 6
 		options, sink := newTestOptions(t)
-		source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+		source := &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 		source.putFile("master.m3u8", []byte("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"es\",URI=\"es/index.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=300000,AUDIO=\"a\"\nvideo/index.m3u8\n"))
 		putSegment := func(track string, sender uint32, number int, body []byte) {
 			testutil.RequireSuccess(t, source.channel.addUpload(upload{path: fmt.Sprintf("%s/%d.ts", track, number), body: body, arrivalTime: time.Now(), sender: sender}))

@@ -22,8 +22,8 @@ func (c *catalog) findDowntime(listed listing, saved *timelinePosition) *downtim
 }
 
 // resumeTrack continues a track from the previous process's last entry, so that all count the same splices and skipped
-// segments get slots. Each states when it was due, so that the publisher discards the gap if another publisher has saved that time.
-func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
+// segments get slots. Each states when it was due, so that the origin drops the gap if another session has that time.
+func (s *sequencer) resumeTrack(now time.Time, segment *parsedSegment) {
 	missed, part := segment.downtime, &segment.part
 	if _, isKnown := s.passed[segment.track]; missed == nil || isKnown {
 		return
@@ -65,7 +65,7 @@ func (s *switcher) resumeTrack(now time.Time, segment *parsedSegment) {
 
 // resumeFromFirstSlot continues a track from the lead track's oldest slot, if segment has overtaken the files of a splice since.
 // It requires that both tracks have had the same sequence number and time in the previous process.
-func (s *switcher) resumeFromFirstSlot(segment *parsedSegment) {
+func (s *sequencer) resumeFromFirstSlot(segment *parsedSegment) {
 	slots, saved := s.assembler.aligner.slots, s.catalog.savedProgress[s.leadTrack].Timeline
 	index := slices.IndexFunc(slots, func(candidate *slot) bool { return candidate.parts[s.leadTrack].sequence > 0 })
 	if index < 0 || saved == nil || saved.NextSequence != segment.downtime.NextSequence || !isNear(saved.End, segment.downtime.End, slots[index].duration) {
@@ -79,23 +79,4 @@ func (s *switcher) resumeFromFirstSlot(segment *parsedSegment) {
 	if isListed && len(skipped) > 0 && !skipped[0].isDiscontinuity && markCount > 0 && markCount == len(markedSlots) && spliceCount >= 0 {
 		s.passed[segment.track] = passedTrack{sequence: previousSequence, period: first.period, spliceCount: spliceCount, end: first.start, duration: first.duration}
 	}
-}
-
-// discardRestoredTracks removes restored audio and cues that wait for their video, if segment shows that their encoder has restarted instead.
-func (s *switcher) discardRestoredTracks(now time.Time, segment *parsedSegment) {
-	listed := segment.listing
-	if !listed.restoredTime.IsZero() {
-		s.restoredTime = listed.restoredTime
-		return
-	}
-	isNewProcess := segment.clock.beginsStream && !segment.hasSavedProgress && now.Sub(s.restoredTime) > listed.start+listed.duration
-	if s.restoredTime.IsZero() || !s.leadTime.IsZero() || !isNewProcess {
-		return
-	}
-	s.assembler.aligner.discardAudio(func(queuedAudio) bool { return true })
-	s.assembler.discardCues(now, nil)
-	clear(s.assembler.textQueues)
-	clear(s.runs)
-	clear(s.passed)
-	s.restoredTime, s.earlyAudio = time.Time{}, nil
 }

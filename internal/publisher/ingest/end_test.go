@@ -36,7 +36,7 @@ func TestStreamEndsAfterACrashOfThePublisher(t *testing.T) {
 		source.restartPublisher(true)
 		source.putFile("0/index.m3u8", endCommand)
 		source.checkEndCount(1)
-		if count := len(source.channel.catalog.initSections); count != 2 || source.getStatus().ErrorCount > 0 {
+		if count := len(source.channel.sessions[0].catalog.initSections); count != 2 || source.getStatus().ErrorCount > 0 {
 			t.Errorf("the state has %d initialization sections and the error %q, expected 2", count, source.getStatus().LastError)
 		}
 	})
@@ -131,5 +131,17 @@ func TestLateLastAudioIsSavedWithoutEndList(t *testing.T) {
 		source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v"}, testTrack{name: "a", delay: time.Second}))
 		time.Sleep(audioQueueTimeout)
 		source.checkAudioFiles(cutPeriod("p", 0, 48))
+	})
+}
+
+func TestOperatorEndsAStreamWhoseSegmentsStillWait(t *testing.T) {
+	runScheduled(t, "packager that reads a file", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 64), testTrack{name: "v"})
+		for index := range uploads {
+			uploads[index].offset = time.Duration(index) * time.Millisecond
+		}
+		source.pushUploads(uploads, []timedUpload{{tick, "v/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n")}})
+		source.checkEndCount(1)
+		source.checkLabels("|p0 p1 p2 p3", "v")
 	})
 }

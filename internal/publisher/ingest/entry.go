@@ -138,7 +138,7 @@ func (a *assembler) resetTracks(first *slot, tracks ladder) {
 
 func (a *assembler) reportUnusedTracks(submitted *slot) {
 	for track, part := range submitted.parts {
-		// A standby encoder's first segments can precede its multivariant playlist.
+		// A track's first segment can precede the multivariant playlist that adds it.
 		if part.clip != nil && !a.activeLadder.hasTrack(track) && a.lastUnusedTracks[track] {
 			a.recordOmission("the track %s, which is not in the channel's ladder", track)
 		}
@@ -161,9 +161,9 @@ func newGapSubmission(submission *publisher.Submission) *publisher.Submission {
 }
 
 // newLadderHeader returns a Submission without segments, for a stream of which only tracks is known.
-func (a *assembler) newLadderHeader(tracks ladder) *publisher.Submission {
+func newLadderHeader(channel string, targetDuration time.Duration, tracks ladder) *publisher.Submission {
 	header := &publisher.Submission{
-		Channel: a.channel, TargetDuration: a.aligner.targetDuration, Container: media.ContainerMPEGTS,
+		Channel: channel, TargetDuration: targetDuration, Container: media.ContainerMPEGTS,
 		Program: media.Program{Declarations: tracks.Declarations}, Segments: make([][]byte, len(tracks.Variants)+len(tracks.Alternates)),
 	}
 	for _, listed := range tracks.Variants {
@@ -227,14 +227,17 @@ func (a *assembler) submitLate(target *slot) {
 // submitEnd ends the stream after the last Submission.
 func (a *assembler) submitEnd(now time.Time) {
 	if a.submitFinalRemainders(now); a.lastHeader != nil {
-		end := a.lastHeader
-		end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, a.nextProgramTime, "", true
-		a.outputs, a.lastHeader = append(a.outputs, output{end, &submittedSlot{}, false}), nil
+		a.outputs, a.lastHeader = append(a.outputs, output{newEndSubmission(a.lastHeader, a.nextProgramTime), &submittedSlot{}, false}), nil
 	}
-	a.aligner.discardAudio(func(queuedAudio) bool { return true })
-	a.beginEncoder()
-	a.discardCues(now, nil)
-	clear(a.textQueues)
+	a.discardQueuedTracks()
+	a.lastSlot = nil
+}
+
+// newEndSubmission returns the entry that ends a stream with the tracks of header.
+func newEndSubmission(header *publisher.Submission, programTime time.Time) *publisher.Submission {
+	end := newGapSubmission(header)
+	end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, programTime, "", true
+	return end
 }
 
 // encodeRendition puts the segment at index into submission and returns its media, if source has it and it is not submitted yet.

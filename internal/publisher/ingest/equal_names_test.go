@@ -53,7 +53,7 @@ func (e *encoder) pushEqualNames(schedules ...[]timedUpload) {
 					counters[next.path[0]].Renumber(next.body)
 				}
 				time.Sleep(max(time.Microsecond, time.Until(startTime.Add(next.offset))))
-				testutil.RequireSuccess(e.t, e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now(), sender: uint32(sender)}))
+				testutil.RequireSuccess(e.t, e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now(), sender: uint32(1 + sender)}))
 			}
 		}()
 	}
@@ -74,14 +74,14 @@ func (e *encoder) checkRedundantAudio(firstIndex, lastIndex int) {
 	}
 }
 
-// The segments last 2.048 s, so each audio file arrives over one target duration after the previous video.
-func TestBackupAudioReplacesStoppedAudio(t *testing.T) {
+func TestBackupAudioNeverAccompaniesVideoWhoseAudioHasStopped(t *testing.T) {
 	runScheduled(t, "equal timestamps", func(t *testing.T, source *encoder) {
 		scheduleEncoder := func(prefix string, delay time.Duration) []timedUpload {
 			return scheduleBroadcast(t, cutPeriod(prefix, 40, 13*segmentTicks), testTrack{name: "a", delay: delay}, testTrack{name: "v", delay: delay + 60*time.Millisecond})
 		}
 		source.pushEqualNames(dropUploads(scheduleEncoder("p", 0), "a/", 7*roundDuration+tick), scheduleEncoder("q", 45*time.Millisecond))
-		source.checkRedundantAudio(8, 12)
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 p8 p9 p10 p11 p12 |q12", "v")
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 - - - - - - |q12", "a")
 	})
 }
 
@@ -125,46 +125,45 @@ func checkLastDate(t *testing.T, encoders ...stalledEncoder) error {
 	return nil
 }
 
-func TestKnownIssuesOfRedundantEncoders(t *testing.T) {
+func TestRedundantEncodersWithCloseTimestamps(t *testing.T) {
 	const millisecond = time.Millisecond
 	primary := stalledEncoder{delay: 73 * millisecond, sendsVideoFirst: true}
-	for name, issue := range map[string]struct {
-		bugName           string
+	for name, testCase := range map[string]struct {
 		check             func(*testing.T, ...stalledEncoder) error
 		encoders, control []stalledEncoder
 	}{
-		"two senders, 0.7 s apart": {"backup-audio-accompanies-primary-video", checkPrimaryAudio,
+		"two senders, 0.7 s apart": {checkPrimaryAudio,
 			[]stalledEncoder{primary, {id: 1, frameOffset: 7, sender: 1}},
 			[]stalledEncoder{primary, {id: 1, frameOffset: 7, sender: 1, delay: 303 * millisecond}}},
-		"one sender, 5 s apart": {"backup-audio-accompanies-primary-video", checkPrimaryAudio,
+		"one sender, 5 s apart": {checkPrimaryAudio,
 			[]stalledEncoder{primary, {id: 1, frameOffset: 50}},
 			[]stalledEncoder{primary, {id: 1, frameOffset: 50, delay: 303 * millisecond}}},
-		"failure after the first segment": {"encoder-takeover-loses-audio-file", checkNoLoss,
+		"failure after the first segment": {checkNoLoss,
 			[]stalledEncoder{{failureTime: 3 * time.Second}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{}, {id: 1, delay: 1673 * millisecond, sender: 1, sendsVideoFirst: true}}},
-		"failure between a video and its audio": {"encoder-takeover-loses-audio-file", checkNoLoss,
+		"failure between a video and its audio": {checkNoLoss,
 			[]stalledEncoder{{failureTime: 8025 * millisecond, sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{sendsVideoFirst: true}, {id: 1, delay: 303 * millisecond, frameOffset: 7, sender: 1, sendsVideoFirst: true}}},
-		"failure with timestamps 0.3 s apart": {"encoder-takeover-loses-audio-file", checkNoLoss,
+		"failure with timestamps 0.3 s apart": {checkNoLoss,
 			[]stalledEncoder{{failureTime: 9 * time.Second, frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{frameOffset: 3}, {id: 1, delay: 73 * millisecond, sender: 1, sendsVideoFirst: true}}},
-		"stall within the second segment": {"encoder-takeover-loses-audio-file", checkNoLoss,
+		"stall within the second segment": {checkNoLoss,
 			[]stalledEncoder{{stallStart: 4068 * millisecond, stallEnd: 5394 * millisecond, timestampOffset: 1},
 				{directory: "backup/", id: 1, delay: 63 * millisecond, stallStart: 4068 * millisecond, stallEnd: 5485 * millisecond}},
 			[]stalledEncoder{{timestampOffset: 1}, {directory: "backup/", id: 1, delay: 63 * millisecond}}},
-		"stall within the second segment, with equal timestamps": {"early-stall-of-equal-encoders-loses-video", checkNoLoss,
+		"stall within the second segment, with equal timestamps": {checkNoLoss,
 			[]stalledEncoder{{delay: 109 * millisecond, stallStart: 4005 * millisecond, stallEnd: 9527 * millisecond},
 				{id: 1, delay: 244 * millisecond, stallStart: 4005 * millisecond, stallEnd: 9730 * millisecond, sender: 1, sendsVideoFirst: true}},
 			[]stalledEncoder{{delay: 109 * millisecond}, {id: 1, delay: 244 * millisecond, sender: 1, sendsVideoFirst: true}}},
-		"stall of 5 s": {"dates-lead-after-encoder-stall", checkLastDate,
+		"stall of 5 s": {checkLastDate,
 			[]stalledEncoder{{stallStart: 9500 * millisecond, stallEnd: 14500 * millisecond, failureTime: 20 * time.Second},
 				{directory: "backup/", id: 1, delay: 300 * millisecond, stallStart: 9500 * millisecond, stallEnd: 14297 * millisecond}},
 			[]stalledEncoder{{}, {directory: "backup/", id: 1, delay: 300 * millisecond, failureTime: 20 * time.Second}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				testutil.RequireSuccess(t, issue.check(t, issue.control...))
-				testutil.ExpectFailure(t, issue.bugName, `lacks|ends \S+ after its upload`, func() error { return issue.check(t, issue.encoders...) })
+				testutil.RequireSuccess(t, testCase.check(t, testCase.control...))
+				testutil.RequireSuccess(t, testCase.check(t, testCase.encoders...))
 			})
 		})
 	}

@@ -154,8 +154,8 @@ func TestClearSegmentsBetweenEncryptedOnesAreNoDiscontinuity(t *testing.T) {
 // ffmpeg with -hls_enc uploads its key beside the segments.
 func TestUploadedContentKeyIsDiscarded(t *testing.T) {
 	target := newEncoder(t).channel
-	err := target.addUpload(upload{"index.m3u8.key", []byte("G123456789abcdef"), time.Now(), 0})
-	if err == nil || !strings.Contains(err.Error(), "content key") || len(target.catalog.pending) > 0 {
-		t.Errorf("got the error %v and %d pending files, expected a refusal and none", err, len(target.catalog.pending))
+	err := target.addUpload(upload{path: "index.m3u8.key", body: []byte("G123456789abcdef"), arrivalTime: time.Now()})
+	if err == nil || !strings.Contains(err.Error(), "content key") || len(target.unlisted) > 0 {
+		t.Errorf("got the error %v and %d pending files, expected a refusal and none", err, len(target.unlisted))
 	}
 }

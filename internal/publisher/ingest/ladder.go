@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -42,6 +43,8 @@ type ladder struct {
 	Variants     []variant   `json:"variants"`
 	Alternates   []alternate `json:"alternates,omitempty"`
 	Declarations string      `json:"declarations,omitempty"`
+	// OmittedTracks holds the other media playlists that the multivariant playlist names.
+	OmittedTracks []string `json:"omitted_tracks,omitempty"`
 	// mayGrow is set unless the tracks were known before this process started. A packager declares only those that have begun.
 	mayGrow bool
 }
@@ -97,6 +100,10 @@ func (l ladder) hasTrack(track string) bool {
 	return l.hasVariant(track) || l.hasAudioTrack(track) || slices.ContainsFunc(l.Alternates, func(a alternate) bool { return a.Path == track })
 }
 
+func (l ladder) mentionsTrack(track string) bool {
+	return track != "" && l.hasTrack(track) || slices.Contains(l.OmittedTracks, track)
+}
+
 // listAudioTracks returns the tracks that are not embedded.
 func (l ladder) listAudioTracks() (tracks []string) {
 	for _, listed := range l.Alternates {
@@ -140,6 +147,11 @@ func mergeCodecs(measured, declared string) string {
 func (l ladder) hasSameTracks(other ladder) bool {
 	return len(l.Variants) == len(other.Variants) && !slices.ContainsFunc(l.Variants, func(v variant) bool { return !other.hasVariant(v.Track) }) &&
 		slices.Equal(l.listAudioTracks(), other.listAudioTracks())
+}
+
+// hasSameDeclarations reports whether two ladders differ at most in the statistics of their variants.
+func (l ladder) hasSameDeclarations(other ladder) bool {
+	return l.hasSameTracks(other) && reflect.DeepEqual(l.Alternates, other.Alternates) && l.Declarations == other.Declarations
 }
 
 // withBitratesOf returns l, which has the same tracks as active, with the order and bitrates of active unless they are outdated.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // scheduleEncoderRestart returns the renditions low and high with p0 to p7 from one encoder process, and x0 to x7 from the next.
@@ -37,13 +35,13 @@ func TestLateRenditionNearEncoderRestart(t *testing.T) {
 	addCrash := func(uploads []timedUpload) []timedUpload {
 		return addDowntime(uploads, "crash", 4*roundDuration+8*tick, 6*roundDuration+8*tick)
 	}
-	for bugName, testCase := range map[string]struct {
+	for name, testCase := range map[string]struct {
 		expectedLabels string
 		isEncrypted    bool
 		addFaults      func(uploads []timedUpload, isControl bool) []timedUpload
 	}{
 		// x3 overtakes x1 and x2. The control has no downtime.
-		"first-upload-overtakes-two-segments": {"x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
+		"first upload overtakes two segments": {"x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
 			uploads = delayUpload(delayUpload(uploads, "high/1.seg", 40*tick), "high/2.seg", 25*tick)
 			if isControl {
 				return uploads
@@ -51,12 +49,12 @@ func TestLateRenditionNearEncoderRestart(t *testing.T) {
 			return addDowntime(uploads, "restart", 4*roundDuration+8*tick, afterTakeover)
 		}},
 		// x0 overtakes p6 and p7. In the control, they are late but arrive before x0.
-		"encoder-restart-discards-overtaken-segments": {"p6 p7 |x0 x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
+		"restart overtakes two segments": {"p6 p7 |x0 x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
 			arrivalOffset := map[bool]time.Duration{true: beforeRestart, false: afterTakeover}[isControl]
 			return delayUpload(delayUpload(uploads, "high/106.seg", arrivalOffset-7*roundDuration), "high/107.seg", arrivalOffset-8*roundDuration)
 		}},
 		// p6 and p7 are the publisher's first files of high. The control has no downtime.
-		"old-segments-follow-restarted-encoder": {"|x0 x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
+		"old segments arrive after the restart": {"|x0 x1 x2 x3 x4 x5 x6 x7", false, func(uploads []timedUpload, isControl bool) []timedUpload {
 			for index, next := range uploads {
 				if strings.HasPrefix(next.path, "high/") && next.offset >= 7*roundDuration {
 					uploads[index].offset = max(next.offset, afterTakeover)
@@ -68,23 +66,17 @@ func TestLateRenditionNearEncoderRestart(t *testing.T) {
 			return addCrash(uploads)
 		}},
 		// p7 of low arrives after x0 of high. The control has no delay.
-		"lagging-rendition-drops-restarted-encoder-segment": {"p7 |x0 x1", false, delayLowRendition},
-		// A segment of the second process fills a gap of the downtime. The control has no delay.
-		"restarted-encrypted-encoder-fills-old-gap": {"p3 |- - p6 p7", true, func(uploads []timedUpload, isControl bool) []timedUpload {
+		"rendition lags across the restart": {"p7 |x0 x1", false, delayLowRendition},
+		// A segment of the second process must not fill a gap of the downtime. The control has no delay.
+		"encrypted restart after a gap": {"p3 |- - p6 p7", true, func(uploads []timedUpload, isControl bool) []timedUpload {
 			return addCrash(delayLowRendition(uploads, isControl))
 		}},
 	} {
 		for _, isControl := range []bool{true, false} {
-			runScheduled(t, fmt.Sprint(bugName, ", control ", isControl), func(t *testing.T, source *encoder) {
+			runScheduled(t, fmt.Sprint(name, ", control ", isControl), func(t *testing.T, source *encoder) {
 				source.pushUploads(testCase.addFaults(scheduleEncoderRestart(t, testCase.isEncrypted), isControl))
-				var err error
 				if labels := source.formatLabels("high"); !strings.Contains(labels, testCase.expectedLabels) {
-					err = fmt.Errorf("track high is %q, expected it to contain %q; track low is %q", labels, testCase.expectedLabels, source.formatLabels("low"))
-				}
-				if isControl {
-					testutil.RequireSuccess(t, err)
-				} else {
-					testutil.ExpectFailure(t, bugName, `^track high is`, func() error { return err })
+					t.Errorf("track high is %q, expected it to contain %q; track low is %q", labels, testCase.expectedLabels, source.formatLabels("low"))
 				}
 			})
 		}

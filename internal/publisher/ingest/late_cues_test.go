@@ -23,7 +23,7 @@ func TestLateCuesOfAFailedEncoderFollowItsLastVideo(t *testing.T) {
 			expected  string
 		}{
 			"end":     {[]timedUpload{{restartDelay, "v/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n")}}, ""},
-			"restart": {scheduleLateCues(t, cutPeriod("q", 0, 32), restarted, -tick), " |- q0+q1"},
+			"restart": {scheduleLateCues(t, cutPeriod("q", 0, 32), restarted, -tick), " |q0 q1"},
 			"backup":  {scheduleLateCues(t, cutPeriod("q", 0, 96), backup, -tick), " |q3 q4 q5"},
 		} {
 			runScheduled(t, fmt.Sprint(name, " encrypted=", isEncrypted), func(t *testing.T, source *encoder) {
@@ -39,7 +39,8 @@ func TestCuesWithoutVideoAreNotShownAfterARestart(t *testing.T) {
 	runScheduled(t, "restart", func(t *testing.T, source *encoder) {
 		first := slices.DeleteFunc(scheduleLateCues(t, cutPeriod("p", 0, 64), testTrack{name: "v"}, -tick), func(next timedUpload) bool { return next.offset == 4*roundDuration })
 		source.pushUploads(first, scheduleLateCues(t, cutPeriod("q", 0, 80), testTrack{name: "v", delay: 5 * roundDuration}, -tick))
-		source.checkLabels("|p0 p1 p2 |- q0+q1 q2 q3 q4", "s")
+		source.checkLabels("|p0 p1 p2 |q0 q1 q2 q3 q4", "s")
+		time.Sleep(pendingTimeout)
 		if omissions := source.getStatus().Omissions; len(omissions) != 1 {
 			t.Errorf("Omissions is %q, expected one for the cue p3", omissions)
 		}

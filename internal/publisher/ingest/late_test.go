@@ -119,8 +119,8 @@ func TestFirstSegmentThatIsOvertakenIsSavedOrNamed(t *testing.T) {
 	})
 	runScheduled(t, "after the timeout", func(t *testing.T, source *encoder) {
 		source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 112), testTrack{name: "v"}), "v/0.seg", predecessorTimeout+time.Millisecond))
-		if source.checkLabels("|p1 p2 p3 p4 p5 p6", "v"); len(source.getStatus().Omissions) != 1 {
-			t.Errorf("the status names %q, expected the segment", source.getStatus().Omissions)
+		if source.checkLabels("|p1 p2 p3 p4 p5 p6", "v"); source.getStatus().UnplacedCount != 1 || !strings.HasPrefix(source.getStatus().LastError, "v/0.seg") {
+			t.Errorf("the status is %+v, expected it to name the segment", source.getStatus())
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxRetryDelay is how long after the last segment of a stream a repeated file counts as a retry.
+	// maxRetryDelay is how long after its last version a repeated playlist counts as a retry.
 	maxRetryDelay = 2 * time.Minute
 	// predecessorTimeout bounds the wait for which needsPredecessor asks.
 	predecessorTimeout = 5 * time.Second
@@ -28,11 +28,36 @@ type listing struct {
 	digest media.Digest
 }
 
-// isRetryAfterEnd reports whether file repeats a segment of a playlist that has ended, unless a new playlist lists it.
-func (c *catalog) isRetryAfterEnd(file upload) bool {
+// lacksFile reports whether a playlist lists the path of file, and no segment has arrived for that listing.
+func (c *catalog) lacksFile(file upload) bool {
 	listed, ok := c.listings[file.path]
-	return ok && listed.clock.isEnded && !listed.clock.hasRepeatedStart && file.arrivalTime.Sub(listed.clock.useTime) <= maxRetryDelay &&
-		listed.digest != media.Digest{} && listed.digest == media.ComputeDigest(file.body)
+	return ok && listed.digest == media.Digest{} && !file.arrivalTime.After(c.getListingExpiry(listed)) && !listed.beginsAfter(file) &&
+		!slices.ContainsFunc(c.pending, func(other upload) bool { return other.path == file.path })
+}
+
+// beginsAfter reports whether file is older than the encoder process that lists its path.
+func (l *listing) beginsAfter(file upload) bool {
+	age, processAge := l.clock.originTime.Add(l.start+l.duration).Sub(file.firstArrivalTime), float64(l.sequence+1)*l.duration.Seconds()
+	return !file.firstArrivalTime.IsZero() && age.Seconds() > min(processAge*3/4, maxOutage.Seconds())
+}
+
+// hasFile reports whether file repeats a segment that has arrived.
+func (c *catalog) hasFile(file upload) bool {
+	return c.listings[file.path].digest == file.digest || slices.ContainsFunc(c.pending, func(other upload) bool { return other.path == file.path && other.digest == file.digest })
+}
+
+// findDigest returns the digest of the segment of track with sequence, or zero if none has arrived.
+func (c *catalog) findDigest(track string, sequence uint64) media.Digest {
+	for path, listed := range c.listings {
+		if listed.clock != c.clocks[track] || listed.sequence != sequence {
+			continue
+		}
+		if index := slices.IndexFunc(c.pending, func(file upload) bool { return file.path == path }); index >= 0 {
+			return c.pending[index].digest
+		}
+		return cmp.Or(listed.digest, c.savedProgress[track].Digests[sequence])
+	}
+	return c.savedProgress[track].Digests[sequence]
 }
 
 // getListingExpiry returns until when the file of a listing can arrive. A later one is from
@@ -43,7 +68,7 @@ func (c *catalog) getListingExpiry(listed listing) time.Time {
 		return listed.updateTime
 	case clock != c.clocks[listed.track]:
 		return listed.updateTime.Add(reorderWindow)
-	case clock.isEnded && !clock.hasRepeatedStart && listed.sequence < clock.expectedSequence && listed.updateTime.Sub(clock.useTime) <= maxRetryDelay:
+	case clock.isEnded && listed.sequence < clock.expectedSequence && listed.updateTime.Sub(clock.useTime) <= maxRetryDelay:
 		// A repeated playlist must not let a file that is too late start the ended stream again.
 		return clock.useTime.Add(max(maxLateness, 2*listed.duration))
 	case listed.sequence >= clock.expectedSequence && clock.useTime.After(listed.updateTime):
@@ -58,7 +83,7 @@ func (c *catalog) getListingExpiry(listed listing) time.Time {
 func (l *listing) mayOvertakeFirstFile(arrivalTime time.Time) bool {
 	clock := l.clock
 	// A single version does not show a burst, because the publisher can have been down for the earlier files.
-	isBurst := (clock.isRestart || clock.nextSequence > uint64(clock.missedCount)+1) && arrivalTime.Sub(clock.beginTime) <= reorderWindow
+	isBurst := clock.nextSequence > uint64(clock.missedCount)+1 && arrivalTime.Sub(clock.beginTime) <= reorderWindow
 	return isBurst && clock.beginsStream && clock.expectedSequence == 0 && !l.beginsPlaylist
 }
 
@@ -141,7 +166,7 @@ func (c *catalog) addListings(playlist upload, segments []listedSegment) (isOutd
 			if known.clock == clock && index < usualDurationSampleCount {
 				segment.usualDuration = cmp.Or(known.usualDuration, segment.usualDuration)
 			}
-			isUsed := known.isUsed && index < len(segments)-1 && (known.clock == clock || !known.clock.isEnded)
+			isUsed := known.isUsed && index < len(segments)-1
 			if known.clock != clock || known.sequence != segment.sequence {
 				known.digest = media.Digest{}
 			}

@@ -44,6 +44,7 @@ func parseLadder(channel string, file upload) (ladder, []string) {
 	parser.selectVariants()
 	parser.selectAlternates()
 	parser.shareSubtitles()
+	parser.OmittedTracks = slices.DeleteFunc(parser.OmittedTracks, parser.hasTrack)
 	return parser.ladder, parser.omissions
 }
 
@@ -51,8 +52,13 @@ func (p *ladderParser) recordOmission(format string, arguments ...any) {
 	p.omissions = append(p.omissions, fmt.Sprintf(format, arguments...))
 }
 
+// resolveTrack returns the track at uri. It counts as omitted until parseLadder has selected it.
 func (p *ladderParser) resolveTrack(uri string) string {
-	return localizePath(p.channel, p.playlistPath, resolvePath(p.playlistPath, uri))
+	track := localizePath(p.channel, p.playlistPath, resolvePath(p.playlistPath, uri))
+	if len(p.OmittedTracks) < 2*maxTrackCount && len(track) <= maxPathLength && !slices.Contains(p.OmittedTracks, track) {
+		p.OmittedTracks = append(p.OmittedTracks, track)
+	}
+	return track
 }
 
 // formatOthers returns the attributes without interpreted, and without stableID, for which edges have their own value.
@@ -90,6 +96,7 @@ func (p *ladderParser) addAlternate(attributes attribute.List) {
 	kind, isKnown := trackKinds[attributes.GetValue("TYPE")]
 	if !isKnown || len(p.Alternates) == media.MaxTrackCount {
 		p.recordOmission("the track %q: a channel carries %d audio and text tracks, and no alternate video", attributes.GetValue("NAME"), media.MaxTrackCount)
+		p.resolveTrack(attributes.GetValue("URI"))
 		return
 	}
 	added := alternate{Track: media.Track{

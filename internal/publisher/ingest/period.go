@@ -3,9 +3,11 @@ package ingest
 import (
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
-// passedTrack describes a track's last upload from the encoder on air.
+// passedTrack describes a track's newest upload.
 type passedTrack struct {
 	sequence            uint64
 	period, spliceCount int
@@ -14,8 +16,9 @@ type passedTrack struct {
 	// spliceStart and spliceTime are the timestamp and the time of the last listed discontinuity. endTime is that of end.
 	spliceStart         time.Duration
 	spliceTime, endTime time.Time
-	// spans holds the times of the last audio uploads in period.
-	spans []span
+	clock               *playlistClock
+	// counters are the MPEG-TS continuity counters at its end.
+	counters remux.Counters
 	// missed holds the last segments that later ones have passed.
 	missed []missedSegment
 }
@@ -58,11 +61,11 @@ func (s *parsedSegment) isMarkedSuccessor(sequence uint64) bool {
 }
 
 // assignPeriod gives segment its period. Each track counts its own, because they reach a discontinuity
-// at different times. One that has not followed the others within maxLateness has missed the mark. source can be nil.
-func (s *switcher) assignPeriod(now time.Time, segment *parsedSegment, source *run) {
+// at different times. One that has not followed the others within maxLateness has missed the mark.
+func (s *sequencer) assignPeriod(now time.Time, segment *parsedSegment) {
 	part, sequence := &segment.part, segment.listing.sequence
 	last, isKnown := s.passed[segment.track]
-	if segment.isLate = s.assignLatePeriod(segment, source); segment.isLate {
+	if segment.isLate = s.assignLatePeriod(segment); segment.isLate {
 		return
 	}
 	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && (sequence >= s.periodSequence || part.isDiscontinuity) {
@@ -95,7 +98,7 @@ func (s *parsedSegment) locateSplice() (start time.Duration, spliceTime time.Tim
 }
 
 // hasSpliceAheadOfLead reports whether segment follows a step back in timestamps that the lead track has yet to reach.
-func (s *switcher) hasSpliceAheadOfLead(segment *parsedSegment) bool {
+func (s *sequencer) hasSpliceAheadOfLead(segment *parsedSegment) bool {
 	lead, hasLead := s.passed[s.leadTrack]
 	if !hasLead || !segment.listing.hasSplice || segment.listing.beginsPlaylist || segment.part.isOpaque || segment.part.start >= lead.end-minAudioSpan {
 		return false
@@ -110,7 +113,7 @@ func (s *switcher) hasSpliceAheadOfLead(segment *parsedSegment) bool {
 }
 
 // hasForwardSplice reports whether a track has passed a marked discontinuity within the first period.
-func (s *switcher) hasForwardSplice() bool {
+func (s *sequencer) hasForwardSplice() bool {
 	for _, passed := range s.passed {
 		if passed.period == 0 && passed.spliceCount > 0 {
 			return true
@@ -120,7 +123,7 @@ func (s *switcher) hasForwardSplice() bool {
 }
 
 // continueTrack places segment, and those that it skips, after last.
-func (s *switcher) continueTrack(segment *parsedSegment, last passedTrack) {
+func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
 	part, sequence := &segment.part, segment.listing.sequence
 	isMarked, isBehind := segment.isMarkedSuccessor(last.sequence), last.period < s.period
 	skipped, isListed := segment.listSkipped(last.sequence)
@@ -140,7 +143,8 @@ func (s *switcher) continueTrack(segment *parsedSegment, last passedTrack) {
 	case isMarked && markCount > 1 && isBehind && (!goesBack || last.period+1 < s.period):
 		// Other tracks have had a period that this one has skipped.
 		part.period = min(s.period, last.period+markCount)
-	case goesBack && (isMarked || isBehind && (sequence > last.sequence || segment.listing.isDiscontinuity)):
+	case goesBack && (isMarked || isBehind || part.start < last.end-last.duration+min(tolerance, last.duration/2) && part.start < last.end-minAudioSpan):
+		// Timestamps can restart without a mark, as those of a source that the encoder copies.
 		part.period++
 	case isBehind && isMarked && s.period == 1 && (!s.assembler.aligner.hasPeriod(0) || isNear(part.start, s.periodStart, part.duration)),
 		isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
@@ -176,10 +180,7 @@ func placeSkippedPeriod(part *trackPart, spliceCount, period int, start time.Dur
 }
 
 // assignLatePeriod reports whether later segments of the track have passed segment, and then gives it the period that it had.
-func (s *switcher) assignLatePeriod(segment *parsedSegment, source *run) bool {
-	if source != nil && (source.isOnAir || s.hasHeldSegment(source)) {
-		return false
-	}
+func (s *sequencer) assignLatePeriod(segment *parsedSegment) bool {
 	if missed := s.findMissed(segment); missed != nil {
 		segment.part.period, segment.part.spliceCount = missed.period, missed.spliceCount
 		reserved := segment.part
@@ -191,15 +192,21 @@ func (s *switcher) assignLatePeriod(segment *parsedSegment, source *run) bool {
 		}
 		return true
 	}
-	if source != nil && source.wasOnAir && source.isLead && source.period < s.period {
-		segment.part.period = source.period
-		return true
+	last, isKnown := s.passed[segment.track]
+	if !isKnown {
+		return false
 	}
-	return false
+	part := &segment.part
+	if part.period, part.spliceCount = last.period, last.spliceCount; last.clock == nil || last.clock == segment.clock {
+		return part.sequence <= last.sequence
+	}
+	// The playlist has no numbers.
+	lateness := last.end - part.getEnd()
+	return lateness > 0 && (s.assembler.aligner.findSlot(*part) != nil || !s.isLead(segment) && lateness < maxLateness && last.period == s.period)
 }
 
 // findMissed returns nil unless later segments of the playlist have passed without segment.
-func (s *switcher) findMissed(segment *parsedSegment) *missedSegment {
+func (s *sequencer) findMissed(segment *parsedSegment) *missedSegment {
 	for _, missed := range s.passed[segment.track].missed {
 		if missed.clock == segment.clock && missed.sequence == segment.listing.sequence {
 			return &missed
@@ -248,7 +255,7 @@ func placeSkipped(part *trackPart, skipped []listedSegment, previousEnd time.Dur
 }
 
 // recordPassed makes segment the last of its track, unless it is a late one.
-func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
+func (s *sequencer) recordPassed(now time.Time, segment *parsedSegment) {
 	part, last := &segment.part, s.passed[segment.track]
 	if part.period > s.period {
 		s.period, s.periodTime, s.periodSequence, s.periodStart = part.period, now, segment.listing.sequence, part.start
@@ -265,23 +272,17 @@ func (s *switcher) recordPassed(now time.Time, segment heldSegment) {
 		missed := missedSegment{segment.clock, segment.listing.sequence - uint64(len(part.skipped)-index), skipped.period, skipped.spliceCount, skipped.start, isGuess}
 		last.missed = append(last.missed[max(0, len(last.missed)+1-maxListedSegments):], missed)
 	}
-	if part.period > last.period {
-		last.spans = nil
-	}
-	if segment.run.isOnAir {
+	if !segment.isLate {
+		last.clock, last.counters = segment.clock, remux.Counters{}
+		last.counters.Advance(segment.body)
 		last.sequence, last.period, last.spliceCount, last.end, last.duration = segment.listing.sequence, part.period, part.spliceCount, part.getEnd(), part.duration
 		if last.endTime = segment.clock.originTime.Add(segment.listing.start + part.duration); segment.listing.hasSplice {
 			last.spliceStart, last.spliceTime = segment.locateSplice()
 		}
 		// Audio before the first video may have to follow an opaque one.
-		if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment.parsedSegment)) {
+		if !part.isOpaque && (s.leadTrack != "" || s.isLead(segment)) {
 			segment.clock.offset, segment.clock.isExact, segment.clock.hasTimestamps = part.start-segment.listing.start, true, true
 		}
-	} else if _, isKnown := s.passed[segment.track]; !isKnown {
-		return
-	}
-	if !s.isLead(segment.parsedSegment) && part.period == last.period {
-		last.spans = append(last.spans[max(0, len(last.spans)+1-maxListedSegments):], span{part.start, part.getEnd()})
 	}
 	last.arrivalTime = segment.arrivalTime
 	s.passed[segment.track] = last

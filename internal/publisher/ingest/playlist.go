@@ -99,7 +99,7 @@ type segmentTags struct {
 	isOpaque bool
 	// hasFailedUpload is the result of catalog.hasFailedUpload.
 	hasFailedUpload bool
-	// restoredTime is the arrival of a file that the previous process has received, or that no playlist has listed. Otherwise it is zero.
+	// restoredTime is the arrival of a file that the previous process has received or that no playlist has listed, or when one was due during a pause. Otherwise it is zero.
 	restoredTime time.Time
 }
 
@@ -239,6 +239,7 @@ func resolvePath(playlistPath, uri string) string {
 	if decoded, err := url.PathUnescape(uri); err == nil {
 		uri = decoded
 	}
+	uri = parseFileKey(uri).Path
 	if prefix := channelPrefix.FindString(uri); prefix != "" {
 		return path.Join(".", uri[len(prefix):])
 	}

@@ -14,7 +14,7 @@ type trackProgress struct {
 	// Time is when the last file left the catalog. Digests has the last files that no longer wait, by sequence number.
 	Time    time.Time               `json:"time"`
 	Digests map[uint64]media.Digest `json:"digests,omitempty"`
-	// Timeline is nil unless the track is audio or video on air.
+	// Timeline is nil unless the track is audio or video.
 	Timeline *timelinePosition `json:"timeline,omitempty"`
 	// Clock is nil unless the track's playlistClock is exact, and places its files.
 	Clock *clockPosition `json:"clock,omitempty"`
@@ -44,12 +44,12 @@ type clockPosition struct {
 }
 
 // encodeProgress returns the progress of each track. That of the previous process remains until this one has its own.
-func (c *channel) encodeProgress() map[string]trackProgress {
+func (s *session) encodeProgress() map[string]trackProgress {
 	tracks, isWaiting := make(map[string]trackProgress), make(map[string]bool)
-	for track, saved := range c.catalog.savedProgress {
-		if shift := c.catalog.savedClockShift; shift != nil && saved.Clock != nil {
+	for track, saved := range s.catalog.savedProgress {
+		if shift := s.catalog.savedClockShift; shift != nil && saved.Clock != nil {
 			saved.Clock = &clockPosition{saved.Clock.Path, saved.Clock.End + *shift, saved.Clock.Time}
-		} else if len(c.catalog.clocks) > 0 {
+		} else if len(s.catalog.clocks) > 0 {
 			saved.Clock = nil
 		}
 		if time.Since(saved.Time) <= maxOutage {
@@ -57,18 +57,18 @@ func (c *channel) encodeProgress() map[string]trackProgress {
 		}
 	}
 	// A pending file has no digest yet, unless it is a repeat.
-	for _, file := range c.listWaitingUploads()[len(c.catalog.pending):] {
+	for _, file := range s.listWaitingUploads()[len(s.catalog.pending):] {
 		isWaiting[file.path] = true
 	}
-	for track, clock := range c.catalog.clocks {
-		if clock.expectedSequence == 0 {
+	for track, clock := range s.catalog.clocks {
+		if clock.expectedSequence == 0 || time.Since(clock.useTime) > maxOutage {
 			continue
 		}
 		progress := trackProgress{Time: clock.useTime, Digests: make(map[uint64]media.Digest), Timeline: tracks[track].Timeline}
-		if maps.Copy(progress.Digests, tracks[track].Digests); (clock.isOpaque || c.switcher.isLeadOpaque) && clock.isExact {
+		if maps.Copy(progress.Digests, tracks[track].Digests); (clock.isOpaque || s.sequencer.isLeadOpaque) && clock.isExact {
 			progress.Clock = &clockPosition{clock.lastPath, clock.end + clock.offset, clock.originTime.Add(clock.end)}
 		}
-		for path, listed := range c.catalog.listings {
+		for path, listed := range s.catalog.listings {
 			if listed.clock == clock && listed.digest != (media.Digest{}) && !isWaiting[path] {
 				progress.Digests[listed.sequence] = listed.digest
 			}
@@ -77,8 +77,8 @@ func (c *channel) encodeProgress() map[string]trackProgress {
 		tracks[track] = progress
 	}
 	for track, progress := range tracks {
-		if !c.assembler.activeLadder.isEmpty() {
-			progress.Timeline = c.assembler.findTimelinePosition(track)
+		if !s.assembler.activeLadder.isEmpty() {
+			progress.Timeline = s.assembler.findTimelinePosition(track)
 			tracks[track] = progress
 		}
 	}
@@ -113,19 +113,10 @@ func (a *assembler) inferSequence(target *slot, track string) (sequence uint64, 
 	return sequence, ok
 }
 
-// continueProgress returns what the previous process has saved of the playlist of listed. It forgets that if the playlist has begun anew.
-func (c *catalog) continueProgress(listed listing) trackProgress {
-	_, isRestored := c.restoredTimes[listed.path]
-	if listed.clock.isRestart || listed.beginsPlaylist && !isRestored || listed.clock.nextSequence < c.savedProgress[listed.track].getNextSequence() {
-		delete(c.savedProgress, listed.track)
-	}
-	return c.savedProgress[listed.track]
-}
-
 // restoreOffset makes the new clock of track exact if it lists the segment whose time the previous process has saved.
 func (c *catalog) restoreOffset(track string, clock *playlistClock) {
 	saved := c.savedProgress[track].Clock
-	if saved == nil || clock.isRestart || clock.expectedSequence > 0 {
+	if saved == nil || clock.expectedSequence > 0 {
 		return
 	}
 	listed := c.listings[saved.Path]
@@ -164,7 +155,7 @@ func (c *catalog) alignBySequence(track string, clock *playlistClock) {
 	}
 }
 
-// findSavedPosition returns the end of the previous process's last entry of tracks, or nil if one of them has begun anew.
+// findSavedPosition returns the end of the previous process's last entry of tracks, or nil if it lacks one of them.
 func (c *catalog) findSavedPosition(tracks ladder) (position *timelinePosition) {
 	for _, listed := range tracks.Variants {
 		saved, isContinued := c.savedProgress[listed.Track]

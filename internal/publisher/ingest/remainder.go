@@ -85,7 +85,7 @@ func (a *assembler) awaitsAudio(remainder, next *slot, track string) bool {
 func (a *assembler) hasLeftoverCue(remainder, next *slot) bool {
 	for track, queue := range a.textQueues {
 		if next == nil && a.activeLadder.hasTrack(track) && slices.ContainsFunc(queue.cues, func(cue queuedCue) bool {
-			return !cue.isSent && cue.getSpan(remainder.isOpaque).start < queue.getCutTime(remainder.finalSlot) && queue.isFromEncoderOf(cue, remainder.finalSlot)
+			return !cue.isSent && cue.getSpan(remainder.isOpaque).start < queue.getCutTime(remainder.finalSlot) && queue.hasTimestampsOf(cue, remainder.finalSlot)
 		}) {
 			return true
 		}

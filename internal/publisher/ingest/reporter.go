@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -34,7 +37,7 @@ type Status struct {
 	Channels map[string]ChannelStatus `json:"channels"`
 }
 
-// ChannelStatus counts what one channel has submitted since the process started.
+// ChannelStatus counts what the sessions of one channel have submitted since the process started.
 type ChannelStatus struct {
 	EntryCount         int       `json:"entry_count"`
 	GapCount           int       `json:"gap_count"`
@@ -43,9 +46,14 @@ type ChannelStatus struct {
 	LastEntryTime      time.Time `json:"last_entry_time,omitzero"`
 	// IsEnded means that the last entry is the end of the stream.
 	IsEnded bool `json:"ended"`
-	// HasStandby means that a second encoder is ready to take over.
-	HasStandby    bool `json:"standby"`
-	TakeoverCount int  `json:"takeover_count"`
+	// HasStandby means that a second encoder runs. TakeoverCount counts the stops of the first while it did.
+	HasStandby    bool            `json:"standby"`
+	TakeoverCount int             `json:"takeover_count"`
+	Sessions      []SessionStatus `json:"sessions,omitempty"`
+	// ConflictCount counts the playlists that were refused because their encoder has no session.
+	ConflictCount int `json:"conflict_count"`
+	// UnplacedCount counts the accepted segments that are not whole in any entry.
+	UnplacedCount int `json:"unplaced_count"`
 	// Omissions names what the encoder has sent since the stream began and viewers do not get.
 	Omissions []string `json:"not_carried,omitempty"`
 	ErrorStatus
@@ -65,15 +73,24 @@ type reporter struct {
 	logLimiter *rate.Limiter
 	errorCount *prometheus.CounterVec
 	eventCount *prometheus.CounterVec
+	// conflictCount and unplacedCount are as in ChannelStatus.
+	conflictCount, unplacedCount *prometheus.CounterVec
+	unplaced                     unplacedStore
 
 	mutex  sync.Mutex
 	status Status
 }
 
-func newReporter(logger *slog.Logger, registerer prometheus.Registerer) *reporter {
+func newReporter(options *Options, registerer prometheus.Registerer) *reporter {
 	factory := promauto.With(registerer)
 	r := &reporter{
-		logger: logger, logLimiter: rate.NewLimiter(1, errorLogBurst),
+		logger: options.Logger, logLimiter: rate.NewLimiter(1, errorLogBurst), unplaced: unplacedStore{directory: filepath.Join(options.StateDirectory, "unplaced")},
+		conflictCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "spillway_ingest_conflicts_total", Help: "Playlists that were refused because their encoder cannot be told from another, or exceeds the limit.",
+		}, []string{"channel"}),
+		unplacedCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "spillway_ingest_unplaced_files_total", Help: "Accepted segments that are not whole in any entry.",
+		}, []string{"channel"}),
 		status: Status{Channels: make(map[string]ChannelStatus)},
 		errorCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "spillway_ingest_errors_total", Help: "Rejected uploads and unusable segments. The channel is empty for a refused request.",
@@ -89,6 +106,8 @@ func newReporter(logger *slog.Logger, registerer prometheus.Registerer) *reporte
 // addChannel starts the channel's counters at 0, because a rate over a series cannot see its first value.
 func (r *reporter) addChannel(channel string) {
 	r.errorCount.WithLabelValues(channel)
+	r.conflictCount.WithLabelValues(channel)
+	r.unplacedCount.WithLabelValues(channel)
 	for _, kind := range []string{entryKind, gapKind, lateKind, discontinuityKind} {
 		r.eventCount.WithLabelValues(channel, kind)
 	}
@@ -96,6 +115,8 @@ func (r *reporter) addChannel(channel string) {
 
 func (r *reporter) removeChannel(channel string) {
 	r.errorCount.DeleteLabelValues(channel)
+	r.conflictCount.DeleteLabelValues(channel)
+	r.unplacedCount.DeleteLabelValues(channel)
 	r.eventCount.DeletePartialMatch(prometheus.Labels{"channel": channel})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -121,21 +142,32 @@ func (r *reporter) reportOmissions(channel string, omissions []string) []string 
 	return status.Omissions
 }
 
-func (r *reporter) reportEncoders(channel string, hasStandby bool, takeoverCount int) {
+func (r *reporter) reportSessions(channel string, sessions []SessionStatus, hasStandby, isTakeover bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := r.status.Channels[channel]
-	if takeoverCount > status.TakeoverCount {
-		r.logger.Warn("the encoder on air has failed, and a standby encoder has taken over", "channel", channel)
+	if isTakeover {
+		status.TakeoverCount++
+		r.logger.Warn("the first encoder has stopped, and a standby encoder continues", "channel", channel)
 	} else if hasStandby != status.HasStandby && r.logLimiter.Allow() {
 		r.logger.Info("standby encoder changes", "channel", channel, "is_ready", hasStandby)
 	}
-	status.HasStandby, status.TakeoverCount = hasStandby, takeoverCount
+	status.HasStandby, status.Sessions = hasStandby, sessions
 	r.status.Channels[channel] = status
 }
 
-// reportError records err for channel, or as a refused request if channel is empty.
+// reportError records err for channel, or as a refused request if channel is empty. It keeps the file of an unplacedError.
 func (r *reporter) reportError(channel string, err error) {
+	unplaced, isUnplaced := errors.AsType[*unplacedError](err)
+	if isUnplaced {
+		if path, keepErr := r.unplaced.keepFile(channel, unplaced.file); keepErr != nil {
+			err = fmt.Errorf("%w; the file cannot be kept: %w", err, keepErr)
+		} else {
+			err = fmt.Errorf("%w; the file is kept as %s", err, path)
+		}
+	} else if isConflict(err) {
+		r.reportOmissions(channel, []string{"the segments of a refused encoder; give each encoder its own directory @ID"})
+	}
 	r.errorCount.WithLabelValues(channel).Inc()
 	if r.logLimiter.Allow() {
 		r.logger.Warn("ingest error", "channel", channel, "error", err)
@@ -147,6 +179,13 @@ func (r *reporter) reportError(channel string, err error) {
 		return
 	}
 	status := r.status.Channels[channel]
+	if isUnplaced {
+		status.UnplacedCount++
+		r.unplacedCount.WithLabelValues(channel).Inc()
+	} else if isConflict(err) {
+		status.ConflictCount++
+		r.conflictCount.WithLabelValues(channel).Inc()
+	}
 	status.ErrorStatus = ErrorStatus{status.ErrorCount + 1, err.Error(), time.Now()}
 	r.status.Channels[channel] = status
 }
@@ -159,10 +198,7 @@ func (r *reporter) reportOutput(channel string, submitted output) {
 		*count++
 		r.eventCount.WithLabelValues(channel, kind).Inc()
 	}
-	if status.IsEnded = submitted.submission.IsEnd; status.IsEnded {
-		r.logger.Info("stream ends", "channel", channel)
-		status.Omissions = nil
-		r.status.Channels[channel] = status
+	if submitted.submission.IsEnd {
 		return
 	}
 	for _, segment := range submitted.submission.Segments[:len(submitted.submission.Renditions)] {
@@ -174,12 +210,21 @@ func (r *reporter) reportOutput(channel string, submitted output) {
 	}
 	if !submitted.isLate {
 		increment(&status.EntryCount, entryKind)
-		status.LastEntryTime = time.Now()
+		status.LastEntryTime, status.IsEnded = time.Now(), false
 		if submitted.submission.Discontinuity {
 			increment(&status.DiscontinuityCount, discontinuityKind)
-			r.logger.Info("stream begins or changes", "channel", channel, "rendition_count", len(submitted.submission.Renditions))
+			r.logger.Info("stream begins or changes", "channel", channel, "session", submitted.submission.SessionName, "rendition_count", len(submitted.submission.Renditions))
 		}
 	}
+	r.status.Channels[channel] = status
+}
+
+func (r *reporter) reportEnd(channel string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.logger.Info("stream ends", "channel", channel)
+	status := r.status.Channels[channel]
+	status.IsEnded, status.Omissions = true, nil
 	r.status.Channels[channel] = status
 }
 

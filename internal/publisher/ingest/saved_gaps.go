@@ -44,25 +44,14 @@ func (a *assembler) listSavedEntries(now time.Time) []savedEntry {
 		}
 	}
 	for _, audio := range a.fileGaps {
-		// The final remainder of an encoder is created after the next one has begun its playlists.
-		if audio.lateFiles != nil && audio.owner != nil && !audio.owner.creationTime.Before(a.encoderStartTime) {
+		if audio.lateFiles != nil && audio.owner != nil {
 			segmentIndex := len(audio.slot.submission.variants) + audio.trackIndex
 			gaps[audio.slot] = append(gaps[audio.slot], &savedGap{audio.path, segmentIndex, audio.firstSequence, audio.track.Files, nil})
 		}
 	}
-	var entries []savedEntry
-	for _, entry := range a.savedEntries {
-		// continueProgress forgets a playlist that has begun anew.
-		entry.Gaps = slices.DeleteFunc(slices.Clone(entry.Gaps), func(gap *savedGap) bool { return a.catalog.savedProgress[gap.Track].Time.IsZero() })
-		entries = append(entries, entry)
-	}
+	entries := slices.Clone(a.savedEntries)
 	for submitted := range gaps {
-		// The next process matches files by path and number, which another encoder process uses again.
-		gaps[submitted] = slices.DeleteFunc(gaps[submitted], func(gap *savedGap) bool {
-			clock := a.catalog.clocks[gap.Track]
-			return clock != nil && clock.isRestart && submitted.creationTime.Before(clock.beginTime)
-		})
-		if submitted.submission.isSpooled && !submitted.creationTime.Before(a.encoderStartTime) {
+		if submitted.submission.isSpooled {
 			entries = append(entries, savedEntry{submitted.submission.index, submitted.submission.header, submitted.start, submitted.creationTime, gaps[submitted]})
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	// roundDuration is the interval between the uploads of full segments.
 	roundDuration    = segmentTicks * tick
 	discontinuityTag = "#EXT-X-DISCONTINUITY\n"
+	// otherSenderPrefix is no part of a scheduled path. Each repetition selects another sender.
+	otherSenderPrefix = "other sender/"
 )
 
 var labelPattern = regexp.MustCompile(`<<(\w+):([\w.]+)>>`)
@@ -183,12 +185,15 @@ func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 			time.Sleep(time.Until(startTime.Add(all[index].offset)))
 		}
 		next := all[index]
+		e.sink.origin.isPaused.Store(next.path == "pause")
 		switch next.path {
 		case "restart", "crash":
 			e.restartPublisher(next.path == "crash")
 		case "pause":
 			e.channel.mutex.Lock()
-			e.channel.timer.Stop()
+			if e.channel.timer != nil {
+				e.channel.timer.Stop()
+			}
 			e.channel.mutex.Unlock()
 		case "disk failure":
 			testutil.RequireSuccess(e.t, errors.Join(os.Rename(directory, directory+".failed"), os.WriteFile(directory, nil, 0o600)))
@@ -197,7 +202,8 @@ func (e *encoder) pushUploads(uploads ...[]timedUpload) {
 			testutil.RequireSuccess(e.t, errors.Join(os.Remove(directory), os.Rename(directory+".failed", directory)))
 			hasFailedDisk = false
 		default:
-			if err := e.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now()}); !hasFailedDisk || !errors.Is(err, syscall.ENOTDIR) {
+			path, sender := strings.ReplaceAll(next.path, otherSenderPrefix, ""), uint32(1+strings.Count(next.path, otherSenderPrefix))
+			if err := e.channel.addUpload(upload{path: path, body: next.body, arrivalTime: time.Now(), sender: sender}); !hasFailedDisk || !errors.Is(err, syscall.ENOTDIR) {
 				testutil.RequireSuccess(e.t, err)
 			}
 		}
@@ -212,7 +218,6 @@ func (e *encoder) restartPublisher(isCrash bool) {
 	e.channel.mutex.Lock()
 	e.channel.isClosed = true
 	e.channel.mutex.Unlock()
-	e.channel.options.startTime = time.Now()
 	e.channel = newChannel("final", e.channel.options, e.channel.reporter, &memoryBudget{freeLength: maxHeldMemory})
 }
 

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,10 +13,8 @@ import (
 // parsedSegment is an upload with its media. Either text or the part's clip is set.
 type parsedSegment struct {
 	trackSegment
-	// dueTime is when the segment would have arrived without a pause of the publisher, or zero outside of its backlog.
-	dueTime time.Time
-	part    trackPart
-	text    *remux.Text
+	part trackPart
+	text *remux.Text
 	// isLate means that later segments of its track have passed it.
 	isLate bool
 }
@@ -64,19 +61,6 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	part.segmentTags, part.bitrate = segment.listing.segmentTags, int64(float64(8*len(segment.body))/part.duration.Seconds())
 	part.uploadInterval = min(part.duration, cmp.Or(part.usualDuration, part.duration))
 	return parsed, nil
-}
-
-// reparseWithInit returns s with another initialization section, or nil if that does not describe its audio or video.
-func (s *parsedSegment) reparseWithInit(initSection []byte) *parsedSegment {
-	if bytes.Equal(initSection, s.initSection) {
-		return s
-	}
-	segment := s.trackSegment
-	segment.initSection = initSection
-	if parsed, err := parseSegment(segment, s.part.start); err == nil && parsed.text == nil {
-		return parsed
-	}
-	return nil
 }
 
 // getListedSpan returns the segment's times by its playlistClock.

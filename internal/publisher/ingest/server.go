@@ -25,6 +25,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/system/disk"
+	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
@@ -44,6 +45,7 @@ const (
 	idleTimeout     = time.Minute
 	headerTimeout   = 10 * time.Second
 	shutdownTimeout = time.Second
+	uploadMethods   = "OPTIONS, PUT, POST, DELETE, MKCOL, GET, HEAD, PROPFIND"
 )
 
 var (
@@ -66,7 +68,7 @@ type Options struct {
 	Sink         Sink
 	// Token is the credential that every request must carry.
 	Token string
-	// StateDirectory keeps each channel's multivariant playlist and initialization sections.
+	// StateDirectory keeps the sessions' state, and the files that are in no submission.
 	StateDirectory string
 	// SegmentDuration is the channels' target duration, unless their encoders send longer segments.
 	SegmentDuration time.Duration
@@ -74,10 +76,9 @@ type Options struct {
 	RenditionDeadline time.Duration
 	// EndDelay is how long after EXT-X-ENDLIST an encoder can start again without ending the stream.
 	EndDelay time.Duration
-	Logger   *slog.Logger
-
-	// startTime is that of Serve.
-	startTime time.Time
+	// HasSharedTimestamps is as in publisher.Submission.
+	HasSharedTimestamps bool
+	Logger              *slog.Logger
 }
 
 // Validate checks the options that a user sets.
@@ -99,6 +100,7 @@ type server struct {
 	options  Options
 	reporter *reporter
 	channels *registry
+	order    uploadOrder
 }
 
 // Serve accepts uploads on listener until ctx is cancelled, and then submits the segments that it still holds.
@@ -106,16 +108,18 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if err := errors.Join(options.Validate(), disk.CreateDirectory(options.StateDirectory)); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	options.startTime = time.Now()
 	metrics := telemetry.NewRegistry()
-	s := &server{options: options, reporter: newReporter(options.Logger, metrics)}
+	s := &server{options: options, reporter: newReporter(&options, metrics)}
 	s.channels = newRegistry(&s.options, s.reporter)
 	s.channels.resumeChannels(listEndingChannels(options.StateDirectory))
 	defer s.channels.closeChannels()
 	defer s.channels.resumeWaitingChannels()()
 	httpServer := &http.Server{
 		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ConnContext: connlimit.AttachConnection,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return s.order.attachTicket(connlimit.AttachConnection(ctx, connection), connection)
+		},
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 	}
 	httplimit.LimitBodySilence(httpServer, idleTimeout)
@@ -123,7 +127,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer httpServer.Close()
 	serveErr := make(chan error, 1)
 	go func() {
-		serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return maxConnectionCount }))
+		serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return min(maxConnectionCount, process.GetFileLimit()/2) }))
 	}()
 	select {
 	case err := <-serveErr:
@@ -139,7 +143,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 }
 
 func (s *server) newHandler(metrics http.Handler) http.Handler {
-	mux := http.NewServeMux()
+	// methodMux gets the requests whose method no pattern of mux has.
+	mux, methodMux := http.NewServeMux(), http.NewServeMux()
 	for pattern, handler := range map[[2]string]http.HandlerFunc{
 		{http.MethodPut, "/ingest/{channel}/{path...}"}:  s.serveUpload,
 		{http.MethodPost, "/ingest/{channel}/{path...}"}: s.serveUpload,
@@ -170,13 +175,23 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 			})
 		}
 	}
-	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+	for pattern, methods := range map[string]string{"/ingest/{channel}/{path...}": uploadMethods, "/status": "GET, HEAD", "/metrics": "GET, HEAD"} {
+		for _, prefix := range []string{"", "/token/{token}"} {
+			methodMux.HandleFunc(prefix+pattern, func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set("Allow", methods)
+				s.refuseRequest(writer, "", http.StatusMethodNotAllowed, fmt.Errorf("method of the request from %s must be one of %s, got %.32q", request.RemoteAddr, methods, request.Method))
+			})
+		}
+	}
+	mux.Handle("/", methodMux)
+	methodMux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		// The path is not quoted, since it may hold the token.
 		s.refuseRequest(writer, "", http.StatusNotFound, fmt.Errorf("request from %s must be a PUT to /ingest/CHANNEL/FILE", request.RemoteAddr))
 	})
 	// The ServeMux would redirect a path with an empty segment, as after a URL's trailing slash, and ffmpeg ignores that.
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		request.URL.Path, request.URL.RawPath = emptySegments.ReplaceAllString(request.URL.Path, "/"), emptySegments.ReplaceAllString(request.URL.RawPath, "/")
+		defer getTicket(request).release()
 		mux.ServeHTTP(writer, request)
 	})
 }
@@ -194,6 +209,7 @@ func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	path := request.PathValue("path")
+	getTicket(request).setScope(request.PathValue("channel") + "/" + parseFileKey(path).ID)
 	if len(path) > maxPathLength {
 		s.refuseRequest(writer, "", http.StatusRequestURITooLong, fmt.Errorf("file path must have at most %d bytes, got %d", maxPathLength, len(path)))
 		return
@@ -209,6 +225,9 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	}
 	defer s.channels.releaseChannel(target)
 	if statusCode, err := receiveFile(request, target, path); err != nil {
+		if statusCode == http.StatusUnsupportedMediaType {
+			writer.Header().Set("Accept-Encoding", "gzip, deflate")
+		}
 		s.refuseRequest(writer, target.name, statusCode, fmt.Errorf("%s: %w", path, err))
 	}
 }
@@ -216,6 +235,9 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 func receiveFile(request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
 	if cmafTrackPath.MatchString(path) {
 		return http.StatusBadRequest, errors.New("CMAF ingest is not supported: set the encoder's output to HLS, with one upload for each segment and playlist")
+	}
+	if request.Header.Get("Content-Range") != "" {
+		return http.StatusBadRequest, errors.New("upload must be a whole file, got the header Content-Range")
 	}
 	if request.ContentLength > MaxUploadLength {
 		return http.StatusRequestEntityTooLarge, errTooLarge
@@ -234,14 +256,22 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 		return http.StatusBadRequest, fmt.Errorf("decompress body: %w", err)
 	}
 	target.beginUpload(path)
-	body, release, err := readBody(reader, target.uploadMemory)
+	ticket := getTicket(request)
+	body, release, err := readBody(&ticketReader{reader, ticket}, target.uploadMemory)
 	defer release()
 	if err == nil {
-		defer target.syncWaitingUpload(path, body)
-		return http.StatusBadRequest, target.addUpload(upload{path, body, time.Now(), identifySender(request)})
+		target.blockedUploadCount.Add(1)
+		ticket.waitForTurn()
+		target.blockedUploadCount.Add(-1)
+		err = target.addUpload(upload{path: path, body: body, arrivalTime: time.Now(), sender: identifySender(request)})
+		ticket.release()
+		target.syncWaitingUpload(path, body)
+	} else {
+		target.endUpload(path)
 	}
-	target.abortUpload(path)
 	switch {
+	case isConflict(err):
+		return http.StatusConflict, err
 	case errors.Is(err, errTooLarge):
 		return http.StatusRequestEntityTooLarge, err
 	case errors.Is(err, errOutOfMemory):
@@ -259,7 +289,7 @@ func identifySender(request *http.Request) uint32 {
 }
 
 func serveOptions(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Allow", "OPTIONS, PUT, POST, DELETE, MKCOL")
+	writer.Header().Set("Allow", uploadMethods)
 }
 
 // serveMissingFile answers an encoder that looks for a file before it uploads one. Uploads cannot be read back.

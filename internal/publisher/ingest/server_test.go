@@ -56,6 +56,8 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 		{"PUT", "/ingest/final/" + strings.Repeat("a", 300), bearer, "", 414, "at most 256 bytes, got 300"},
 		{"PUT", "/ingest/final/notes.txt", bearer, "not a segment", 400, "notes.txt: file must be a playlist"},
 		{"PUT", "/ingest/final/a%0Ab.ts", bearer, "", 400, "no control characters"},
+		{"PATCH", "/ingest/final/0.ts", bearer, "", 405, "PROPFIND"},
+		{"POST", "/status", bearer, "", 405, "GET, HEAD"},
 		{"MKCOL", "/ingest/final/low/", bearer, "", 201, ""},
 		{"PUT", "/ingest/final/0.m3u8", bearer, "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXTINF:2,\n0.ts\n", 400, "absolute URI"},
 	} {
@@ -64,8 +66,8 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 			t.Errorf("%s %s: got %d %q, expected %d with %q", testCase.method, testCase.path, code, text, testCase.expectedCode, testCase.expectedText)
 		}
 	}
-	if status := fetchStatus(t, url); status.Refused.ErrorCount != 7 || status.Channels["final"].ErrorCount != 2 {
-		t.Errorf("status is %+v, expected 7 refused requests and 2 channel errors", status)
+	if status := fetchStatus(t, url); status.Refused.ErrorCount != 9 || status.Channels["final"].ErrorCount != 2 {
+		t.Errorf("status is %+v, expected 9 refused requests and 2 channel errors", status)
 	}
 }
 
@@ -116,6 +118,22 @@ func TestCMAFIngestIsRefusedBeforeItsBodyEnds(t *testing.T) {
 		code, text := sendRequest(t, http.MethodPost, url+"/ingest/final/"+path, "Bearer "+testToken, io.MultiReader(bytes.NewReader(encodeInitSection(t, 160)), unfinished))
 		if lastError := fetchStatus(t, url).Channels["final"].LastError; code != http.StatusBadRequest || !strings.Contains(text, "output to HLS") || !strings.HasPrefix(lastError, path) {
 			t.Errorf("%s got %d %q and the status error %q, expected 400 with the remedy in both", path, code, text, lastError)
+		}
+	}
+}
+
+func TestUnsupportedRepresentationsAreRefused(t *testing.T) {
+	options, _ := newTestOptions(t)
+	url, _ := startServer(t, options)
+	for _, testCase := range []struct {
+		name, value, expectedEncodings string
+		expectedCode                   int
+	}{{"Content-Range", "bytes 0-9/20", "", http.StatusBadRequest}, {"Content-Encoding", "br", "gzip, deflate", http.StatusUnsupportedMediaType}} {
+		request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodPut, url+"/token/"+testToken+"/ingest/final/master.m3u8", strings.NewReader(twoVariants)))
+		request.Header.Set(testCase.name, testCase.value)
+		response := testutil.RequireValue(http.DefaultClient.Do(request))
+		if response.Body.Close(); response.StatusCode != testCase.expectedCode || response.Header.Get("Accept-Encoding") != testCase.expectedEncodings {
+			t.Errorf("%s got %d with %v, expected %d and the Accept-Encoding %q", testCase.name, response.StatusCode, response.Header, testCase.expectedCode, testCase.expectedEncodings)
 		}
 	}
 }

@@ -37,19 +37,14 @@ func TestSubtitlesAreThoseOfTheEncoderOnAir(t *testing.T) {
 }
 
 func TestPauseOfThePublisherCausesNoTakeover(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range *broadcastCount / 2 {
 		runScheduled(t, seed, func(t *testing.T, source *encoder) {
 			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 320)
 			delay, directory, width := 5300*time.Millisecond, []string{"", "backup/"}[seed%2], 160*random.IntN(2)
 			uploads := append(scheduleBroadcast(t, segments, testTrack{name: "low", width: width}, testTrack{name: "high", width: width}),
 				scheduleBroadcast(t, segments[:16], testTrack{name: "low", width: width, directory: directory, delay: delay}, testTrack{name: "high", width: width, directory: directory, delay: delay})...)
 			pauseOffset := 12*time.Second + time.Duration(random.Int64N(int64(roundDuration)))
-			for index, next := range uploads {
-				if next.offset > pauseOffset && next.offset < pauseOffset+8*time.Second {
-					uploads[index].offset = pauseOffset + 8*time.Second + time.Duration(random.Int64N(int64(70*time.Millisecond)))
-				}
-			}
-			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.pushUploads(addPause(uploads, pauseOffset, pauseOffset+8*time.Second, newDelaySource(seed, 70*time.Millisecond)))
 			source.checkLabels(joinNames(segments), "low", "high")
 		})
 	}
@@ -136,7 +131,7 @@ func TestEncodersWithEqualNamesAndTimestampsAreToldApartBySender(t *testing.T) {
 			startTime := time.Now()
 			for _, next := range (testTrack{name: "v", width: 160, delay: 4 * tick}).scheduleUploads(t, cutPeriod("q", 0, 96)) {
 				time.Sleep(max(time.Microsecond, time.Until(startTime.Add(next.offset))))
-				if err := source.channel.addUpload(upload{next.path, next.body, time.Now(), 2}); err != nil {
+				if err := source.channel.addUpload(upload{path: next.path, body: next.body, arrivalTime: time.Now(), sender: 2}); err != nil {
 					t.Error(err)
 				}
 			}
@@ -180,22 +175,6 @@ func TestPauseBeforeAStandbysSecondSegmentCausesNoTakeover(t *testing.T) {
 	}
 }
 
-func TestTakeoverWaitsForBlockedUploads(t *testing.T) {
-	for delay, expectedCount := range map[time.Duration]int{5 * time.Second: 0, 2 * maxLateness: 1} {
-		runScheduled(t, delay, func(t *testing.T, source *encoder) {
-			uploads := scheduleBroadcast(t, cutPeriod("p", 0, 256), testTrack{name: "v"})
-			for index := 9; index < len(uploads); index++ {
-				uploads[index].offset = max(uploads[index].offset, 5*roundDuration+delay)
-			}
-			source.channel.blockedUploadCount.Store(1)
-			source.pushUploads(uploads, scheduleBroadcast(t, cutPeriod("q", 0, 240), testTrack{name: "v", directory: "backup/", delay: roundDuration - tick}))
-			if count := source.getStatus().TakeoverCount; min(count, 1) != expectedCount {
-				t.Errorf("%q has %d takeovers, expected %d", source.formatLabels("v"), count, expectedCount)
-			}
-		})
-	}
-}
-
 // The overtaken segment continues the standby's run, and the standby's own copy then has the same bytes.
 func TestOvertakenSegmentIsSavedBesideAStandbyWithEqualBytes(t *testing.T) {
 	runScheduled(t, "same names", func(t *testing.T, source *encoder) {
@@ -232,31 +211,16 @@ func TestTakeoverNearASpliceLosesNoTrailingAudio(t *testing.T) {
 	}
 }
 
-// scheduleRestartInPause returns a backlog in which an encoder's last segment, p7, follows four segments of its next process.
-func scheduleRestartInPause(t *testing.T) []timedUpload {
-	const pauseOffset, resumeOffset = 120 * tick, 220 * tick
-	uploads := append(scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", delay: 150 * tick}), scheduleBroadcast(t, cutPeriod("p", 0, 128), testTrack{name: "v"})...)
-	for index, next := range uploads {
-		if next.offset > pauseOffset {
-			uploads[index].offset = max(next.offset, resumeOffset)
-		}
-	}
-	return append(uploads, timedUpload{offset: pauseOffset, path: "pause"})
-}
-
-func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
-	runScheduled(t, "in order", func(t *testing.T, source *encoder) {
-		source.pushUploads(scheduleRestartInPause(t))
-		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
-	})
-}
-
 func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
 	segments := cutPeriod("p", 0, 112)
 	for _, failureOffset := range []time.Duration{39 * tick, 50 * tick, 60 * tick} {
 		runScheduled(t, failureOffset, func(t *testing.T, source *encoder) {
 			source.pushUploads(scheduleTakeover(t, segments, 3*time.Second, 3*tick, failureOffset))
-			names := strings.FieldsFunc(source.formatLabels("a"), func(r rune) bool { return strings.ContainsRune("|-+ ", r) })
+			// The takeover repeats the files that have arrived after the failed encoder's last entry.
+			names := slices.Compact(slices.Sorted(slices.Values(source.listNames("a"))))
+			if repeatCount := len(source.listNames("a")) - len(names); repeatCount > 2 {
+				t.Errorf("track a is %q, expected at most 2 repeated files", source.formatLabels("a"))
+			}
 			if expected := joinNames(segments); "|"+strings.Join(names, " ") != expected {
 				t.Errorf("track a is %q, expected the files of %q", source.formatLabels("a"), expected)
 			}

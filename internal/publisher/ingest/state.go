@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +20,9 @@ import (
 )
 
 const (
-	stateVersion = 3
+	stateVersion = 4
+	// firstSessionVersion is that of the first program that kept encoder processes apart.
+	firstSessionVersion = 4
 	// firstSeparateAudioVersion is that of the first program that did not multiplex a single audio track.
 	firstSeparateAudioVersion = 3
 	// unknownPlaylistPath stands for the path of the multivariant playlist, which version 1 did not keep. No upload has it.
@@ -27,31 +31,41 @@ const (
 	statePaddingLength = 32 << 10
 )
 
-// channelState is what must survive a restart of this process: what an encoder sends only once, and how far its tracks are submitted.
+// channelState is what must survive a restart of this process: what encoders send only once, and how far their tracks are submitted.
 type channelState struct {
-	Version int `json:"version"`
-	// Ladder is the only ladder of a version 1 file. Ladders has one for each multivariant playlist.
-	Ladder       []variant         `json:"ladder"`
-	Ladders      map[string]ladder `json:"ladders,omitempty"`
-	InitSections map[string][]byte `json:"init_sections"`
-	// InitVersions has the versions of each path, of which InitSections has the last one's bytes.
-	InitVersions map[string][]initVersion `json:"init_versions,omitempty"`
-	// RestartCounts has the multivariant.restartCount of each of Ladders.
-	RestartCounts map[string]int `json:"restart_counts,omitempty"`
-	// LastEntry and EndedTracks let the next process end the stream.
-	LastEntry    *publisher.Submission `json:"last_entry,omitempty"`
-	EndedTracks  []string              `json:"ended_tracks,omitempty"`
-	IsOpaque     bool                  `json:"opaque,omitempty"`
-	IsEnded      bool                  `json:"ended,omitempty"`
-	EmbedsAudio  bool                  `json:"embeds_audio,omitempty"`
-	InfersLadder bool                  `json:"infers_ladder,omitempty"`
-	// Progress and OpenEntries let the next process continue the timeline.
-	Progress    map[string]trackProgress `json:"progress,omitempty"`
-	OpenEntries []savedEntry             `json:"open_entries,omitempty"`
+	Version    int            `json:"version"`
+	Sessions   []sessionState `json:"sessions,omitempty"`
+	Headers    headerStore    `json:"headers"`
+	EndRequest *endRequest    `json:"end_request,omitempty"`
+	IsEnded    bool           `json:"ended,omitempty"`
 	// Revision counts the writes of the file.
 	Revision uint64 `json:"revision,omitempty"`
 	// Checksum is last, and covers the other fields. It is nil in a file of the first release.
 	Checksum *uint32 `json:"checksum,omitempty"`
+}
+
+// sessionState has the fields of a session and its catalog.
+type sessionState struct {
+	Number        uint64                    `json:"number,string"`
+	ID            string                    `json:"id,omitempty"`
+	Tracks        map[string]*trackPosition `json:"tracks,omitempty"`
+	MainTrack     string                    `json:"main_track,omitempty"`
+	Multivariants map[string]multivariant   `json:"multivariants,omitempty"`
+	InitSections  map[string]*initSection   `json:"init_sections,omitempty"`
+	// IsEnding means that the encoder has announced the end, and IsEnded that the end is submitted.
+	IsEnding bool `json:"ending,omitempty"`
+	IsEnded  bool `json:"ended,omitempty"`
+	timelineState
+}
+
+// timelineState lets the next process continue or end a session's entries. Its fields are the same in all versions.
+type timelineState struct {
+	LastEntry    *publisher.Submission    `json:"last_entry,omitempty"`
+	IsOpaque     bool                     `json:"opaque,omitempty"`
+	EmbedsAudio  bool                     `json:"embeds_audio,omitempty"`
+	InfersLadder bool                     `json:"infers_ladder,omitempty"`
+	Progress     map[string]trackProgress `json:"progress,omitempty"`
+	OpenEntries  []savedEntry             `json:"open_entries,omitempty"`
 }
 
 // computeChecksum covers the stored bytes, because the fields of another version would be encoded differently.
@@ -66,27 +80,67 @@ func (c *channel) getStatePath() string {
 	return filepath.Join(c.options.StateDirectory, c.name+".json")
 }
 
+// saveChanges writes the state if it is outdated. In a backlog, the last upload saves the progress of all, so that the others wait for fewer syncs.
+func (c *channel) saveChanges() {
+	if c.hasUnsavedState || slices.ContainsFunc(c.sessions, func(s *session) bool {
+		return s.catalog.hasUnsavedState || s.hasUnsavedProgress && c.blockedUploadCount.Load() == 0
+	}) {
+		if err := c.saveState(); err != nil {
+			c.reporter.reportError(c.name, err)
+		}
+	}
+}
+
 // saveState leaves hasUnsavedState set after an error, so that submitDue retries.
 func (c *channel) saveState() error {
 	state := channelState{
-		Version: stateVersion, Revision: c.catalog.stateRevision + 1, IsEnded: c.isEnded, IsOpaque: c.switcher.isLeadOpaque, EmbedsAudio: c.embedsAudio, InfersLadder: c.catalog.infersLadder,
-		EndedTracks: c.listEndedRenditions(), Ladders: make(map[string]ladder), RestartCounts: make(map[string]int),
-		LastEntry: c.assembler.lastHeader, Progress: c.encodeProgress(), OpenEntries: c.assembler.listSavedEntries(time.Now()),
+		Version: stateVersion, Revision: c.stateRevision + 1, IsEnded: c.isEnded, EndRequest: c.endRequest,
+		Headers: headerStore{c.headers.Multivariants, c.listUnusedInitSections()},
 	}
-	for path, declared := range c.catalog.multivariants {
-		state.Ladders[path], state.RestartCounts[path] = declared.ladder, declared.restartCount
+	for _, s := range c.sessions {
+		state.Sessions = append(state.Sessions, s.encodeState())
 	}
-	state.InitSections, state.InitVersions = c.catalog.initSections.encodeState()
 	fields, _ := json.Marshal(state) // The next call has the same error.
 	state.Checksum = new(computeChecksum(fields))
 	data, err := json.Marshal(state)
 	if err == nil {
 		err = writeStateFile(c.getStatePath(), data)
 	}
-	if c.catalog.hasUnsavedState = err != nil; err == nil {
-		c.catalog.stateRevision = state.Revision
+	if c.hasUnsavedState = err != nil; err == nil {
+		c.stateRevision = state.Revision
+	}
+	for _, s := range c.sessions {
+		s.catalog.stateRevision, s.catalog.hasUnsavedState, s.hasUnsavedProgress = c.stateRevision, false, false
 	}
 	return err
+}
+
+func (s *session) encodeState() sessionState {
+	return sessionState{
+		Number: s.number, ID: s.id, Tracks: s.tracks, MainTrack: s.getMainTrack(), Multivariants: s.catalog.multivariants, InitSections: s.catalog.initSections,
+		IsEnding: !s.endListTime.IsZero(), IsEnded: s.isEnded,
+		timelineState: timelineState{
+			LastEntry: s.assembler.lastHeader, IsOpaque: s.sequencer.isLeadOpaque, EmbedsAudio: s.embedsAudio, InfersLadder: s.catalog.infersLadder,
+			Progress: s.encodeProgress(), OpenEntries: s.assembler.listSavedEntries(time.Now()),
+		},
+	}
+}
+
+func (s *session) decodeState(state sessionState) {
+	for track, position := range state.Tracks {
+		position.isRestored, s.tracks[track], s.updateTime = true, position, selectLatest(s.updateTime, position.Time)
+	}
+	maps.Copy(s.catalog.multivariants, state.Multivariants)
+	maps.Copy(s.catalog.initSections, state.InitSections)
+	s.firstTrack, s.isEnded, s.embedsAudio = state.MainTrack, state.IsEnded, state.EmbedsAudio
+	s.catalog.infersLadder, s.catalog.savedProgress, s.assembler.savedEntries = state.InfersLadder, state.Progress, state.OpenEntries
+	s.catalog.wasOpaque, s.sequencer.isLeadOpaque = state.IsOpaque, state.IsOpaque
+	if state.LastEntry != nil {
+		s.assembler.lastHeader, s.assembler.nextProgramTime = state.LastEntry, advanceTime(state.LastEntry.ProgramTime, state.LastEntry.Duration)
+	}
+	if state.IsEnding {
+		s.endListTime = time.Now()
+	}
 }
 
 // writeStateFile replaces the file atomically. On a full disk it overwrites the file's blocks: a torn
@@ -111,44 +165,41 @@ func padJSON(data []byte, minLength int) []byte {
 	return append(data, bytes.Repeat([]byte(" "), max(0, minLength-len(data)))...)
 }
 
+// readState returns the file at path in the current version.
+func readState(path string) (state channelState, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return state, err
+	}
+	switch err = json.Unmarshal(data, &state); {
+	case err != nil:
+	case state.Version < 1 || state.Version > stateVersion:
+		err = fmt.Errorf("version must be from 1 to %d, got %d", stateVersion, state.Version)
+	case state.Checksum != nil && *state.Checksum != computeChecksum(data), state.Checksum == nil && state.Version >= firstSessionVersion:
+		err = errors.New("content does not match its checksum")
+	case state.Version < firstSessionVersion:
+		err = migrateState(data, &state)
+	}
+	if err != nil {
+		return channelState{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, nil
+}
+
 func (c *channel) loadState() error {
-	data, err := os.ReadFile(c.getStatePath())
+	state, err := readState(c.getStatePath())
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	var state channelState
-	if err := json.Unmarshal(data, &state); err != nil {
-		return fmt.Errorf("%s: %w", c.getStatePath(), err)
+	c.stateRevision, c.headers, c.endRequest, c.isEnded = state.Revision, state.Headers, state.EndRequest, state.IsEnded
+	for _, saved := range state.Sessions {
+		c.reconcileState(&saved)
+		c.addSession(saved.Number, saved.ID).decodeState(saved)
 	}
-	if state.Version < 1 || state.Version > stateVersion {
-		return fmt.Errorf("%s: version must be from 1 to %d, got %d", c.getStatePath(), stateVersion, state.Version)
-	}
-	if state.Checksum != nil && *state.Checksum != computeChecksum(data) {
-		return fmt.Errorf("%s: content does not match its checksum", c.getStatePath())
-	}
-	c.reconcileState(&state)
-	c.embedsAudio = state.EmbedsAudio || state.Version < firstSeparateAudioVersion
-	c.catalog.infersLadder = state.InfersLadder || state.LastEntry != nil && len(state.Ladders) == 0
-	if len(state.Ladder) > 0 {
-		c.catalog.addMultivariant(unknownPlaylistPath, migrateLadder(ladder{Variants: state.Ladder}), time.Time{})
-	}
-	for path, declared := range state.Ladders {
-		c.catalog.multivariants[path] = multivariant{ladder: migrateLadder(declared), restartCount: state.RestartCounts[path]}
-	}
-	c.catalog.initSections.decodeState(state.InitSections, state.InitVersions)
-	c.catalog.savedProgress, c.assembler.savedEntries = state.Progress, state.OpenEntries
-	c.catalog.wasOpaque, c.switcher.isLeadOpaque = state.IsOpaque, state.IsOpaque
-	c.catalog.startTime, c.catalog.wasEnded = c.options.startTime, state.IsEnded || len(state.EndedTracks) > 0
-	if c.isEnded = state.IsEnded; state.LastEntry == nil {
-		return nil
-	}
-	c.assembler.lastHeader, c.assembler.nextProgramTime = state.LastEntry, advanceTime(state.LastEntry.ProgramTime, state.LastEntry.Duration)
-	for _, track := range state.EndedTracks {
-		c.endedTracks[track] = time.Now()
-	}
-	return c.saveState()
+	c.hasUnsavedState = true
+	return nil
 }
 
 // listEndingChannels returns the channels whose encoders had announced the end when the previous process stopped.
@@ -156,8 +207,8 @@ func listEndingChannels(directory string) (names []string) {
 	// A file that cannot be read is reported when its channel is next used.
 	files, _ := os.ReadDir(directory)
 	for _, file := range files {
-		var state channelState
-		if data, err := os.ReadFile(filepath.Join(directory, file.Name())); err == nil && json.Unmarshal(data, &state) == nil && len(state.EndedTracks) > 0 {
+		state, _ := readState(filepath.Join(directory, file.Name()))
+		if state.EndRequest != nil || slices.ContainsFunc(state.Sessions, func(saved sessionState) bool { return saved.IsEnding }) {
 			names = append(names, strings.TrimSuffix(file.Name(), ".json"))
 		}
 	}

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"maps"
 	"os"
@@ -19,13 +18,13 @@ import (
 
 func TestEncodersPlaylistReplacesLadderOfVersion1State(t *testing.T) {
 	options, _ := newTestOptions(t)
-	state := testutil.RequireValue(json.Marshal(channelState{Version: 1, Ladder: []variant{{Track: "low/index.m3u8", Bitrate: 1}}}))
+	state := []byte(`{"version":1,"ladder":[{"track":"low/index.m3u8","bitrate":1}]}`)
 	testutil.RequireSuccess(t, os.WriteFile(filepath.Join(options.StateDirectory, "final.json"), state, 0o600))
 	openChannel := func() *channel {
-		return newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
+		return newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory})
 	}
-	testutil.RequireSuccess(t, openChannel().addUpload(upload{"master.m3u8", []byte(twoVariants), time.Now(), 0}))
-	if paths := slices.Sorted(maps.Keys(openChannel().catalog.multivariants)); !slices.Equal(paths, []string{"master.m3u8"}) {
+	testutil.RequireSuccess(t, openChannel().addUpload(upload{path: "master.m3u8", body: []byte(twoVariants), arrivalTime: time.Now()}))
+	if paths := slices.Sorted(maps.Keys(openChannel().sessions[0].catalog.multivariants)); !slices.Equal(paths, []string{"master.m3u8"}) {
 		t.Errorf("after a restart the multivariant playlists are %q, expected only the encoder's", paths)
 	}
 }

@@ -25,8 +25,6 @@ type textQueue struct {
 	// source is the newest upload, and listedSpan its time by its playlistClock.
 	source     *upload
 	listedSpan span
-	// beginTime is that of that playlistClock.
-	beginTime time.Time
 	// uploadCredit is the uploads minus the slots since the track last paused. The track is paused if it is negative.
 	uploadCredit int
 	// slotTime is the creation of the last slot that has taken a segment.
@@ -49,8 +47,6 @@ type queuedCue struct {
 	source      *upload
 	header      []byte
 	arrivalTime time.Time
-	// beginTime is that of the playlistClock of source.
-	beginTime   time.Time
 	spliceCount int
 	isSent      bool
 }
@@ -119,7 +115,7 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 		if length += len(cue.Payload); length > maxTextLength {
 			return false
 		}
-		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, beginTime: q.beginTime, spliceCount: q.spliceCount})
+		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, spliceCount: q.spliceCount})
 	}
 	return true
 }
@@ -134,7 +130,7 @@ func (q *textQueue) isUploadImminent(target *slot) bool {
 
 // recordUpload takes what the playlist says about the next argument of addText.
 func (q *textQueue) recordUpload(segment *parsedSegment) {
-	if q.source, q.listedSpan, q.beginTime = &segment.upload, segment.getListedSpan(), segment.clock.beginTime; len(segment.body) > maxTextLength {
+	if q.source, q.listedSpan = &segment.upload, segment.getListedSpan(); len(segment.body) > maxTextLength {
 		q.source = nil
 	}
 	for _, listed := range append(slices.Clip(segment.skipped), segment.listing) {
@@ -166,11 +162,10 @@ func (q *textQueue) getCutTime(target *slot) time.Duration {
 	return target.getEnd()
 }
 
-// isFromEncoderOf reports whether cue has the playlist and the timestamps of last, which is the newest slot.
-// The cues of a restarted encoder are queued before its video takes over.
-func (q *textQueue) isFromEncoderOf(cue queuedCue, last *slot) bool {
+// hasTimestampsOf reports whether cue has the timestamps of last, which is the newest slot.
+func (q *textQueue) hasTimestampsOf(cue queuedCue, last *slot) bool {
 	shown, maxDistance := cue.getSpan(last.isOpaque), max(maxLateness, 2*last.targetDuration)
-	return !cue.beginTime.After(last.creationTime) && cue.spliceCount <= q.videoSpliceCount && shown.end > last.start-maxDistance && shown.start < last.getEnd()+maxDistance
+	return cue.spliceCount <= q.videoSpliceCount && shown.end > last.start-maxDistance && shown.start < last.getEnd()+maxDistance
 }
 
 // takeCues returns the cues that begin before the end of target and have not been sent or last into it.
@@ -181,7 +176,7 @@ func (q *textQueue) takeCues(target *slot) []queuedCue {
 	end := q.getCutTime(target)
 	var taken, remaining []queuedCue
 	for _, cue := range q.cues {
-		if target.finalSlot != nil && !cue.isSent && !q.isFromEncoderOf(cue, target.finalSlot) {
+		if target.finalSlot != nil && !cue.isSent && !q.hasTimestampsOf(cue, target.finalSlot) {
 			remaining = append(remaining, cue)
 			continue
 		}
@@ -235,17 +230,13 @@ func (q *textQueue) isFromEarlierPeriod(cue queuedCue, first *slot) bool {
 	return first.isMarked && cue.spliceCount <= q.videoSpliceCount && cue.spliceCount < q.spliceCount && cue.End > first.start
 }
 
-// discardCues removes the cues of every track that have arrived until lastTime, because their encoder's video has ended.
-// Unless last is nil, it also removes later ones from the encoder of last.
-func (a *assembler) discardCues(lastTime time.Time, last *slot) {
+// discardQueuedTracks drops all audio and cues, because the video has ended.
+func (a *assembler) discardQueuedTracks() {
+	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	for track, queue := range a.textQueues {
-		queue.removeSentCues()
-		count := len(queue.cues)
-		isDiscarded := func(cue queuedCue) bool {
-			return !cue.arrivalTime.After(lastTime) || last != nil && queue.isFromEncoderOf(cue, last)
-		}
-		if queue.cues = slices.DeleteFunc(queue.cues, isDiscarded); len(queue.cues) < count {
+		if queue.removeSentCues(); len(queue.cues) > 0 {
 			a.recordOmission("cues of the track %s after the end of the video", track)
 		}
 	}
+	clear(a.textQueues)
 }

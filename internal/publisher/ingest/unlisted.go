@@ -2,88 +2,113 @@ package ingest
 
 import (
 	"cmp"
-	"fmt"
-	"regexp"
-	"strconv"
+	"errors"
+	"slices"
 	"time"
 )
 
-var (
-	numberPattern     = regexp.MustCompile(`\d{1,18}`)
-	lastNumberPattern = regexp.MustCompile(`^(.*?)(\d{1,18})(\.\w+)$`)
-)
-
-// predictListing returns the listing that would follow segments, for an encoder that fails between a file and its
-// playlist. The path is empty if the names show no progression, or if the file can have an unknown key.
-func predictListing(segments []listedSegment) listedSegment {
-	last := segments[len(segments)-1]
-	if last.isLast || last.isOpaque || len(last.keySet) > 0 {
-		return listedSegment{}
-	}
-	next := last.newSuccessor()
-	if len(segments) > 1 {
-		next.path = extrapolatePath(segments[len(segments)-2].path, last.path)
-	} else if match := lastNumberPattern.FindStringSubmatch(last.path); match != nil {
-		next.path = fmt.Sprintf("%s%0*d%s", match[1], len(match[2]), parseDigits(match[2])+1, match[3])
-	}
-	return next
+// getWaitStart returns the time from which the timeouts of an unlisted file count.
+func (c *channel) getWaitStart(file upload) time.Time {
+	return selectLatest(file.arrivalTime, c.lastPause.endTime)
 }
 
-// extrapolatePath advances each number in last by its difference from that in earlier.
-func extrapolatePath(earlier, last string) string {
-	earlierNumbers := numberPattern.FindAllString(earlier, -1)
-	if len(earlierNumbers) != len(numberPattern.FindAllString(last, -1)) {
-		return ""
+// assignUnlisted gives each unlisted file to the session that lists it and lacks it. Those that remain have at most maxLength bytes.
+func (c *channel) assignUnlisted(now time.Time, maxLength int) {
+	c.assignPredicted(now, func(file upload, _ listing) bool { return now.Sub(c.getWaitStart(file)) >= maxLateness })
+	var remaining []upload
+	for _, file := range c.unlisted {
+		if c.isEncryptedInit(file) {
+			if err := c.addInitSection(file); err != nil {
+				c.reporter.reportError(c.name, &unplacedError{file, err})
+			}
+		} else if owner := c.findOwner(now, file); owner != nil {
+			owner.addSegment(file)
+		} else if now.Sub(c.getWaitStart(file)) < predecessorTimeout || !c.isRepeat(file) {
+			// A repeat waits too, because another process can send the same bytes.
+			remaining = append(remaining, file)
+		}
 	}
-	return numberPattern.ReplaceAllStringFunc(last, func(digits string) string {
-		number := 2*parseDigits(digits) - parseDigits(earlierNumbers[0])
-		earlierNumbers = earlierNumbers[1:]
-		return fmt.Sprintf("%0*d", len(digits), number)
+	for len(remaining) > 0 && (len(remaining) > maxPendingCount || measureUploads(remaining) > maxLength || now.Sub(c.getWaitStart(remaining[0])) >= pendingTimeout) {
+		if !c.isRepeat(remaining[0]) {
+			c.reporter.reportError(c.name, &unplacedError{remaining[0], errors.New("no media playlist lists the segment")})
+		}
+		remaining = slices.Delete(remaining, 0, 1)
+	}
+	c.unlisted = remaining
+}
+
+func (c *channel) isRepeat(file upload) bool {
+	return slices.ContainsFunc(c.sessions, func(s *session) bool { return s.id == file.id && s.catalog.hasFile(file) })
+}
+
+// isEncryptedInit reports whether a playlist has shown that file is an initialization section.
+func (c *channel) isEncryptedInit(file upload) bool {
+	return slices.ContainsFunc(c.sessions, func(s *session) bool {
+		for _, listed := range s.catalog.listings {
+			if listed.initKeySet != nil && (fileKey{s.id, listed.initPath}) == file.getKey() {
+				return true
+			}
+		}
+		return false
 	})
 }
 
-func parseDigits(digits string) int64 {
-	number, _ := strconv.ParseInt(digits, 10, 64) // The patterns match only valid numbers.
-	return number
-}
-
-// findPredictingTrack returns the track whose next playlist would list path, or "" if there is none or a playlist has listed it.
-func (c *catalog) findPredictingTrack(path string) string {
-	for track, clock := range c.clocks {
-		if clock.predicted.path == path && c.listings[path].clock != clock {
-			return track
+// findOwner returns the session of a file that has followed its playlist. It is nil while another process may be about to list the path.
+func (c *channel) findOwner(now time.Time, file upload) *session {
+	index := slices.IndexFunc(c.sessions, func(s *session) bool { return s.id == file.id && s.catalog.lacksFile(file) })
+	if index < 0 {
+		return nil
+	}
+	owner := c.sessions[index]
+	listed := owner.catalog.listings[file.path]
+	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+		position := s.tracks[listed.track]
+		return s.id != file.id || position == nil || !s.catalog.lacksFile(file) && (position.Sequence+1 != listed.sequence || !s.isRunning(now))
+	})
+	if len(candidates) > 1 {
+		var matches []sessionMatch
+		for _, s := range candidates {
+			matches = append(matches, c.matchSession(s, listed.track, &listed.listedSegment, 1, file, &file))
 		}
+		owner = slices.MinFunc(matches, compareMatches).session
 	}
-	return ""
+	if listed = owner.catalog.listings[file.path]; !owner.catalog.lacksFile(file) || c.hasForeignTimestamps(owner, listed.track, &listed.listedSegment, &file) {
+		return nil
+	}
+	// The first segment of a new session can have the name of one that is still missing.
+	mayBeginSession := listed.beginsPlaylist && file.arrivalTime.Sub(listed.clock.beginTime) > reorderWindow || !owner.hasSender(file)
+	if mayBeginSession && now.Sub(c.getWaitStart(file)) < maxUploadSkew {
+		return nil
+	}
+	return owner
 }
 
-// addPredictedListings lists the pending files for which isAbandoned reports that no playlist will, and reports whether there was one.
-func (c *catalog) addPredictedListings(now time.Time, isAbandoned func(file upload, predicted listing) bool) (hasAdded bool) {
-	for _, file := range c.pending {
-		track := c.findPredictingTrack(file.path)
-		if track == "" || now.Sub(cmp.Or(c.restoredTimes[file.path], file.arrivalTime)) <= reorderWindow {
-			continue
+// assignPredicted gives a session the files that continue its names, and for which isAbandoned reports that no playlist will follow.
+func (c *channel) assignPredicted(now time.Time, isAbandoned func(file upload, predicted listing) bool) {
+	c.unlisted = slices.DeleteFunc(c.unlisted, func(file upload) bool {
+		arrivalTime := cmp.Or(file.firstArrivalTime, file.arrivalTime)
+		if now.Sub(arrivalTime) <= reorderWindow {
+			return false
 		}
-		if predicted := (listing{listedSegment: c.clocks[track].predicted, track: track, clock: c.clocks[track], updateTime: now}); isAbandoned(file, predicted) {
-			predicted.restoredTime = file.arrivalTime
-			c.addListing(predicted)
-			hasAdded = true
+		var matches []sessionMatch
+		for _, s := range c.sessions {
+			if track := s.catalog.findPredictingTrack(file.path); s.id == file.id && track != "" {
+				matches = append(matches, c.matchSession(s, track, &s.catalog.clocks[track].predicted, 1, file, &file))
+			}
 		}
-	}
-	return hasAdded
-}
-
-// submitAbandonedFiles submits the unlisted files that the next upload would separate from their playlist or initialization section.
-func (c *channel) submitAbandonedFiles(isAbandoned func(predicted listing) bool) {
-	if c.catalog.addPredictedListings(time.Now(), func(_ upload, predicted listing) bool { return isAbandoned(predicted) }) {
-		c.submitDue(time.Now())
-	}
-}
-
-// skipsSequence reports whether no later version of the playlist will list sequence: it has ended, begun anew, or moved beyond it.
-func (p *mediaPlaylist) skipsSequence(sequence uint64) bool {
-	if len(p.segments) == 0 {
-		return p.isEnded
-	}
-	return p.segments[0].sequence > sequence || len(p.segments) == 1 && p.segments[0].sequence != sequence
+		if len(matches) == 0 {
+			return false
+		}
+		best := slices.MinFunc(matches, compareMatches)
+		owner := best.session.catalog
+		track := owner.findPredictingTrack(file.path)
+		predicted := listing{listedSegment: owner.clocks[track].predicted, track: track, clock: owner.clocks[track], updateTime: now}
+		if best.isSuperseded && c.isRepeat(file) || !isAbandoned(file, predicted) {
+			return false
+		}
+		predicted.restoredTime = arrivalTime
+		owner.addListing(predicted)
+		best.session.addSegment(file)
+		return true
+	})
 }

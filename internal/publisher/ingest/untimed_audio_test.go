@@ -39,20 +39,21 @@ func TestAudioWithoutTimestampsBeginsWithTheFirstVideo(t *testing.T) {
 			runScheduled(t, fmt.Sprint(startTick, " ", videoDelay), func(t *testing.T, source *encoder) {
 				segments := cutPeriod("p", startTick, 6*segmentTicks)
 				source.pushUploads(scheduleADTSBroadcast(t, segments, 0, videoDelay))
-				source.checkPackedAudio(joinNames(segments), videoDelay > 0 && (startTick == 11 || startTick == 40))
+				if videoDelay > maxUploadSkew && time.Duration(startTick)*tick <= maxLateness {
+					// These are also the uploads of video that begins after its audio.
+					source.checkAudioStart(cutPeriod("p", 0, 6*segmentTicks)[4])
+				} else {
+					source.checkPackedAudio(joinNames(segments))
+				}
 			})
 		}
 	}
 }
 
-func (e *encoder) checkPackedAudio(expectedLabels string, isKnownIssue bool) {
+func (e *encoder) checkPackedAudio(expectedLabels string) {
 	e.t.Helper()
 	e.checkLabels(expectedLabels, "v")
-	if isKnownIssue {
-		testutil.ExpectFailure(e.t, "audio-without-timestamps-is-misaligned", `^the audio (is|of entry 0 starts)`, func() error { return e.comparePackedAudio(expectedLabels) })
-	} else {
-		testutil.RequireSuccess(e.t, e.comparePackedAudio(expectedLabels))
-	}
+	testutil.RequireSuccess(e.t, e.comparePackedAudio(expectedLabels))
 }
 
 func (e *encoder) comparePackedAudio(expectedLabels string) error {
@@ -78,7 +79,7 @@ func TestAudioWithoutTimestampsFollowsARestartedEncoder(t *testing.T) {
 				runScheduled(t, fmt.Sprint(startTick, " ", videoDelay, " ", pause), func(t *testing.T, source *encoder) {
 					first, second := cutPeriod("p", 0, 6*segmentTicks), cutPeriod("q", startTick, 4*segmentTicks)
 					source.pushUploads(scheduleADTSBroadcast(t, first, 0, videoDelay), scheduleADTSBroadcast(t, second, 6*roundDuration+pause, videoDelay))
-					source.checkPackedAudio(joinNames(first)+" "+joinNames(second), videoDelay > 0 || pause == 2*tick)
+					source.checkPackedAudio(joinNames(first) + " " + joinNames(second))
 				})
 			}
 		}
@@ -92,7 +93,7 @@ func TestAudioWithoutTimestampsContinuesInARestartedPublisher(t *testing.T) {
 				segments := cutPeriod("p", 0, 10*segmentTicks)
 				source.pushUploads(scheduleADTSBroadcast(t, segments, 0, tick), []timedUpload{{offset: 6*roundDuration + restartDelay, path: action}})
 				savedCount := int((6*roundDuration + restartDelay - tick) / roundDuration)
-				source.checkPackedAudio(joinNames(segments[:savedCount])+" "+joinNames(segments[savedCount:]), false)
+				source.checkPackedAudio(joinNames(segments[:savedCount]) + " " + joinNames(segments[savedCount:]))
 			})
 		}
 	}
@@ -141,7 +142,7 @@ func TestRestartWithEqualBytesKeepsSecondAudioFileWithoutTimestamps(t *testing.T
 		if labels, expectedSuffix := source.formatLabels("a"), " p1 p2 p3 p4 p5 p6"; !strings.HasSuffix(labels, expectedSuffix) {
 			t.Errorf("the audio is %q, expected the suffix %q", labels, expectedSuffix)
 		}
-		source.checkPackedAudio(joinNames(segments[:3])+" "+joinNames(segments), true)
+		source.checkPackedAudio(joinNames(segments[:3]) + " " + joinNames(segments))
 	})
 }
 
@@ -150,7 +151,7 @@ func TestAudioWithoutTimestampsFollowsASplice(t *testing.T) {
 		runScheduled(t, jumpTicks, func(t *testing.T, source *encoder) {
 			segments := splicePeriods(cutPeriod("p", 0, 4*segmentTicks), cutPeriod("q", 4*segmentTicks+jumpTicks, 4*segmentTicks))
 			source.pushUploads(scheduleADTSBroadcast(t, segments, 0, tick))
-			source.checkPackedAudio(joinNames(segments), jumpTicks > 0)
+			source.checkPackedAudio(joinNames(segments))
 		})
 	}
 }

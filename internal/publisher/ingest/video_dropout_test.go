@@ -15,7 +15,7 @@ func TestDropoutAtKeyframeKeepsItsDuration(t *testing.T) {
 		t.Run(fmt.Sprint(dropoutFrameCount, " frames"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				options, sink := newTestOptions(t)
-				source := &encoder{t, newChannel("final", &options, newReporter(options.Logger, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
+				source := &encoder{t, newChannel("final", &options, newReporter(&options, prometheus.NewRegistry()), &memoryBudget{freeLength: maxHeldMemory}), sink}
 				firstFrame := 0
 				for index := range 8 {
 					count := frameCount

@@ -13,12 +13,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
 // A segment that has been answered with status 200, and is not in the spool yet, has a file in the channel's waiting directory.
-// That file holds the path, a newline and the body. Its name has the arrival time and the content's checksum.
-const waitingNameFormat = "%020d-%08x"
+// That file holds the path, a newline and the body. Its name has the arrival time, the content's checksum, and its session's number if it has one.
+const waitingNameFormat, waitingSessionFormat = "%020d-%08x", "-%016x"
 
 // maxStoredPlaylistLength bounds a playlist that is stored beside its waiting segments. They wait for the next version of a longer one.
 const maxStoredPlaylistLength = 512 << 10
@@ -28,23 +29,14 @@ func (c *channel) getWaitingDirectory() string {
 }
 
 // listWaitingUploads returns the segments of which no part has been submitted, from the pending ones on, and then their playlists. An element can be a repeat.
-func (c *channel) listWaitingUploads() (files []*upload) {
-	for index := range c.catalog.pending {
-		files = append(files, &c.catalog.pending[index])
+func (s *session) listWaitingUploads() (files []*upload) {
+	for index := range s.catalog.pending {
+		files = append(files, &s.catalog.pending[index])
 	}
-	// A standby encoder's segments repeat those on air.
-	if !c.switcher.hasStandby() {
-		for _, held := range c.switcher.held {
-			if !held.run.isRetry {
-				files = append(files, &held.upload)
-			}
-		}
-	}
-	files = append(files, c.backlog.listUploads()...)
 	isNil := func(file *upload) bool { return file == nil }
-	files = slices.DeleteFunc(append(files, c.assembler.listWaitingUploads()...), isNil)
+	files = slices.DeleteFunc(append(files, s.assembler.listWaitingUploads()...), isNil)
 	for _, file := range files {
-		files = append(files, c.catalog.findPlaylist(file.path))
+		files = append(files, s.catalog.findPlaylist(file.path))
 	}
 	return slices.DeleteFunc(files, isNil)
 }
@@ -85,24 +77,51 @@ func (a *assembler) listWaitingUploads() (files []*upload) {
 	return files
 }
 
-// storeWaitingUploads makes the waiting directory hold listWaitingUploads. It leaves the syncs to syncWaitingUpload.
+// storeUpload returns the path of file in the waiting directory, with suffix at the end of its name.
+func (c *channel) storeUpload(file *upload, suffix string) (string, error) {
+	if previous := c.waitingPaths[&file.body[0]]; previous != "" {
+		path := filepath.Join(c.getWaitingDirectory(), filepath.Base(previous)[:len(fmt.Sprintf(waitingNameFormat, 0, 0))]+suffix)
+		if path == previous || os.Rename(previous, path) != nil {
+			// The next call retries, and the next process can assign the file again.
+			return previous, nil
+		}
+		return path, nil
+	}
+	data := slices.Concat([]byte(file.formatPath()+"\n"), file.body)
+	path := filepath.Join(c.getWaitingDirectory(), fmt.Sprintf(waitingNameFormat, file.arrivalTime.UnixNano(), crc32.ChecksumIEEE(data))+suffix)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		return "", errors.Join(err, os.RemoveAll(path))
+	}
+	return path, nil
+}
+
+// storeWaitingUploads makes the waiting directory hold the uploads that are in no submission. It leaves the syncs to syncWaitingUpload.
 func (c *channel) storeWaitingUploads() (err error) {
 	stored := make(map[*byte]string)
-	for _, file := range c.listWaitingUploads() {
-		if stored[&file.body[0]] != "" {
-			continue
+	addUpload := func(file *upload, suffix string) {
+		if file == nil || stored[&file.body[0]] != "" {
+			return
 		}
-		path := c.waitingPaths[&file.body[0]]
-		if path == "" {
-			data := slices.Concat([]byte(file.path+"\n"), file.body)
-			path = filepath.Join(c.getWaitingDirectory(), fmt.Sprintf(waitingNameFormat, file.arrivalTime.UnixNano(), crc32.ChecksumIEEE(data)))
-			if writeErr := os.WriteFile(path, data, 0o600); writeErr != nil {
-				// The next call retries.
-				err = errors.Join(writeErr, os.RemoveAll(path))
-				continue
+		if path, writeErr := c.storeUpload(file, suffix); writeErr != nil {
+			// The next call retries.
+			err = writeErr
+		} else {
+			stored[&file.body[0]] = path
+		}
+	}
+	for _, s := range c.sessions {
+		files := s.listWaitingUploads()
+		for _, file := range c.unlisted {
+			if file.id == s.id {
+				files = append(files, s.catalog.findPlaylist(file.path))
 			}
 		}
-		stored[&file.body[0]] = path
+		for _, file := range files {
+			addUpload(file, fmt.Sprintf(waitingSessionFormat, s.number))
+		}
+	}
+	for index := range c.unlisted {
+		addUpload(&c.unlisted[index], "")
 	}
 	for key, path := range c.waitingPaths {
 		if stored[key] != "" {
@@ -117,20 +136,26 @@ func (c *channel) storeWaitingUploads() (err error) {
 }
 
 // isRestorable reports whether the waiting directory has file and a playlist that lists it, and the last write of the state has succeeded.
-func (c *channel) isRestorable(file *upload) bool {
-	playlist := c.catalog.findPlaylist(file.path)
-	if playlist == nil || c.waitingPaths[&playlist.body[0]] == "" || c.waitingPaths[&file.body[0]] == "" || c.catalog.hasUnsavedState {
+func (c *channel) isRestorable(s *session, file *upload) bool {
+	playlist := s.catalog.findPlaylist(file.path)
+	if playlist == nil || c.waitingPaths[&playlist.body[0]] == "" || c.waitingPaths[&file.body[0]] == "" || c.hasUnsavedState {
 		return false
 	}
 	parsed, _ := parseMediaPlaylist(*playlist) // addPlaylist has reported an error.
-	return slices.ContainsFunc(parsed.segments, func(listed listedSegment) bool { return listed.sequence == c.catalog.listings[file.path].sequence })
+	return slices.ContainsFunc(parsed.segments, func(listed listedSegment) bool { return listed.sequence == s.catalog.listings[file.path].sequence })
 }
 
 // syncWaitingUpload makes an upload and its playlist durable if it still waits. Other uploads proceed meanwhile.
 func (c *channel) syncWaitingUpload(uploadPath string, body []byte) {
 	var paths []string
 	c.mutex.Lock()
-	for _, file := range []*upload{{body: body}, c.catalog.findPlaylist(uploadPath)} {
+	files := []*upload{{body: body}}
+	for _, s := range c.sessions {
+		if key := parseFileKey(uploadPath); key.ID == s.id {
+			files = append(files, s.catalog.findPlaylist(key.Path))
+		}
+	}
+	for _, file := range files {
 		if file != nil && len(file.body) > 0 && c.waitingPaths[&file.body[0]] != "" {
 			paths = append(paths, c.waitingPaths[&file.body[0]])
 		}
@@ -161,62 +186,83 @@ func listWaitingChannels(directory string) (names []string) {
 	return slices.Compact(names)
 }
 
-// restorePlaylist lists the segments of a stored playlist. Its clock counts from the original arrival, and its timeouts from now.
-func (c *channel) restorePlaylist(playlist upload) error {
-	parsed, err := parseMediaPlaylist(playlist)
+// restorePlaylist lists the segments of a stored playlist, of which files have been restored. Its clock counts from the original arrival, and its timeouts from now.
+func (s *session) restorePlaylist(playlist upload, files []upload) error {
+	version, err := parseVersion(s.assembler.channel, playlist)
 	// A failed disk keeps files that are long submitted.
-	if count := len(parsed.segments); count == 0 || parsed.segments[count-1].sequence+1 < c.catalog.savedProgress[playlist.path].getNextSequence() {
+	if len(version.segments) == 0 || version.getNewest().sequence+1 < s.catalog.savedProgress[playlist.path].getNextSequence() {
 		return err
 	}
-	c.addListings(playlist, parsed.segments)
-	for path, listed := range c.catalog.listings {
+	s.recordPosition(version)
+	s.tracks[playlist.path].isRestored = true
+	s.catalog.addListings(playlist, version.segments)
+	for path, listed := range s.catalog.listings {
 		// The other files have been submitted, and a restarted encoder can use their paths again.
-		if _, isRestored := c.catalog.restoredTimes[path]; isRestored {
+		if slices.ContainsFunc(files, func(file upload) bool { return file.getKey() == fileKey{s.id, path} }) {
 			listed.updateTime = time.Now()
 		}
 		listed.isUsed, listed.clock.beginTime, listed.clock.hasFirstVersion = true, time.Now(), false
-		c.catalog.listings[path] = listed
+		s.catalog.listings[path] = listed
 	}
 	return err
 }
 
-// restoreWaitingUploads gives the catalog the segments and playlists that the previous process has left.
+// restoreSession returns the session with number. The state lacks it if its file is damaged or was not written.
+func (c *channel) restoreSession(number uint64, id string) *session {
+	if index := slices.IndexFunc(c.sessions, func(s *session) bool { return s.number == number }); index >= 0 {
+		return c.sessions[index]
+	}
+	return c.addSession(number, id)
+}
+
+// restoreWaitingUploads gives the sessions the segments and playlists that the previous process has left.
 func (c *channel) restoreWaitingUploads() error {
 	if err := os.MkdirAll(c.getWaitingDirectory(), 0o700); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(c.getWaitingDirectory())
-	var playlists []upload
+	var segments []upload
+	playlists := make(map[*session][]upload)
 	for _, entry := range entries {
 		var arrivalNanos int64
 		var checksum uint32
+		var number uint64
 		path := filepath.Join(c.getWaitingDirectory(), entry.Name())
-		_, nameErr := fmt.Sscanf(entry.Name(), waitingNameFormat, &arrivalNanos, &checksum)
+		fieldCount, _ := fmt.Sscanf(entry.Name(), waitingNameFormat+waitingSessionFormat, &arrivalNanos, &checksum, &number) // The third field is optional.
 		data, readErr := os.ReadFile(path)
 		uploadPath, body, _ := bytes.Cut(data, []byte("\n"))
-		if nameErr != nil || len(body) == 0 || crc32.ChecksumIEEE(data) != checksum {
+		if fieldCount < 2 || len(body) == 0 || crc32.ChecksumIEEE(data) != checksum {
 			err = errors.Join(err, fmt.Errorf("%s: the waiting segment is damaged, and is discarded", path), readErr, os.RemoveAll(path))
 			continue
 		}
-		file := upload{path: string(uploadPath), body: body, arrivalTime: time.Unix(0, arrivalNanos)}
+		file := upload{path: string(uploadPath), body: body, arrivalTime: time.Unix(0, arrivalNanos)}.withSessionID()
 		if c.waitingPaths[&body[0]] = path; classifyFile(file) == kindPlaylist {
-			playlists = append(playlists, file)
+			owner := c.restoreSession(number, file.id)
+			playlists[owner] = append(playlists[owner], file)
 			continue
 		}
-		c.catalog.addSegment(upload{path: file.path, body: body, arrivalTime: time.Now()})
-		c.catalog.restoredTimes[file.path] = file.arrivalTime
+		file.digest, file.firstArrivalTime, file.arrivalTime = media.ComputeDigest(body), file.arrivalTime, time.Now()
+		if segments = append(segments, file); fieldCount > 2 {
+			c.restoreSession(number, file.id).addSegment(file)
+		} else {
+			c.unlisted = append(c.unlisted, file)
+		}
 	}
-	for _, playlist := range playlists {
-		err = errors.Join(err, c.restorePlaylist(playlist))
+	for _, s := range c.sessions {
+		for _, playlist := range playlists[s] {
+			err = errors.Join(err, s.restorePlaylist(playlist, segments))
+		}
+		c.assignMultivariants(s)
+		// A file has no listing if its name was predicted, or its playlist was too long to store.
+		s.catalog.pending = slices.DeleteFunc(s.catalog.pending, func(file upload) bool {
+			_, isListed := s.catalog.listings[file.path]
+			if !isListed {
+				c.unlisted = append(c.unlisted, file)
+			}
+			return !isListed
+		})
 	}
 	return err
-}
-
-// isFromEarlierEncoder reports whether the file of listed is a restored one that is older than the encoder process that lists its name.
-func (c *catalog) isFromEarlierEncoder(listed listing) bool {
-	arrivalTime, isRestored := c.restoredTimes[listed.path]
-	processAge := float64(listed.sequence+1) * listed.duration.Seconds()
-	return isRestored && listed.clock.originTime.Add(listed.start+listed.duration).Sub(arrivalTime).Seconds() > min(processAge*3/4, maxOutage.Seconds())
 }
 
 // measureRestoredAge returns the time since the previous process has received the slot's renditions, or 0. Another publisher can have saved that media meanwhile.

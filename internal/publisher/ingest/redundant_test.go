@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -32,18 +32,17 @@ type redundantEncoder struct {
 // and '$' for the end of the stream, and the longest interval between two entries.
 func runEncoders(t *testing.T, duration time.Duration, encoders ...redundantEncoder) (timeline string, longestInterval time.Duration) {
 	options, sink := newTestOptions(t)
-	reporter := newReporter(options.Logger, prometheus.NewRegistry())
+	reporter := newReporter(&options, prometheus.NewRegistry())
 	source := &encoder{t, newChannel("final", &options, reporter, &memoryBudget{freeLength: maxHeldMemory}), sink}
 	for _, next := range encoders {
 		go next.pushSegments(source)
 	}
-	lastCount, lastTime := 0, time.Time{}
-	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
-		if count := len(sink.listSubmissions()); count > lastCount {
-			longestInterval, lastCount, lastTime = max(longestInterval, time.Since(cmp.Or(lastTime, time.Now()))), count, time.Now()
-		}
+	time.Sleep(duration)
+	entries := slices.DeleteFunc(sink.origin.listEntries(0), func(entry *media.Entry) bool { return entry.IsEnd })
+	for index := 1; index < len(entries); index++ {
+		longestInterval = max(longestInterval, entries[index].SavedAt.Sub(entries[index-1].SavedAt))
 	}
-	for _, submission := range sink.submissions {
+	for _, submission := range sink.listTimeline() {
 		if submission.IsEnd {
 			timeline += "$"
 			continue
@@ -78,18 +77,21 @@ func (e redundantEncoder) pushSegments(target *encoder) {
 	counters, audioCounters := map[string]remux.Counters{"low": {}, "high": {}}, remux.Counters{}
 	for index := 0; e.startTime+time.Duration(index+1)*2*time.Second <= e.stopTime; index++ {
 		time.Sleep(2 * time.Second)
-		multivariant := twoVariants
+		multivariant, playlist := twoVariants, fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n", max(0, index-1))
+		for listed := max(0, index-1); listed <= index; listed++ {
+			playlist += fmt.Sprintf("#EXTINF:2,\n%d.ts\n", listed)
+		}
 		if e.hasSeparateAudio {
 			multivariant = strings.ReplaceAll(twoVariants, "BANDWIDTH", `AUDIO="a",BANDWIDTH`) + `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="audio/index.m3u8"`
 			audio := bytes.ReplaceAll(encodeAudio(target.t, 1000*(e.firstTimestamp+2*index), 2000), []byte{1, 2, 3}, e.getAudioFrame())
 			audioCounters.Renumber(audio)
 			target.putFile(fmt.Sprintf("%saudio/%d.ts", e.directory, index), audio)
-			target.putFile(e.directory+"audio/index.m3u8", fmt.Appendf(nil, "#EXTM3U\n#EXTINF:2,\n%d.ts\n", index))
+			target.putFile(e.directory+"audio/index.m3u8", []byte(playlist))
 		}
 		for track, counter := range counters {
 			body := encodeFrames(target.t, (e.firstTimestamp+2*index)*e.framesPerSecond, 2*e.framesPerSecond, time.Second/time.Duration(e.framesPerSecond), 100)
 			counter.Renumber(body)
-			playlist := fmt.Sprintf("#EXTM3U\n#EXTINF:2,\n%d.ts\n#EXTINF:2,\n%d.ts\n", index-1, index)
+			playlist := playlist
 			if e.sendsEndList && e.startTime+time.Duration(index+2)*2*time.Second > e.stopTime {
 				playlist += "#EXT-X-ENDLIST\n"
 			}

@@ -1,0 +1,213 @@
+package ingest
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// maxSessionCount bounds the sessions of one channel. One that has stopped yields to a new one.
+const maxSessionCount = 8
+
+var (
+	errAmbiguousEncoder = errors.New("two encoders send equal paths, numbers and timestamps, so the later one is refused: give each its own directory @ID, as in /ingest/CHANNEL/@backup/master.m3u8")
+	errTooManySessions  = fmt.Errorf("a channel must have at most %d running encoders", maxSessionCount)
+)
+
+// isConflict reports whether err has refused an encoder a session.
+func isConflict(err error) bool {
+	return errors.Is(err, errAmbiguousEncoder) || errors.Is(err, errTooManySessions)
+}
+
+// routePlaylist gives version and its newest segment to the session that it continues or joins, or else to a new one.
+func (c *channel) routePlaylist(version *playlistVersion) error {
+	c.assignPredicted(version.arrivalTime, func(_ upload, predicted listing) bool {
+		return predicted.track == version.path && version.skipsSequence(predicted.sequence)
+	})
+	fileIndex := c.findNewestFile(version)
+	var file *upload
+	if fileIndex >= 0 {
+		file = new(c.unlisted[fileIndex])
+	}
+	target := c.findSession(version, file)
+	isNew := target == nil
+	if isNew {
+		var err error
+		if target, err = c.openSession(version, file); err != nil {
+			return err
+		}
+	}
+	target.addPlaylist(version)
+	c.assignMultivariants(target)
+	if file != nil && target.catalog.lacksFile(*file) {
+		c.unlisted = slices.Delete(c.unlisted, fileIndex, fileIndex+1)
+		target.addSegment(*file)
+	}
+	if isNew {
+		// Encoders that start together have had one session until this playlist.
+		c.regroupSessions(version.path, func(s *session) bool {
+			position := s.tracks[version.path]
+			return s.id == version.id && position != nil && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
+		}, 2)
+	}
+	return nil
+}
+
+// findNewestFile returns the index in c.unlisted of the newest segment of version, or -1.
+// Two encoders send their playlists in the order of their segments.
+func (c *channel) findNewestFile(version *playlistVersion) int {
+	key, best := fileKey{version.id, version.getNewest().path}, -1
+	for index, file := range c.unlisted {
+		if file.getKey() == key && (best < 0 || cmp.Or(preferTrue(file.sender == version.sender, c.unlisted[best].sender == version.sender),
+			cmp.Compare(reorderWindow, file.arrivalTime.Sub(c.unlisted[best].arrivalTime))) < 0) {
+			best = index
+		}
+	}
+	return best
+}
+
+// findSession returns the session of version, or nil. file is its newest segment, or nil.
+func (c *channel) findSession(version *playlistVersion, file *upload) *session {
+	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+		if s.id != version.id || s.tracks[version.path] == nil {
+			return s.id != version.id || !c.canJoin(s, version, file)
+		}
+		return !s.canContinue(version, c.unlisted) || c.hasForeignTimestamps(s, version.path, version.getNewest(), file) || c.hasLeftSession(s, version)
+	})
+	if len(candidates) < 2 {
+		return cmp.Or(candidates...)
+	}
+	var matches []sessionMatch
+	for _, s := range candidates {
+		var step int64
+		listed := *version.getNewest()
+		if position := s.tracks[version.path]; position != nil {
+			step = position.measureStep(version)
+			listed.sequence = position.Sequence + uint64(step)
+		}
+		matches = append(matches, c.matchSession(s, version.path, &listed, step, version.upload, file))
+	}
+	slices.SortStableFunc(matches, compareMatches)
+	best, second := matches[0].session, matches[1].session
+	if matches[0].isAmbiguous(matches[1]) && file != nil && best.assembler.getLadder().hasVariant(version.path) {
+		// The sessions would exchange segments. The older one now gets the first copy of each, and openSession refuses the other.
+		if slices.Index(c.sessions, best) > slices.Index(c.sessions, second) {
+			best, second = second, best
+		}
+		c.removeSession(second)
+	}
+	return best
+}
+
+// canJoin reports whether version can be a further track of s.
+func (c *channel) canJoin(s *session, version *playlistVersion, file *upload) bool {
+	isFirstVersion := len(version.segments) == 1 && version.segments[0].sequence == 0
+	switch {
+	case len(s.tracks) == 0:
+		// The state of an early release has no tracks.
+		return !isFirstVersion && !s.isEnded
+	case version.arrivalTime.Sub(s.getLastUploadTime()) > pendingTimeout && (isFirstVersion || len(s.catalog.clocks) > 0), s.isEnded:
+		return false
+	case isFirstVersion && !s.isProvisional && len(s.catalog.clocks) > 0 && version.getNewest().duration > 0 && version.getOriginTime().After(s.getLastUploadTime()):
+		// The segment has begun after the last upload. If the encoder has only stalled, hasLeftSession reunites its tracks.
+		return false
+	case s.id != "":
+		return true
+	case s.hasMultivariant() || c.headers.mentionsTracks("", version.path):
+		return c.sharesMultivariant(s, version.path)
+	case s.isProvisional:
+		return true
+	}
+	// Without a multivariant playlist, an encoder's renditions are those of its first entry.
+	clip := c.probeSegment(s, version.getNewest(), file, 0)
+	return clip != nil && !clip.HasVideo() || clip == nil && !version.getNewest().isOpaque
+}
+
+func (c *channel) sharesMultivariant(s *session, track string) bool {
+	return s.catalog.findLadder(s.getMainTrack()).mentionsTrack(track) || c.headers.mentionsTracks(s.id, track, s.getMainTrack())
+}
+
+// hasLeftSession reports whether a track of s turns out to belong elsewhere: a multivariant playlist
+// gives it to another encoder, or an earlier session runs with only the other tracks of the same one.
+func (c *channel) hasLeftSession(s *session, version *playlistVersion) bool {
+	if s.id == "" && c.headers.mentionsTracks("", version.path) && !c.sharesMultivariant(s, version.path) {
+		return true
+	}
+	return slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *session) bool {
+		sharesTrack := slices.ContainsFunc(slices.Collect(maps.Keys(s.tracks)), func(track string) bool { return earlier.tracks[track] != nil })
+		return earlier.id == s.id && !sharesTrack && earlier.updateTime.After(s.openTime) && earlier.isRunning(version.arrivalTime) &&
+			(s.id != "" || c.sharesMultivariant(earlier, version.path))
+	})
+}
+
+// hasDeclaredPeer reports whether s has no multivariant playlist, and runs beside a session that has one.
+// Its tracks can then be further ones of that encoder, or of a backup whose own playlist follows.
+func (c *channel) hasDeclaredPeer(s *session) bool {
+	return s.id == "" && !s.hasMultivariant() && s.assembler.activeLadder.isEmpty() && slices.ContainsFunc(c.sessions, func(other *session) bool {
+		return other.id == "" && other.hasMultivariant() &&
+			(s.updateTime.Sub(other.getLastUploadTime()) <= other.getTimeout() || len(s.assembler.aligner.audioQueue) > 0 && !other.updateTime.Before(s.openTime))
+	})
+}
+
+// openSession returns a new session for version, unless that cannot be told from a running one or exceeds the limit.
+func (c *channel) openSession(version *playlistVersion, file *upload) (*session, error) {
+	var oldest *session
+	for _, s := range c.sessions {
+		position, isRunning := s.tracks[version.path], s.isRunning(version.arrivalTime)
+		if s.id == version.id && position != nil && isRunning && position.measureStep(version) == 0 && position.Sequence != position.FirstSequence &&
+			position.Sender == version.sender && c.measureTimestampError(s, version.path, version.getNewest(), file) <= audioEndTolerance {
+			return nil, errAmbiguousEncoder
+		}
+		if !isRunning && (oldest == nil || s.getLastUploadTime().Before(oldest.getLastUploadTime())) {
+			oldest = s
+		}
+	}
+	if len(c.sessions) >= maxSessionCount {
+		if oldest == nil {
+			return nil, errTooManySessions
+		}
+		c.removeSession(oldest)
+	}
+	opened := c.addSession(drawSessionNumber(), version.id)
+	opened.isProvisional, opened.openTime, c.hasUnsavedState = true, version.arrivalTime, true
+	opened.embedsAudio = !c.isEnded && slices.ContainsFunc(c.sessions, func(s *session) bool { return s.embedsAudio && s.assembler.lastHeader != nil })
+	return opened, nil
+}
+
+// regroupSessions assigns the uploads of the selected provisional sessions again, if there are at least minCount.
+// Those of firstTrack go first, so that each other track can choose between their sessions.
+func (c *channel) regroupSessions(firstTrack string, isSelected func(*session) bool, minCount int) {
+	var playlists, segments []upload
+	remaining := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+		if !s.isProvisional || !isSelected(s) {
+			return false
+		}
+		for _, file := range s.history {
+			if classifyFile(file) == kindPlaylist {
+				playlists = append(playlists, file)
+			} else {
+				segments = append(segments, file)
+			}
+		}
+		return true
+	})
+	if c.isRegrouping || len(c.sessions)-len(remaining) < minCount {
+		return
+	}
+	c.sessions, c.unlisted, c.isRegrouping = remaining, append(segments, c.unlisted...), true
+	defer func() { c.isRegrouping = false }()
+	slices.SortStableFunc(c.unlisted, func(a, b upload) int { return a.arrivalTime.Compare(b.arrivalTime) })
+	slices.SortStableFunc(playlists, func(a, b upload) int {
+		return cmp.Or(preferTrue(a.path == firstTrack, b.path == firstTrack), a.arrivalTime.Compare(b.arrivalTime))
+	})
+	for _, playlist := range playlists {
+		if err := c.addPlaylist(playlist); err != nil {
+			c.reporter.reportError(c.name, fmt.Errorf("%s: %w", playlist.formatPath(), err))
+		}
+		// The next track needs the timestamps of this one.
+		c.passSegments(time.Now())
+	}
+}

@@ -1,0 +1,200 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/publisher"
+)
+
+// session assembles the uploads of one encoder process, and submits the result. The channel's mutex guards it.
+type session struct {
+	// number is publisher.Submission.Session. It is 0 for the state of a release without sessions.
+	number uint64
+	// id is the @ID of its uploads, or "".
+	id        string
+	options   *Options
+	reporter  *reporter
+	catalog   *catalog
+	sequencer *sequencer
+	assembler *assembler
+	// tracks has an element for each media playlist, of which firstTrack has opened the session.
+	tracks     map[string]*trackPosition
+	firstTrack string
+	// originTime is when the process began by its first playlist, and updateTime the arrival of its newest.
+	originTime, updateTime time.Time
+	// openTime is the arrival of its first playlist, or zero if it is restored.
+	openTime time.Time
+	// isProvisional holds until the first submission. history then has all uploads, for channel.regroupSessions.
+	isProvisional bool
+	history       []upload
+	// firstEntryTime is that of its first submission in this process.
+	firstEntryTime time.Time
+	// endListTime is when a rendition's playlist last had EXT-X-ENDLIST. It is zero once the end is submitted or cancelled.
+	endListTime time.Time
+	// isEnded means that the last submission was the end. isFlushed means that submitRemainders has run since the last video.
+	isEnded, isFlushed bool
+	// hasLostSubmission makes the next submission a discontinuity.
+	hasLostSubmission bool
+	// hasUnsavedProgress means that the state lacks a submission.
+	hasUnsavedProgress bool
+	// embedsAudio and unpackers are for embedAudio.
+	embedsAudio bool
+	unpackers   [media.MaxRenditionCount]bundle.Unpacker
+}
+
+func drawSessionNumber() uint64 { return max(1, rand.Uint64()) }
+
+// addSession appends a session without tracks.
+func (c *channel) addSession(number uint64, id string) *session {
+	s := &session{number: number, id: id, options: c.options, reporter: c.reporter, catalog: newCatalog(), tracks: make(map[string]*trackPosition)}
+	s.catalog.isUploading = func(path string) bool {
+		_, ok := c.uploadingPaths.Load(fileKey{id, path})
+		return ok
+	}
+	s.catalog.stateRevision = c.stateRevision
+	s.resetPipeline(c.name)
+	c.sessions = append(c.sessions, s)
+	return s
+}
+
+func (s *session) resetPipeline(channel string) {
+	s.assembler = newAssembler(channel, s.catalog, s.options.SegmentDuration, s.options.RenditionDeadline)
+	s.assembler.encodeCheckpoint = s.encodeCheckpoint
+	s.sequencer = &sequencer{assembler: s.assembler, catalog: s.catalog, passed: make(map[string]passedTrack)}
+}
+
+// getMainTrack returns the track whose multivariant playlists are the session's.
+func (s *session) getMainTrack() string {
+	if tracks := s.assembler.activeLadder; !tracks.isEmpty() {
+		return tracks.Variants[0].Track
+	}
+	return s.firstTrack
+}
+
+func (s *session) hasMultivariant() bool { return s.catalog.findMultivariant(s.getMainTrack()) != "" }
+
+// getName returns what identifies the session to an operator.
+func (s *session) getName() string {
+	track := s.getMainTrack()
+	return path.Join(s.id, cmp.Or(s.catalog.findMultivariant(track), track))
+}
+
+// getTimeout returns the silence after which an encoder has failed. Viewers have twice that in their buffers.
+func (s *session) getTimeout() time.Duration { return s.assembler.aligner.targetDuration * 3 / 2 }
+
+// isRunning reports whether the encoder has neither announced its end nor failed at now.
+func (s *session) isRunning(now time.Time) bool {
+	return !s.isEnded && (s.endListTime.IsZero() || s.sequencer.leadTime.Sub(s.endListTime) > reorderWindow) && now.Sub(s.getLastUploadTime()) <= s.getTimeout()
+}
+
+func (s *session) getLastUploadTime() time.Time {
+	return selectLatest(s.updateTime, s.assembler.arrivalTime)
+}
+
+func (s *session) recordHistory(file upload) {
+	if s.isProvisional = s.isProvisional && len(s.history) < maxPendingCount; s.isProvisional {
+		s.history = append(s.history, file)
+	} else {
+		s.history = nil
+	}
+}
+
+func (s *session) addSegment(file upload) {
+	s.recordHistory(file)
+	s.catalog.pending = append(s.catalog.pending, file)
+}
+
+func (s *session) addPlaylist(version *playlistVersion) {
+	s.recordHistory(version.upload)
+	s.recordPosition(version)
+	s.recordEndList(version, s.catalog.addListings(version.upload, version.segments))
+}
+
+// passSegments gives the sequencer the segments that are ready. Those that still wait have at most maxLength bytes.
+func (s *session) passSegments(now time.Time, maxLength int) {
+	s.assembler.embedsAudio, s.assembler.aligner.isInBacklog = s.embedsAudio, now.Sub(s.catalog.lastPause.endTime) <= backlogTimeout
+	// One segment can make an earlier upload ready.
+	for isReady := true; isReady; {
+		segments, dropped := s.catalog.takeSegments(now, maxLength)
+		s.assembler.errs, isReady = append(s.assembler.errs, dropped...), len(segments) > 0
+		for _, segment := range segments {
+			s.sequencer.addSegment(now, segment)
+			s.isFlushed = false
+		}
+	}
+	s.sequencer.updateLadder(s.assembler.aligner.getOldestAudioTrack())
+}
+
+// submitOutputs submits what is complete or due at now. prepareEntry runs before each new entry.
+func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Submission)) {
+	outputs, errs, omissions := s.assembler.takeOutputs(now)
+	omissions = s.reporter.reportOmissions(s.assembler.channel, omissions)
+	for _, next := range outputs {
+		submission := next.submission
+		submission.Session, submission.SessionName, submission.Omissions = s.number, s.getName(), omissions
+		if !next.isLate {
+			prepareEntry(submission)
+			// A shutdown passes a time in the future.
+			submission.HoldDuration = max(0, submission.HoldDuration-max(0, time.Until(now)))
+			submission.AudioLag, submission.HasSharedTimestamps = s.sequencer.measureAudioLag(next.slot), s.options.HasSharedTimestamps
+			s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || submission.Discontinuity || s.isEnded
+			s.isEnded, s.isProvisional, s.history, s.firstEntryTime = submission.IsEnd, false, nil, cmp.Or(s.firstEntryTime, now)
+		}
+		if s.hasUnsavedProgress = true; s.embedsAudio {
+			if err := s.embedAudio(next); err != nil {
+				errs = append(errs, err)
+			}
+		}
+		if err := s.submitOutput(next); errors.Is(err, publisher.ErrNotSynced) {
+			errs = append(errs, err)
+		} else if err != nil {
+			errs = append(errs, fmt.Errorf("segment is lost: %w", err))
+		}
+	}
+	if len(outputs) > 0 && len(s.catalog.multivariants) == 0 && !s.catalog.infersLadder {
+		s.catalog.infersLadder, s.catalog.hasUnsavedState = true, true
+	}
+	for _, err := range errs {
+		s.reporter.reportError(s.assembler.channel, err)
+	}
+}
+
+// submitOutput does not use the request's context: ffmpeg closes its connection without waiting for the response.
+func (s *session) submitOutput(next output) (err error) {
+	switch {
+	case !next.isLate:
+		next.submission.Discontinuity = next.submission.Discontinuity || s.hasLostSubmission
+		next.slot.index, err = s.options.Sink.Submit(context.Background(), next.submission)
+		next.slot.isSpooled, s.hasLostSubmission = isQueued(err), !isQueued(err)
+	case next.slot.isSpooled:
+		err = s.options.Sink.SubmitLate(context.Background(), next.slot.index, next.submission)
+	default:
+		return nil
+	}
+	if isQueued(err) {
+		s.reporter.reportOutput(s.assembler.channel, next)
+	}
+	return err
+}
+
+// isQueued reports whether a submission for which the Sink returned err will be uploaded.
+func isQueued(err error) bool { return err == nil || errors.Is(err, publisher.ErrNotSynced) }
+
+// submitRemainders submits the audio and cues that wait for a next entry, which a stopped encoder will not send.
+func (s *session) submitRemainders(now time.Time) {
+	if s.isFlushed = s.assembler.aligner.findPendingSlot() == nil; s.isFlushed {
+		s.assembler.submitFinalRemainders(now)
+		s.submitOutputs(now, func(*publisher.Submission) {})
+	}
+}
+
+func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
