@@ -99,5 +99,5 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", status.Name, status.Role, cmp.Or(status.Region, "-"),
 			status.GetState(), cmp.Or(status.Version, "-"), uptime, details)
 	}
-	return cmp.Or(table.Flush(), writeOmissions(output, statuses))
+	return cmp.Or(table.Flush(), writeChannels(output, statuses))
 }

@@ -1,12 +1,15 @@
 package origin
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
 type metrics struct {
@@ -21,8 +24,8 @@ type metrics struct {
 var missedSecondsDescription = prometheus.NewDesc("spillway_origin_missed_seconds",
 	"Retained media that was saved after the channel's timeline had passed its time.", []string{"channel"}, nil)
 
-// missedMediaCollector has a sample for each channel in Status.Missed.
-type missedMediaCollector func() Status
+// missedMediaCollector has a sample for each channel in the result of its function.
+type missedMediaCollector func() map[string]time.Duration
 
 // Describe implements prometheus.Collector.
 func (missedMediaCollector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -30,10 +33,22 @@ func (missedMediaCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 // Collect implements prometheus.Collector.
-func (getStatus missedMediaCollector) Collect(samples chan<- prometheus.Metric) {
-	for channel, missed := range getStatus().Missed {
-		samples <- prometheus.MustNewConstMetric(missedSecondsDescription, prometheus.GaugeValue, missed.Duration.Seconds(), channel)
+func (measureDurations missedMediaCollector) Collect(samples chan<- prometheus.Metric) {
+	for channel, duration := range measureDurations() {
+		samples <- prometheus.MustNewConstMetric(missedSecondsDescription, prometheus.GaugeValue, duration.Seconds(), channel)
 	}
+}
+
+func (s *server) measureMissedMedia() map[string]time.Duration {
+	durations := make(map[string]time.Duration)
+	s.updateReplica(func() {
+		timelines := cmp.Or(s.replica.GetServedTimelines(), &timeline.State{})
+		for name := range timelines.Channels {
+			name = media.TrimMissedSuffix(name)
+			durations[name] = timelines.DescribeMissedMedia(name).Duration
+		}
+	})
+	return durations
 }
 
 func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metrics {
@@ -60,7 +75,6 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) *metr
 	addGauge("missing_bytes", "Size of the missing segments.", func(s Status) int64 { return s.MissingBytes })
 	addGauge("lost_files", "Missing segments that both peers lack too.", func(s Status) int64 { return int64(s.LostFileCount) })
 	addGauge("lost_entries", "Saved entries that the log has recently lost.", func(s Status) int64 { return int64(s.LostEntryCount) })
-	registerer.MustRegister(missedMediaCollector(getStatus))
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

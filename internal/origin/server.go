@@ -100,6 +100,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	s.peers = newPeerLinks(ctx, env, replicaConfig.ID)
 	s.replica = replica.New(replicaConfig, contents, s)
 	s.metrics = newMetrics(env.Metrics, s.getStatus)
+	env.Metrics.MustRegister(missedMediaCollector(s.measureMissedMedia))
 	s.registerHandlers()
 	env.SetStatusSource(func() any { return s.getStatus() })
 	env.SetReadinessCheck(s.checkReadiness)

@@ -1,10 +1,12 @@
 package steering
 
 import (
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
@@ -71,7 +73,8 @@ func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus 
 func (s *server) listChannels() (channels []ChannelStatus) {
 	for _, name := range s.relay.GetWindow().ListChannels() {
 		entries := s.relay.ListRecent(name)
-		if len(entries) == 0 {
+		// Missed media is never on air.
+		if len(entries) == 0 || strings.HasSuffix(name, media.MissedSuffix) {
 			continue
 		}
 		newest := entries[len(entries)-1]

@@ -98,6 +98,10 @@ groups:
         expr: increase(spillway_ingest_unplaced_files_total[5m]) > 0
         labels: {severity: warning, promise: durability}
         annotations: {summary: "A publisher has accepted segments of {{ $labels.channel }} that viewers do not get. Its /status names the cause."}
+      - alert: SpillwayChannelHasMissedMedia
+        expr: max by (channel) (spillway_origin_missed_seconds) > 0
+        labels: {severity: warning, promise: durability}
+        annotations: {summary: "The replay of {{ $labels.channel }} lacks media that arrived too late. Play {{ $labels.channel }}.missed before it expires."}
       - alert: SpillwayOriginHasArchivedData
         expr: spillway_origin_archived_logs > 0
         labels: {severity: warning, promise: durability}

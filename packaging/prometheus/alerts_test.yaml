@@ -52,6 +52,7 @@ tests:
       - {series: 'spillway_origin_recovered{node="origin-2"}', values: 1x60}
       - {series: 'spillway_origin_recovered{node="origin-3"}', values: 1x60}
       - {series: 'spillway_origin_lost_files{node="origin-1"}', values: 2x60}
+      - {series: 'spillway_origin_missed_seconds{node="origin-1", channel="final"}', values: 4x60}
       - {series: 'spillway_origin_free_bytes{node="origin-1"}', values: 1000-10x60}
       - {series: 'spillway_relay_fetch_attempts_total{node="edge-1", result="corrupt"}', values: 0+1x60}
       - {series: 'spillway_relay_confirmation_age_seconds{node="edge-1"}', values: 0+10x60}
@@ -87,6 +88,7 @@ tests:
           - {labels: '{alertname="SpillwayOriginHasNoQuorum"}', value: 1}
           - {labels: '{alertname="SpillwayOriginReplicaIsMissing"}', value: 1}
           - {labels: '{alertname="SpillwaySegmentsAreLost"}', value: 1}
+          - {labels: '{alertname="SpillwayChannelHasMissedMedia"}', value: 1}
           - {labels: '{alertname="SpillwayOriginDiskIsFilling"}', value: 1}
           - {labels: '{alertname="SpillwaySegmentsFailTheirDigest"}', value: 1}
           - {labels: '{alertname="SpillwayEdgeIsOverItsCap"}', value: 1}

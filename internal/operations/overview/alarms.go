@@ -106,6 +106,7 @@ func (o *Overview) Assess() Verdict {
 	o.assessNodes(&verdict)
 	o.assessServiceAddresses(&verdict)
 	o.assessLostSegments(&verdict)
+	o.assessMissedMedia(&verdict)
 	o.assessTicketKeys(&verdict)
 	o.assessTokenKeys(&verdict)
 	hasFinding := audience != ""
