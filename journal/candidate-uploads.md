@@ -30,7 +30,7 @@ All takeover tests were ported, and ran against the first version of the origin'
 - An older copy of the spool with a clock that was set back by an hour lost every segment, because the indexes were too low. The origin now also compares the source time.
 
 One attempt failed. If two sessions share an outage, the origin appends the standby's held segment when the lease ends, which costs a needless discontinuity.
-Waiting instead broke the bound on how long saved media may wait, in over 25 of 2,000 seeds of the selection's random test, so the takeover stays.
+Waiting instead broke the bound on how long saved media may wait, in over 25 of 2,000 seeds of the selection's random test, so the takeover stays. Sessions of one publisher now [wait up to that bound](origin-selection.md).
 
 ## Costs
 
