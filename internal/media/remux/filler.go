@@ -65,12 +65,7 @@ func (t *Template) placeTrack(source *templateTrack, start, end time.Duration, n
 		trackStart = source.snapToFrame(start)
 		return trackStart, max(source.snapToFrame(end), trackStart+source.measureFrames(1))
 	}
-	// Chromium synchronizes MPEG-TS by the distance between the boundaries of audio and video.
-	skew := source.End - t.End
-	if skew.Abs() > maxAudioSkew {
-		skew = 0
-	}
-	trackStart, trackEnd = source.snapToFrame(start+skew), source.snapToFrame(end+skew)
+	trackStart, trackEnd = t.predictAudioCut(source, start), t.predictAudioCut(source, end)
 	if following := next.findTrack(source.ID); following != nil {
 		trackEnd = source.snapToFrame(end + following.Start - next.Start)
 	}
@@ -78,6 +73,27 @@ func (t *Template) placeTrack(source *templateTrack, start, end time.Duration, n
 		trackStart = max(trackStart, source.End)
 	}
 	return trackStart, max(trackStart, trackEnd)
+}
+
+// predictAudioCut returns where multiplexed audio begins in a segment whose video begins at videoStart. In doubt it returns
+// an earlier time: Chromium fails at one frame of overlap, whereas a hole only adds to the error of players that concatenate audio.
+func (t *Template) predictAudioCut(audio *templateTrack, videoStart time.Duration) time.Duration {
+	frameDuration, roundingMargin := audio.measureFrames(1), 5*time.Microsecond
+	if t.Container == media.ContainerFMP4 {
+		roundingMargin = time.Millisecond // That is the usual unit of an edit list.
+	}
+	if video := &t.Tracks[0]; video.Picture != nil {
+		// A multiplexer that orders by decode time cuts at the first audio frame from that of the keyframe on.
+		offset := frameDuration/2 - roundingMargin - convertTicks(video.Picture.PresentationOffset, video.TimeScale)
+		if audio.snapToFrame(t.End+offset) == audio.End {
+			return audio.snapToFrame(videoStart + offset)
+		}
+	}
+	skew := audio.End - t.End
+	if skew.Abs() > maxAudioSkew {
+		skew = -maxAudioSkew
+	}
+	return audio.snapToFrame(videoStart + skew - frameDuration)
 }
 
 func (t *Template) buildTrack(source *templateTrack, start, end time.Duration) (*track, error) {
@@ -143,7 +159,9 @@ func (t *Template) encodePackets(tracks []*track) ([]byte, error) {
 			body = append(body, packet...)
 		}
 	}
-	return body, err
+	// GStreamer does not recognize a segment of under 4 packets.
+	const minLength = 12 * astits.MpegTsPacketSize
+	return AppendPadding(body, t.Container, minLength-len(body)), err
 }
 
 // encodeFragment writes tracks with the boxes of common encryption, without which players take every sample for ciphertext.

@@ -142,6 +142,29 @@ func TestMultiplexedFillerContinuesBothTracks(t *testing.T) {
 	}
 }
 
+func TestMultiplexedSilenceEndsWhereUnseenAudioBegins(t *testing.T) {
+	for _, container := range segmentContainers {
+		source := mediatest.EncodeTrack(t, container, strings.ReplaceAll(pictureInput+toneInput, "=6", "=30")+x264Output+"-s 96x64 -r 30000/1001 -g 60 -aac_coder fast")
+		template := parseStoredTemplate(t, source, 1)
+		for index := 3; index < len(source.Bodies); index++ {
+			next := parseStoredTemplate(t, source, index)
+			filler := testutil.RequireValue(template.BuildFiller(template.End, next.Start, nil))
+			audio := testutil.RequireValue(ParseTemplate(container, source.InitSection, filler.Body, 0)).Tracks[1]
+			// An edit list rounds to milliseconds, which can hide the order of two frames.
+			if hole := next.Tracks[1].Start - audio.End; hole < -time.Microsecond || hole > time.Microsecond && container == media.ContainerMPEGTS || hole > 22*time.Millisecond {
+				t.Errorf("%s: silence ends %v before the audio of segment %d", container.GetName(), hole, index)
+			}
+		}
+	}
+}
+
+func TestShortFillerHasEnoughPacketsToBeRecognized(t *testing.T) {
+	template := parseStoredTemplate(t, mediatest.EncodeTrack(t, media.ContainerMPEGTS, toneInput+"-t 1"), 0)
+	if filler := testutil.RequireValue(template.BuildFiller(template.End, template.End, nil)); len(filler.Body) < 2048 {
+		t.Errorf("got %d bytes, expected the 2048 that GStreamer probes", len(filler.Body))
+	}
+}
+
 func TestEncryptedFillerNeedsNoKey(t *testing.T) {
 	// Shaka Packager rotates the bytes of the key in each period. The third segment's decode time is in the second period.
 	rotatedKey := mediatest.Key[2:] + mediatest.Key[:2]
