@@ -130,7 +130,8 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	isChange, hasSkip := candidate.Session != s.Newest.Session, s.extendCoverage(&candidate)
 	decision := Decision{
 		Candidate: candidate, State: upload.StateAppended, IsDiscontinuity: !s.IsOpen || !s.isSuccessor(&candidate),
-		BeginsEncoder: isChange && (hasSkip || candidate.Predecessor.Session != candidate.Session),
+		// The filler of a restart's pause is a backlog. The publisher marks the entry after it.
+		BeginsEncoder: isChange && (candidate.ContinuedSession == 0 || candidate.Kind != upload.KindGap) && (hasSkip || candidate.Predecessor.Session != candidate.Session),
 	}
 	if isChange {
 		s.ChangeClock = clock

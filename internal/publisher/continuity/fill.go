@@ -5,18 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
-)
-
-const (
-	// maxAudioSkew is the largest regular distance between the boundaries of audio files and of entries.
-	maxAudioSkew = 400 * time.Millisecond
-	// minAudioHole is less than one audio frame at 48 kHz, and more than half of one.
-	minAudioHole = 17 * time.Millisecond
 )
 
 // gapFiller replaces the gaps of one part by filler.
@@ -80,25 +72,4 @@ func (f *gapFiller) fillGap(gap *file, original *source) error {
 	*gap = file{media.File{StartOffset: filler.Start - entryStart, Duration: filler.End - filler.Start, Keys: original.Keys, IsFiller: true}, filler.Body}
 	f.initSection, f.description.InitKeys, f.description.Layout, f.isChanged = template.InitSection, original.InitKeys, original.Layout, true
 	return nil
-}
-
-// alignAudioGaps makes the gaps of audio, which ingest only estimates, meet the files around them. Players that concatenate
-// audio would keep each remainder as an error in synchronization. e, which has audio, begins at position.
-func (s *stream) alignAudioGaps(audio *part, position time.Duration, e *entry) {
-	if len(audio.files) == 0 {
-		return
-	}
-	first, fillerEnd := &audio.files[0], s.End-position
-	switch hole := first.StartOffset - fillerEnd; {
-	case !s.EndsInFiller || e.Discontinuity || first.isOpaque():
-	case len(first.body) == 0 && hole.Abs() <= maxAudioSkew && first.Duration+hole > 0:
-		first.StartOffset, first.Duration = fillerEnd, first.Duration+hole
-	case len(first.body) > 0 && hole >= minAudioHole && hole <= e.TargetDuration && len(audio.files) < media.MaxFileCount:
-		audio.files = slices.Insert(audio.files, 0, file{File: media.File{StartOffset: fillerEnd, Duration: hole}})
-	}
-	// A gap that ingest has ended with the entry keeps the encoder's distance from it instead, where the next file will begin.
-	start, last := audio.files[0].StartOffset, &audio.files[len(audio.files)-1]
-	if skew := start - start.Round(e.Duration); len(last.body) == 0 && (last.getEndOffset()-e.Duration).Abs() < time.Millisecond && skew.Abs() < min(maxAudioSkew, last.Duration) {
-		last.Duration += skew
-	}
 }

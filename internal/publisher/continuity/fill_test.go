@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/testutil/mediatest"
 )
@@ -19,11 +20,9 @@ func (f *fixture) expectContiguousStreams() {
 	f.t.Helper()
 	for segmentIndex, stream := range []string{"v", "v", "a"} {
 		bodies := f.listFiles(segmentIndex)
-		data, tolerance := slices.Concat(bodies...), 50*time.Microsecond
-		if (remux.Counters{}).Renumber(data); stream == "a" {
-			tolerance = 22 * time.Millisecond
-		}
-		mediatest.ExpectContiguous(f.t, mediatest.DecodeFrames(f.t, stream, "", data), tolerance)
+		data := slices.Concat(bodies...)
+		remux.Counters{}.Renumber(data)
+		mediatest.ExpectContiguous(f.t, mediatest.DecodeFrames(f.t, stream, "", data), 50*time.Microsecond)
 	}
 }
 
@@ -36,10 +35,10 @@ func TestGapsBecomeMarkedFiller(t *testing.T) {
 				f := runFixture(t, func(f *fixture) { f.submitLive(1, run[0], withGaps(run[1], missing...), run[2]) })
 				f.expectNoDiscontinuity()
 				f.expectContiguousStreams()
-				f.expectUnchanged(f.saved[2], run[2])
 				for index, original := range newEntry(&run[1]).parts {
 					saved, isMissing := describeSegment(f.saved[1], index), slices.Contains(missing, index)
-					if saved.IsFiller != isMissing || !isMissing && !bytes.Equal(f.saved[1].Segments[index], run[1].Segments[index]) {
+					if saved.IsFiller != isMissing || !isMissing && !bytes.Equal(f.saved[1].Segments[index], run[1].Segments[index]) ||
+						!bytes.HasSuffix(f.saved[2].Segments[index], newEntry(&run[2]).parts[index].files[0].body) {
 						t.Errorf("%s has the filler mark %t, or other bytes than the encoder's", original.stream, saved.IsFiller)
 					}
 					if expected := original.readFirstTimestamp(); saved.FirstTimestamp != expected.Ticks || (saved.TimeScale == 0) != (index == subtitleIndex) {
@@ -103,4 +102,26 @@ func TestLateSubmissionGetsFillerOnlyBetweenItsFiles(t *testing.T) {
 		t.Errorf("got the audio %+v and %d bytes of video", track, len(saved.Segments[0]))
 	}
 	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "a", "", saved.Segments[audioIndex]), time.Microsecond)
+}
+
+func TestNoSilenceOverlapsALateFile(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, false, "")
+	runFixture(t, func(f *fixture) {
+		late := withGaps(run[1], 0, 1, subtitleIndex)
+		late.Session, late.ProgramTime = 1, f.submitLive(1, run[0], withGaps(run[1], audioIndex)).ProgramTime
+		testutil.RequireSuccess(t, f.sink.SubmitLate(t.Context(), 2, &late))
+		f.expectUnchanged(f.late[0], late)
+		f.expectUnchanged(f.submitLive(1, run[2]), run[2])
+	})
+}
+
+func TestSilenceEndsBeforeTheEncodersNextCut(t *testing.T) {
+	e := &entry{Submission: publisher.Submission{Duration: 2 * time.Second}}
+	for start, nextCut := range map[time.Duration]time.Duration{-2020 * time.Millisecond: 1980 * time.Millisecond, -3 * time.Second: time.Second} {
+		audio := &part{files: []file{{File: media.File{StartOffset: start, Duration: -start}}, {File: media.File{Duration: e.Duration}}}}
+		new(stream).shortenOpenGaps(audio, e)
+		if hole := nextCut - audio.files[1].getEndOffset(); hole < cutJitter || hole > 2*cutJitter || audio.files[0].StartOffset != start {
+			t.Errorf("got the gaps %+v, expected them to end just before %v", audio.files, nextCut)
+		}
+	}
 }

@@ -16,13 +16,25 @@ import (
 // The pause between two sessions becomes filler, in which each audio track is brought to the start of its successor. See journal/filler.md.
 const (
 	minPause = 200 * time.Millisecond
-	// maxPauseSegments is a live player's buffer in target durations. It has already stalled for the rest of a longer pause.
-	maxPauseSegments = 2
+	// bufferSegments is a live player's buffer, and windowSegments its playlist, in target durations.
+	bufferSegments, windowSegments = 2, 6
+	// maxDateOffset bounds the change of a session's dates that makes them continue the filler's.
+	maxDateOffset = 500 * time.Millisecond
 	// maxOverlapSegments bounds the pause that audio needs because it outlasts the old video or precedes the new.
 	maxOverlapSegments = 4
-	// audioLead is how much audio that has not arrived yet is taken to precede its video, as the encoder's priming does.
-	audioLead = 100 * time.Millisecond
+	// audioLead is how much audio that has not arrived yet is taken to precede its video. It covers priming, and 3 reordered frames at 25 frames/s.
+	audioLead = 150 * time.Millisecond
 )
+
+// choosePause returns how much of the missing time before first becomes filler. A live player has already stalled for the part
+// beyond its buffer, so more would freeze it twice. But less makes the dates jump, after which Shaka Player misplaces every cue.
+func choosePause(missing time.Duration, first *publisher.Submission) (pause time.Duration, needsDiscontinuity bool) {
+	hasCues := slices.ContainsFunc(first.Tracks, func(track media.Track) bool { return track.Kind == media.TrackSubtitles })
+	if hasCues && missing <= windowSegments*first.TargetDuration {
+		return missing, false
+	}
+	return min(missing, bufferSegments*first.TargetDuration), hasCues
+}
 
 // continueWith returns the session of first, whose entries follow those of s without a discontinuity. They are filler for the pause, and then first.
 func (s *session) continueWith(first *publisher.Submission) (*session, []*entry, error) {
@@ -42,7 +54,8 @@ func (s *session) continueWith(first *publisher.Submission) (*session, []*entry,
 		return nil, nil, fmt.Errorf("the tracks must begin and end within %d segments of the video, got %v", maxOverlapSegments, overlap)
 	}
 	lead := successors[opening.findRendition().stream]
-	pause := lead.RoundToFrames(max(min(first.ProgramTime.Sub(s.ProgramTime), maxPauseSegments*first.TargetDuration), overlap, minPause))
+	pause, needsDiscontinuity := choosePause(first.ProgramTime.Sub(s.ProgramTime), first)
+	pause = lead.RoundToFrames(max(pause, overlap, minPause))
 	next := s.forkSession(first.Session)
 	if !first.HasSharedTimestamps {
 		next.Continuation = &continuation{Predecessor: s.ID, Offset: end + pause - lead.Start, ProgramTime: first.ProgramTime, Joints: make(map[string]joint)}
@@ -53,8 +66,12 @@ func (s *session) continueWith(first *publisher.Submission) (*session, []*entry,
 	if err != nil {
 		return nil, nil, err
 	}
+	// Shaka Player places pictures by their dates, and cues by their timestamps, so between discontinuities both must advance alike.
+	if offset := next.ProgramTime.Sub(first.ProgramTime); offset.Abs() <= maxDateOffset && next.Continuation != nil {
+		next.Continuation.DateOffset = offset
+	}
 	continued := *first
-	continued.Discontinuity, continued.ContinuedSession = false, 0
+	continued.Discontinuity, continued.BeginsEncoder, continued.ContinuedSession = needsDiscontinuity, true, 0
 	last, err := next.addEntry(&continued)
 	entries[0].ContinuedSession = s.ID
 	return next, append(entries, last), err

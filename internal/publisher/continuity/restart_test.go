@@ -77,9 +77,17 @@ func TestTenRestartsKeepOneClock(t *testing.T) {
 	}
 }
 
-func TestPauseBecomesMarkedFillerUpToAPlayersBuffer(t *testing.T) {
-	run := encodeRecording(t, media.ContainerFMP4, false, "")
-	for pause, expected := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, time.Minute: 4 * time.Second} {
+func TestPauseBecomesMarkedFiller(t *testing.T) {
+	withCues, withoutCues := encodeRecording(t, media.ContainerFMP4, false, ""), encodeRecording(t, media.ContainerFMP4, true, "")
+	for _, test := range []struct {
+		run             recording
+		pause, expected time.Duration
+		isDiscontinuity bool
+	}{
+		{withoutCues, 3 * time.Second, 3 * time.Second, false}, {withoutCues, time.Minute, 4 * time.Second, false},
+		{withCues, 10 * time.Second, 10 * time.Second, false}, {withCues, time.Minute, 4 * time.Second, true},
+	} {
+		run, pause, expected := test.run, test.pause, test.expected
 		f := runFixture(t, func(f *fixture) {
 			f.submitLive(1, run...)
 			time.Sleep(pause)
@@ -98,6 +106,10 @@ func TestPauseBecomesMarkedFillerUpToAPlayersBuffer(t *testing.T) {
 			}
 		}
 		testutil.ExpectNear(t, "filler in seconds", total.Seconds(), expected.Seconds(), 0.034)
+		last, first := f.saved[len(f.saved)-2], f.saved[len(f.saved)-1]
+		if jump := first.ProgramTime.Sub(last.ProgramTime) - last.Duration; first.Discontinuity != test.isDiscontinuity || (jump == 0) != (pause == expected) {
+			t.Errorf("after a pause of %v, the dates jump by %v with discontinuity %t", pause, jump, first.Discontinuity)
+		}
 	}
 }
 

@@ -46,6 +46,11 @@ type stream struct {
 	// End is the position at which the last file or gap ends.
 	End          time.Duration `json:"end"`
 	EndsInFiller bool          `json:"ends_in_filler,omitempty"`
+	// Skew is the end of the silence in a dropout, from the end of its entry.
+	Skew time.Duration `json:"skew,omitempty"`
+	// fileTime is the ProgramTime of the entry with the last file. isFillerReplaced means that a late file has taken the place of that one.
+	fileTime         time.Time
+	isFillerReplaced bool
 	// Counters lacks the packets of uncountedBody.
 	Counters      remux.Counters `json:"counters,omitempty"`
 	uncountedBody []byte
@@ -148,11 +153,13 @@ func (s *session) completeEntry(e *entry, successors map[string]*remux.Template)
 		}
 		current := s.Streams[p.stream]
 		if p.isAudio() && successors == nil {
-			current.alignAudioGaps(p, s.Position, e)
+			current.joinFiller(p, s.Position, e)
+			current.shortenOpenGaps(p, e)
 		}
 		filler := gapFiller{p, current.Source, successors[p.stream], s.Position, s.DecodeTime, s.getTime}
 		err = cmp.Or(err, filler.fillGaps())
 		for index := range p.files {
+			current.fileTime, current.isFillerReplaced = e.ProgramTime, false
 			s.recordFile(current, p, &p.files[index])
 		}
 	}
@@ -199,6 +206,9 @@ func (s *session) addLateSegments(index uint64, submission *publisher.Submission
 	}
 	for _, p := range e.parts {
 		if original := p.findMedia(0); original != nil {
+			if current := s.Streams[p.stream]; current != nil && current.fileTime.Equal(e.ProgramTime) {
+				current.isFillerReplaced = p.findMedia(len(p.files)-1) != nil
+			}
 			own := newSource(p, *original, 0, s.DecodeTime)
 			filler := gapFiller{part: p, previous: own, expectedStart: s.DecodeTime, getTime: own.getTime}
 			err = cmp.Or(err, filler.fillGaps())

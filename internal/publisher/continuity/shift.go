@@ -18,8 +18,9 @@ var errOtherEncoding = errors.New("the encoding or the encryption has changed")
 type continuation struct {
 	Predecessor uint64        `json:"predecessor"`
 	Offset      time.Duration `json:"offset"`
-	// ProgramTime is that of the session's first frame.
-	ProgramTime time.Time `json:"program_time"`
+	// ProgramTime is that of the session's first frame. DateOffset is added to that of each entry.
+	ProgramTime time.Time     `json:"program_time"`
+	DateOffset  time.Duration `json:"date_offset,omitempty"`
 	// Joints has an element for each stream from its first file on.
 	Joints map[string]joint `json:"joints"`
 	// LastIndex, unless 0, is that of the last entry that has been shifted.
@@ -49,7 +50,7 @@ func (s *session) shiftEntry(e *entry) error {
 			return fmt.Errorf("%s: %w", p.stream, err)
 		}
 	}
-	e.Tags = remux.ShiftSpliceTags(e.Tags, c.Offset)
+	e.Tags, e.ProgramTime = remux.ShiftSpliceTags(e.Tags, c.Offset), e.ProgramTime.Add(c.DateOffset)
 	return nil
 }
 
