@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/publisher/continuity"
 	"github.com/bolero-sports/spillway/internal/publisher/ingest"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
@@ -61,7 +62,9 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 		return newUsageError("%w", err)
 	}
 	return common.runPublisher(func(ctx context.Context, p *publisher.Publisher) (err error) {
-		options.Sink, options.Logger = p, common.options.Logger
+		sink := continuity.Open(p, filepath.Join(spoolDirectory, "continuity"), common.options.Logger)
+		defer sink.Close()
+		options.Sink, options.Logger = sink, common.options.Logger
 		options.IsStreamOpen = p.IsStreamOpen
 		tokenPath := cmp.Or(f.tokenPath, filepath.Join(spoolDirectory, "ingest.token"))
 		if options.Token, err = ingest.LoadOrCreateToken(tokenPath); err != nil {

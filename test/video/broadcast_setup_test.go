@@ -222,8 +222,16 @@ func (b *broadcast) expectMedia(name string, frameCount int, audioSeconds float6
 	if actual := b.probeStream(name, "video").FrameCount; actual != frameCount {
 		b.t.Errorf("%s has %d video frames, expected %d", name, actual, frameCount)
 	}
+	b.expectAudio(name, "", audioSeconds)
+}
+
+// withoutSilence is a filter that drops silent frames.
+const withoutSilence = "astats=metadata=1:reset=1,ametadata=select:key=lavfi.astats.Overall.RMS_level:value=-26:function=greater,"
+
+func (b *broadcast) expectAudio(name, filter string, audioSeconds float64) {
+	b.t.Helper()
 	const sampleRate = 1000
-	samples, err := b.newFFmpeg("-analyzeduration 60M -i", name, "-vn -af asetpts=N/SR/TB -ac 1 -ar", fmt.Sprint(sampleRate), "-f u8 -").Output()
+	samples, err := b.newFFmpeg("-analyzeduration 60M -i", name, "-vn -af "+filter+"asetpts=N/SR/TB -ac 1 -ar", fmt.Sprint(sampleRate), "-f u8 -").Output()
 	if actual := float64(len(samples)) / sampleRate; err != nil || actual < audioSeconds-0.15 || actual > audioSeconds+0.15 {
 		b.t.Errorf("%s has %.2f s of audio and the error %v, expected %v s", name, actual, err, audioSeconds)
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -80,7 +81,8 @@ func checkAudioPause(b *broadcast, container string) {
 	b.runFFmpeg("-re", pictureInput, toneInput, "-t 24 -af aselect='not(between(t,8,16))' -max_interleave_delta 200000", x264Flags, "-g 50 -c:a aac", pushFlags,
 		segmentFlags[container], "-var_stream_map v:0,agroup:a~a:0,agroup:a URL/%v/index.m3u8")
 	wait().expectTimeline(`(2 ){12}\$`)
-	b.expectMedia("out.ts", 600, 16)
+	b.expectMedia("out.ts", 600, 24)
+	b.expectAudio("out.ts", withoutSilence, 16)
 }
 
 func checkStillPicture(b *broadcast, container, streamMap string) {
@@ -288,15 +290,21 @@ func checkEndAndRestart(b *broadcast) {
 	time.Sleep(3 * time.Second)
 	push()
 	first := wait()
-	first.expectTimeline(`2 2 \|2 2 \$`)
+	first.expectTimeline(`2 2 (- )+2 2 \$`)
 	// A stock recorder exits, and gets the whole replay.
 	b.runFFmpeg("-i", b.getJoinURL("?from="+beforeFirstSegment), "-map 0:v:0 -map 0:a:0 -c copy hls.ts")
-	b.expectMedia("hls.ts", 200, 8)
+	_, replay := b.fetchReplay()
+	var pauseSeconds float64
+	for _, match := range regexp.MustCompile(`(?s)FILLER\n.*?#EXTINF:([\d.]+)`).FindAllStringSubmatch(replay, -1) {
+		pauseSeconds += testutil.RequireValue(strconv.ParseFloat(match[1], 64))
+	}
+	b.expectMedia("hls.ts", 200+int(25*pauseSeconds+0.5), 8+pauseSeconds)
+	b.expectAudio("hls.ts", withoutSilence, 8)
 
 	wait = b.startWatch("second.ts", fromStart, "--follow --segments 6")
 	push()
-	wait().expectTimeline(`2 2 \|2 2 \$\|2 2 `)
-	if live := string(b.fetchWithCacheControl(listURIs(b.fetchWithCacheControl(b.getJoinURL(""), "no-store"))[0], "max-age=1")); !strings.Contains(live, "MEDIA-SEQUENCE:6\n") {
+	wait().expectTimeline(`2 2 (- )+2 2 \$\|2 2 `)
+	if live := string(b.fetchWithCacheControl(listURIs(b.fetchWithCacheControl(b.getJoinURL(""), "no-store"))[0], "max-age=1")); !strings.Contains(live, fmt.Sprintf("MEDIA-SEQUENCE:%d\n", 6+len(first.listEvents("skip")))) {
 		b.t.Errorf("the live playlist does not begin with the second stream:\n%s", live)
 	}
 }

@@ -36,7 +36,7 @@ func TestVLCAndGStreamerPlayThroughAnEncoderRestartInFMP4(t *testing.T) {
 	gstreamerResult := make(chan error, 1)
 	go func() { gstreamerResult <- gstreamer.checkFreezes(2*time.Second + resumeLimit) }()
 	testutil.RequireSuccess(t, vlc.checkFreezes(2*time.Second+resumeLimit))
-	testutil.ExpectFailure(t, "encoder-restart-stops-fmp4-player", `has shown no frame`, func() error { return <-gstreamerResult })
+	testutil.RequireSuccess(t, <-gstreamerResult)
 }
 
 func TestStockPlayerJoinsDespiteAPausedSteeringNode(t *testing.T) {

@@ -42,9 +42,10 @@ func TestPlaybackAcrossEncoderRestart(t *testing.T) {
 			<-d.Encoder.Done()
 			before := d.listSavedEntries()
 			testutil.RequireSuccess(t, d.StartEncoder())
-			testutil.WaitUntil(t, "a segment follows a discontinuity", func() bool {
-				entries := d.listSavedEntries()
-				return entries[len(entries)-1].Discontinuity > before[len(before)-1].Discontinuity
+			testutil.WaitUntil(t, "a segment follows the filler of the pause", func() bool {
+				added := d.listSavedEntries()[len(before):]
+				index := slices.IndexFunc(added, func(entry *media.Entry) bool { return entry.BeginsEncoder })
+				return index > 0 && added[index-1].Renditions[0].IsFiller && added[index].Renditions[0].HasMedia()
 			})
 			// This is longer than the buffer, so it needs the new encoder's segments.
 			page.waitUntilPlaying(topHeight, 8)
@@ -165,8 +166,8 @@ func (d *deployment) checkReplayEqualsSavedSegments() {
 				}
 			}
 		}
-		if !bytes.Contains(playlist, []byte("#EXT-X-DISCONTINUITY\n")) {
-			d.t.Errorf("variant %d has no discontinuity:\n%s", variant, playlist)
+		if bytes.Contains(playlist, []byte("#EXT-X-DISCONTINUITY\n")) || !bytes.Contains(playlist, []byte("#EXT-X-SPILLWAY-FILLER\n")) {
+			d.t.Errorf("variant %d has a discontinuity, or no filler:\n%s", variant, playlist)
 		}
 	}
 }

@@ -57,7 +57,9 @@ func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 // hasGap reports whether upload lacks the segment of any rendition or track.
 func hasGap(upload record.Upload) bool {
 	return slices.ContainsFunc(upload.Renditions, func(rendition record.Rendition) bool { return rendition.Length == 0 }) ||
-		slices.ContainsFunc(upload.Tracks, func(track record.Track) bool { return track.Length == 0 && !track.IsEmbedded && !track.IsDeferred })
+		slices.ContainsFunc(upload.Tracks, func(track record.Track) bool {
+			return (track.Length == 0 || track.IsFiller) && !track.IsEmbedded && !track.IsDeferred
+		})
 }
 
 // checkTracks requires that the picture plays for at most maxSilence without the selected audio and subtitles.

@@ -113,6 +113,7 @@ type checker struct {
 
 // CheckRecord runs every check.
 func CheckRecord(run *record.Record) *Result {
+	run = convertFillerToGaps(run)
 	c := &checker{
 		Result: &Result{CaseCounts: map[string]int{}, faultCount: len(run.Faults), sessionCount: len(run.Sessions), DelayedShare: computeDelayedShare(run)},
 		run:    run, timeline: newTimeline(run.Uploads), digests: map[segmentKey]string{},

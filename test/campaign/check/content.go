@@ -34,6 +34,22 @@ type timeline struct {
 	acknowledgementsByChannel map[string][]record.Upload
 }
 
+// convertFillerToGaps returns a copy of run in which no rendition is filler. Filler needs the same cause as a gap, and viewers must report the same skip.
+func convertFillerToGaps(run *record.Record) *record.Record {
+	converted := *run
+	converted.Uploads = slices.Clone(run.Uploads)
+	for uploadIndex, upload := range run.Uploads {
+		renditions := slices.Clone(upload.Renditions)
+		for index, rendition := range renditions {
+			if rendition.IsFiller {
+				renditions[index] = record.Rendition{Bitrate: rendition.Bitrate}
+			}
+		}
+		converted.Uploads[uploadIndex].Renditions = renditions
+	}
+	return &converted
+}
+
 func newTimeline(uploads []record.Upload) *timeline {
 	t := &timeline{
 		sentDigests: map[segmentKey][]string{}, firstUploadTimes: map[entryKey]time.Duration{}, ladders: map[entryKey][]record.Rendition{},

@@ -132,6 +132,8 @@ type Rendition struct {
 	Length  int
 	// Digest is the SHA-256 hash in hexadecimal.
 	Digest string
+	// IsFiller means that the publisher has generated the segment in place of missing media.
+	IsFiller bool `json:"filler,omitempty"`
 }
 
 // Readback is the result of asking one node for an acknowledged segment.

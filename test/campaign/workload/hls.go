@@ -146,7 +146,7 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 }
 
 func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index int, entry playlistEntry) (record.Event, error) {
-	if entry.isGap {
+	if entry.isGap || entry.isFiller {
 		return record.Event{
 			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, RenditionIndex: index, Detail: record.SkipGap,
 		}, nil

@@ -38,6 +38,7 @@ type playlistEntry struct {
 	initFileName string
 	keyTag       string
 	isGap        bool
+	isFiller     bool
 	endsStream   bool
 	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment in a gateway's playlist.
 	skips []record.Event
@@ -63,8 +64,8 @@ func parseEntries(playlist []byte) ([]playlistEntry, error) {
 			next.skips = append(next.skips, skip)
 		} else if _, found := strings.CutPrefix(line, "#EXT-X-KEY:"); found {
 			next.keyTag = line
-		} else if line == "#EXT-X-GAP" {
-			next.isGap = true
+		} else if isGap := line == "#EXT-X-GAP"; isGap || line == "#EXT-X-SPILLWAY-FILLER" {
+			next.isGap, next.isFiller = isGap, !isGap
 		} else if !strings.HasPrefix(line, "#") {
 			next.fileName = line
 			entries = append(entries, next)
