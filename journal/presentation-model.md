@@ -18,6 +18,15 @@ Three faults followed from that:
 
 A file belongs to the side of a cut on which most of it lies. `chromium_fails_replay_after_restart_with_late_audio`, whose cause had not been traced, passed with that rule alone.
 
+CPU time of the edge's handler with 3,600 entries, without sockets and with the test's recorder, in three alternating runs of 1,000 requests on one core of a busy machine:
+
+| Request | 0.5.1 | Now |
+|---|---|---|
+| Live playlist | 39 to 45 µs | 38 to 42 µs |
+| Segment of one byte | 29 to 33 µs | 30 to 36 µs |
+| Replay playlist, cached | 285 to 297 µs | 74 to 79 µs |
+| The same after a new entry (50 requests) | 8.3 to 8.9 ms | 6.0 to 6.5 ms |
+
 ## The stream in a replay's URL
 
 | Option | Outcome |

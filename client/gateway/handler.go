@@ -154,7 +154,7 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 	}
 	p.fetchedCounts[playlistName] = max(p.fetchedCounts[playlistName], nextIndex)
 	p.changed.Broadcast()
-	if p.isBrowser() && path.Ext(name) == ".vtt" {
+	if p.player.IsBrowser() && path.Ext(name) == ".vtt" {
 		data = adjustTimestampMap(data)
 	}
 	return data, nil
@@ -167,7 +167,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if err != nil && !strings.HasPrefix(name, string(client.TrackSubtitles)) {
 		expectedIndex = p.fetchedCounts[name]
 	}
-	if p.player.IgnoresStart && name == localhls.MediaPlaylistName {
+	if p.player.IsPinned() && name == localhls.MediaPlaylistName {
 		// After a shorter first playlist, Chromium omits the first segment and repeats others.
 		expectedIndex = max(expectedIndex, maxUnfetchedCount-1)
 	}
@@ -182,7 +182,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	if playlist == nil {
 		return nil, errNotFound
 	}
-	playlist.OmitsDates = playlist.OmitsDates || p.player.RepeatsDatedSegment
+	playlist.OmitsDates = playlist.OmitsDates || p.player == hlsformat.PlayerChromium
 	if name == localhls.MediaPlaylistName {
 		playlist.HeadTags += p.formatEarlierDateRanges()
 	}

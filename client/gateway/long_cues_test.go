@@ -35,7 +35,7 @@ func addSubtitles(p *playback, segment client.Segment, body string) string {
 
 func TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd(t *testing.T) {
 	const withLong, withBoth = cueHeader + longCue, cueHeader + longCue + shortCue
-	p := newWindowPlayback(selection{player: hlsformat.Player{CanChangeInit: true}})
+	p := newWindowPlayback(selection{player: hlsformat.PlayerScript})
 	for index, c := range []struct{ saved, expected string }{
 		{withLong, withLong},
 		{cueHeader + shortCue, withBoth},
@@ -53,16 +53,16 @@ func TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd(t *testing.T) {
 }
 
 func TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers(t *testing.T) {
-	spliced, replay := newSegment(2), selection{player: hlsformat.Player{CanChangeInit: true}}
+	spliced, replay := newSegment(2), selection{player: hlsformat.PlayerScript}
 	spliced.Discontinuity, replay.StartSequence = 1, 1
 	for name, c := range map[string]struct {
 		selected selection
 		next     client.Segment
 		header   string
 	}{
-		"splice":        {selection{player: hlsformat.Player{CanChangeInit: true}}, spliced, cueHeader},
-		"skip":          {selection{player: hlsformat.Player{CanChangeInit: true}}, newSegment(3), cueHeader},
-		"timestamp map": {selection{player: hlsformat.Player{CanChangeInit: true}}, newSegment(2), strings.Replace(cueHeader, ":0,", ":90,", 1)},
+		"splice":        {selection{player: hlsformat.PlayerScript}, spliced, cueHeader},
+		"skip":          {selection{player: hlsformat.PlayerScript}, newSegment(3), cueHeader},
+		"timestamp map": {selection{player: hlsformat.PlayerScript}, newSegment(2), strings.Replace(cueHeader, ":0,", ":90,", 1)},
 		"replay":        {replay, newSegment(2), cueHeader},
 		"other player":  {selection{}, newSegment(2), cueHeader},
 	} {
@@ -75,7 +75,7 @@ func TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers(t *testing.T)
 }
 
 func TestLongCueIsRepeatedAfterAChangeOfRendition(t *testing.T) {
-	p, next := newWindowPlayback(selection{player: hlsformat.Player{CanChangeInit: true}}), newSegment(2)
+	p, next := newWindowPlayback(selection{player: hlsformat.PlayerScript}), newSegment(2)
 	next.Bitrate *= 2
 	addSubtitles(p, newSegment(1), cueHeader+longCue)
 	// A repeat would show twice in hls.js, which the gateway cannot tell from Shaka Player.

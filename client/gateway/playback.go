@@ -47,9 +47,9 @@ type selection struct {
 
 // needsConversion reports whether the player is VLC or uses GStreamer or libavformat, as ffmpeg, mpv and many set-top
 // boxes do. It ignores every initialization section but the first, so a rendition change would corrupt its picture.
-func (s *selection) needsConversion() bool { return s.player.IgnoresStart && !s.player.NeedsNewEntry }
-
-func (s *selection) isBrowser() bool { return s.player.CanChangeInit }
+func (s *selection) needsConversion() bool {
+	return s.player.IsPinned() && s.player != hlsformat.PlayerChromium
+}
 
 // playback is one media playlist and its stream, which is suspended while no player asks.
 type playback struct {

@@ -30,7 +30,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 	extension, _ := hlstag.GetFileFormat(&media.Track{Container: media.ParseContainer(string(event.Container))})
 	segment := localhls.Segment{
 		Sequence: event.Sequence, Data: event.Data, InitLength: event.InitLength, Extension: extension,
-		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, IsForBrowser: p.isBrowser(),
+		Discontinuity: event.Discontinuity, Bitrate: event.Bitrate, Duration: event.Duration, ProgramTime: event.ProgramTime, IsForBrowser: p.player.IsBrowser(),
 	}
 	segment.Rendition = media.Rendition{Keys: joinKeys(event.Keys), InitKeys: joinKeys(event.InitKeys)}
 	segment.Tags, segment.Declarations = joinLines(event.Tags), joinLines(event.Declarations)
@@ -45,7 +45,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 		return errors.New("the channel's container is no longer fMP4") // No tag ends an EXT-X-MAP.
 	}
 	p.extractEmbeddedAudio(event)
-	if p.isBrowser() && !p.IsReplay() {
+	if p.player.IsBrowser() && !p.IsReplay() {
 		p.cueRepeater.repeatCues(event)
 	}
 	if err := p.chooseAudioLayout(event); err != nil {

@@ -36,10 +36,10 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		if start.sendFirstFiles(writer, request, playlist) {
 			return
 		}
-	case player.CanFailOver && start.canOfferPathway(time.Now(), playlist):
+	case !player.IsPinned() && start.canOfferPathway(time.Now(), playlist):
 		playlist.StartRenditionCount = 1
 		// Apple's rules allow neither a start position nor the redirect of a segment.
-		if !playlist.IsBlocking && !player.IsApple {
+		if !playlist.IsBlocking && !player.IsApple() {
 			playlist.StartRenditionCount = countStartRenditions(playlist.Renditions)
 			start.setStartPosition(request, playlist)
 		}
@@ -122,6 +122,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	handler.ticket.SetGrant(grant)
 	if request.Pattern == hlsformat.PlacementPattern {
 		handler.ticket.SetTokenKeyID(keys.verifier.FindKeyID(request.PathValue("token")))
+	} else {
+		handler.ticket.Player = uint8(hlsformat.ClassifyPlayer(request.Header))
 	}
 	handler.ticket.HandshakeDelay = viewerhttp.GetHandshakeDelay(request, now)
 	if cdn != nil {

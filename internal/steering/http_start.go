@@ -17,7 +17,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -126,7 +125,7 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	}
 	if file.Playlist == hlsformat.LivePlaylist {
 		file.ReadLanguage(request.URL.Query())
-		return s.encodePlaylist(header, request, ticket.Session, recent, file.Track)
+		return s.encodePlaylist(header, request, ticket, recent, file.Track)
 	}
 	entry := file.FindEntry(recent)
 	if entry == nil || file.RenditionIndex >= countStartRenditions(entry.Renditions) {
@@ -147,8 +146,8 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 }
 
 // encodePlaylist returns nil if it needs a segment that cannot be read.
-func (s *startServer) encodePlaylist(header http.Header, request *http.Request, session wire.SessionID, recent []*media.Entry, track presentation.Track) []byte {
-	player, query := hlsformat.ClassifyPlayer(request.Header), request.URL.Query()
+func (s *startServer) encodePlaylist(header http.Header, request *http.Request, ticket *auth.Ticket, recent []*media.Entry, track presentation.Track) []byte {
+	player, query := hlsformat.GetPlayer(ticket, request.Header), request.URL.Query()
 	playlist := hlsformat.NewLivePlaylist(recent, track, player.GetProfile(query.Get("reload") == "blocking" || query.Has("_HLS_msn")))
 	newest, version := playlist.GetLastEntry(), playlist.ComputeVersion()
 	position, err := time.ParseDuration(query.Get(hlsformat.PositionParameter))
@@ -171,9 +170,9 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 		return nil
 	}
 	startTag := ""
-	if !player.IsApple {
+	if !player.IsApple() {
 		// Section 6.2.1 of RFC 8216 does not let a reload change the tag.
-		startTag, _ = s.startTags.addSession(time.Now(), session, hlsformat.FormatPositionTag(newest, position))
+		startTag, _ = s.startTags.addSession(time.Now(), ticket.Session, hlsformat.FormatPositionTag(newest, position))
 	}
 	hlsformat.SetPlaylistHeaders(header)
 	return text.Encode(header, request, hlsplaylist.Header+startTag)

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -32,7 +33,7 @@ func TestStartPathwayHasTheNumbersAndSegmentsOfAnEdge(t *testing.T) {
 			request, stream := httptest.NewRequest(http.MethodGet, "/?position=1001ms&head=1", nil), presentation.Track{RenditionIndex: index % 2}
 			request.Header.Set("Origin", origin)
 			expected := (&hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Track: stream}).Render()[len(hlsplaylist.Header):]
-			if text := start.encodePlaylist(http.Header{}, request, 1, entries, stream); !strings.HasSuffix(string(text), string(expected)) {
+			if text := start.encodePlaylist(http.Header{}, request, &auth.Ticket{}, entries, stream); !strings.HasSuffix(string(text), string(expected)) {
 				t.Errorf("origin %q: got\n%s\nexpected\n%s", origin, text, expected)
 			}
 		}
@@ -46,7 +47,7 @@ func TestStartPathwayKeepsItsStartTag(t *testing.T) {
 		var entries []*media.Entry
 		for range 3 {
 			entries = append(entries, source.Append(media.Entry{Channel: "final", Duration: time.Second, TargetDuration: time.Second, Renditions: make([]media.Rendition, 1)}, []byte("video")))
-			text := start.encodePlaylist(http.Header{}, httptest.NewRequest(http.MethodGet, "/?position=100ms", nil), 1, entries, presentation.Track{})
+			text := start.encodePlaylist(http.Header{}, httptest.NewRequest(http.MethodGet, "/?position=100ms", nil), &auth.Ticket{}, entries, presentation.Track{})
 			if !strings.Contains(string(text), "TIME-OFFSET=-0.900,") {
 				t.Errorf("expected the first playlist's start of -0.9 s in\n%s", text)
 			}

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -18,10 +17,10 @@ func (h *Handler) AnnounceExit(deadline time.Time) {
 	h.exitDrain.Store(&exitDrain{time.Now(), deadline})
 }
 
-// needsExitNotice reports whether request must be refused because the edge is about to exit. Media3 without Content Steering
+// needsExitNotice reports whether player must be refused because the edge is about to exit. Media3 without Content Steering
 // takes another variant only after an error status, and never after a failed connection. Manifests get at least half of the drain to move the others.
-func (h *Handler) needsExitNotice(request *http.Request, targetDuration time.Duration) bool {
+func (h *Handler) needsExitNotice(player hlsformat.Player, targetDuration time.Duration) bool {
 	drain := h.exitDrain.Load()
-	return drain != nil && hlsformat.ClassifyPlayer(request.Header).CanFailOver &&
+	return drain != nil && !player.IsPinned() &&
 		time.Until(drain.deadline) <= min(exitNoticeSegmentCount*targetDuration, drain.deadline.Sub(drain.startTime)/2)
 }

@@ -60,7 +60,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	window, variantIndex := playlist.Entries, playlist.Track.RenditionIndex
-	s.playlistIndex, s.isPinned = variantIndex, !player.CanFailOver
+	s.playlistIndex, s.isPinned = variantIndex, player.IsPinned()
 	// A replay playlist lists everything at once, and could never change a substitute.
 	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && player.CanSubstitute(window[len(window)-1].Container)
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
@@ -82,7 +82,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 		slot := entry.Sequence % maxLiveWindowLength
 		if entry.Sequence > l.newestSequence {
 			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
-			if s.canSubstitute && player.CanChangeInit && player.CanFailOver {
+			if s.canSubstitute && player == hlsformat.PlayerScript {
 				// hls.js takes a gap for an error of its variant, and never returns to that.
 				l.substitutes[slot] = uint8(hlsformat.ChooseGapSubstitute(window[:index+1], variantIndex, maxIndex))
 			} else if s.canSubstitute {

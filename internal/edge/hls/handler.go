@@ -209,6 +209,7 @@ type mediaRequest struct {
 	writer  http.ResponseWriter
 	session *session
 	file    hlsformat.File
+	player  hlsformat.Player
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
 	// delivery is set once a segment has been sent, and isAborted by a failed write.
@@ -228,14 +229,19 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if !isValid {
 		return errNotFound
 	}
+	// An open session ends too when its ticket's key is retired.
+	ticket, err := h.openTicket(request.PathValue("ticket"))
+	if err != nil {
+		return err
+	}
+	r := &mediaRequest{Request: request, writer: writer, file: file, player: hlsformat.GetPlayer(&ticket, request.Header)}
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
-	mustStay := file.Playlist == "" && hlsformat.IsChromiumElement(request.Header)
-	if h.options.Edge.ShouldViewersMove() && !mustStay && !hlsformat.ClassifyPlayer(request.Header).CanFailOver && h.redirectRequest(writer, request, &file) {
+	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
+	if h.options.Edge.ShouldViewersMove() && !mustStay && r.player.IsPinned() && h.redirectRequest(writer, request, &file, r.player) {
 		return nil
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file}
 	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
-	if r.session, err = h.openSession(request, isReplay, mustStay); err != nil {
+	if r.session, err = h.openSession(r, &ticket, isReplay, mustStay); err != nil {
 		return err
 	}
 	if isReplay || file.Playlist != "" {
@@ -255,7 +261,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")
 	}
-	if h.needsExitNotice(request, r.getNewestEntry().TargetDuration) {
+	if h.needsExitNotice(r.player, r.getNewestEntry().TargetDuration) {
 		return errLeaving
 	}
 	if loss, isKnown := r.session.getLoss(); isKnown {
@@ -285,14 +291,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 
 // openSession finds or admits the session of request. Any media request can be
 // the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
-func (h *Handler) openSession(request *http.Request, isReplay, mustStay bool) (*session, error) {
+func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mustStay bool) (*session, error) {
 	now := time.Now()
-	// An open session ends too when its ticket's key is retired.
-	ticket, err := h.openTicket(request.PathValue("ticket"))
-	if err != nil {
-		return nil, err
-	}
-	if s := h.sessions.findSession(newSessionKey(&ticket), now); s != nil {
+	if s := h.sessions.findSession(newSessionKey(ticket), now); s != nil {
 		s.extendAdmission(ticket.GetSessionEndTime())
 		return s, nil
 	}
@@ -308,14 +309,14 @@ func (h *Handler) openSession(request *http.Request, isReplay, mustStay bool) (*
 		return nil, err
 	}
 	newest := recent[len(recent)-1]
-	created := newSession(&h.options, h.pacer, &ticket, newest.TargetDuration)
-	s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, isReplay, now)
+	created := newSession(&h.options, h.pacer, ticket, newest.TargetDuration)
+	s := h.sessions.admitSession(newSessionKey(ticket), created, newest, isReplay, now)
 	if s == nil {
 		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
 		if now.Sub(ticket.IssuedAt) > maxFirstCandidateTicketAge {
-			h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), &ticket)
+			h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), ticket)
 		}
-		h.holdRefusal(request.Context(), &ticket)
+		h.holdRefusal(r.Context(), ticket)
 		return nil, errFull
 	}
 	if s == created {

@@ -51,14 +51,14 @@ func (s *session) isPollingAfter(newest *media.Entry) bool {
 }
 
 // serveLateReload completes the playlist of holdLateReload.
-func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int, player hlsformat.Player) error {
+func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int) error {
 	encoder := viewerhttp.NewTextEncoder(writer.Header(), writer.request.Request)
 	if err := h.holdLateReload(writer, &encoder); err != nil {
 		return err
 	}
 	ctx, cancel := writer.request.newWaitContext()
 	defer cancel()
-	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex, player)
+	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex)
 	if err == nil {
 		_, err = writer.Write(encoder.EncodeEnd(prefix, text))
 	}

@@ -47,20 +47,19 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
-	player := hlsformat.ClassifyPlayer(r.Header)
-	r.file.Profile = player.GetProfile(route.IsBlocking || query.Has("_HLS_msn"))
-	if player.NeedsNewEntry {
+	r.file.Profile = r.player.GetProfile(route.IsBlocking || query.Has("_HLS_msn"))
+	if r.player == hlsformat.PlayerChromium {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
 	}
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
-	if viewerhttp.IsFromScript(r.Request) && !player.NeedsNewEntry && !player.IsApple && !route.IsBlocking && !query.Has("_HLS_msn") && h.isLateReload(r) {
-		if h.serveLateReload(writer, route, maxIndex, player) != nil {
+	if r.file.Profile == hlsformat.ProfileScript && h.isLateReload(r) {
+		if h.serveLateReload(writer, route, maxIndex) != nil {
 			panic(http.ErrAbortHandler) // Status 200 has been sent.
 		}
 		return nil
 	}
-	prefix, text, err := h.renderPlaylist(ctx, r, route, maxIndex, player)
+	prefix, text, err := h.renderPlaylist(ctx, r, route, maxIndex)
 	if err != nil {
 		return err
 	}
@@ -70,7 +69,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 }
 
 // renderPlaylist returns the playlist after its first line, as the viewer's own tags and the shared text. It sets the headers that describe it.
-func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int, player hlsformat.Player) (prefix string, text viewerhttp.Text, err error) {
+func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
 	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
 		return "", text, err
 	}
@@ -79,7 +78,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
 	if r.file.TrackID == "" {
-		h.applyGrant(r, &playlist, maxIndex, player)
+		h.applyGrant(r, &playlist, maxIndex)
 		h.setAgeHeader(r)
 		if route.IsBlocking {
 			hlsformat.SetProgramHeaders(header, newest)
@@ -89,15 +88,15 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
 			return "", text, err
 		}
-		if player.IgnoresStart && route.LiveEnd > 0 {
-			r.clipToPlayhead(&playlist, route, player)
+		if r.player.IsPinned() && route.LiveEnd > 0 {
+			r.clipToPlayhead(&playlist, route)
 		}
 	}
 	r.session.recordListing(&playlist)
 	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
 		return "", text, err
 	}
-	prefix = h.getStartTag(r, &playlist, route, player)
+	prefix = h.getStartTag(r, &playlist, route)
 	if route.IsBlocking && route.ReplayOffset == 0 {
 		// A blocked reload occupies a connection, so only a player that asks for it gets it (journal/hls-join.md).
 		prefix += hlsplaylist.BlockingReloadTag
@@ -110,8 +109,8 @@ func (h *Handler) setAgeHeader(r *mediaRequest) {
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.
-func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist, maxIndex int, player hlsformat.Player) {
-	if shareIndex, isLimited := r.session.grantPlaylist(playlist, maxIndex, player); isLimited {
+func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist, maxIndex int) {
+	if shareIndex, isLimited := r.session.grantPlaylist(playlist, maxIndex, r.player); isLimited {
 		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
 	}
 	if count := len(playlist.Substitutes); count > 0 && int(playlist.Substitutes[count-1]) < r.file.RenditionIndex {
@@ -238,10 +237,10 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 // needsGapPadding reports whether the player fails on an empty body for the gap at location. Chromium's own player does
 // so in MPEG-TS if the gap is the first file of its first playlist, from which it detects the container.
 func (r *mediaRequest) needsGapPadding(entry *media.Entry, location hlsformat.Location) bool {
-	if r.session != nil && hlsformat.IsChromiumElement(r.Header) {
+	if r.session != nil && r.player == hlsformat.PlayerChromium {
 		return location.ContentType == hlsformat.GapPaddingContentType
 	}
-	return hlsformat.ClassifyPlayer(r.Header).FailsAtGap && r.file.NeedsGapPadding(entry)
+	return r.player == hlsformat.PlayerScript && r.file.NeedsGapPadding(entry)
 }
 
 // chargeSegment checks a rendition's segment against the session's grant and download speed.

@@ -60,17 +60,17 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 
 // hasStartedOnSteering reports whether entry, the first that a player requests from the edge, follows the one at which its join started it.
 func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
-	timeline, joinTime, player := r.session.options.Timeline, r.session.ticket.IssuedAt, hlsformat.ClassifyPlayer(r.Header)
+	timeline, joinTime, player := r.session.options.Timeline, r.session.ticket.IssuedAt, r.player
 	for _, newest := range slices.Backward(r.recent) {
 		if !timeline.GetSavedTime(newest).After(joinTime) {
 			segmentCount := uint64(media.MaxLiveLagSegments)
-			if !player.IsApple {
+			if !player.IsApple() {
 				segmentCount = uint64(math.Ceil(hlsformat.CountLiveStartSegments(newest, joinTime.Sub(timeline.GetDueTime(newest)), viewerhttp.GetMinRTT(r.Request))))
 			}
-			return player.CanFailOver && entry.Sequence+segmentCount > newest.Sequence+1 && entry.Sequence > r.recent[0].Sequence
+			return !player.IsPinned() && entry.Sequence+segmentCount > newest.Sequence+1 && entry.Sequence > r.recent[0].Sequence
 		}
 	}
-	return player.CanFailOver
+	return !player.IsPinned()
 }
 
 func parseCMCD(request *http.Request) (data audience.CMCD) {

@@ -17,7 +17,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -278,5 +280,18 @@ func TestReplayOfAPinnedPlayerHasTheLateAudioOfItsOwnTime(t *testing.T) {
 		if len(video) != 3 || len(audio) != 6 || !audio[0].start.Equal(video[0].start) || !audio[5].end.Equal(video[2].end) {
 			t.Errorf("the video is\n%+v\nand the audio\n%+v", video, audio)
 		}
+	})
+}
+
+func TestPlayerOfTheJoinOutranksTheHeadersOfLaterRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
+		ticket := &auth.Ticket{Channel: testChannel, IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Minute), Candidates: []wire.EdgeID{primaryID}, Player: uint8(hlsformat.PlayerChromium)}
+		text := hlsformat.SealTicket(edge.cipher, ticket, ticket.ExpiresAt)
+		if playlist := edge.getText(text, "0/live.m3u8"); strings.Contains(playlist, "PROGRAM-DATE-TIME") {
+			t.Errorf("expected Chromium's playlist without dates, got\n%s", playlist)
+		}
+		time.Sleep(2 * time.Minute)
+		edge.expectStatus(text, "0/live.m3u8", http.StatusForbidden)
 	})
 }

@@ -50,7 +50,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if (file.Playlist != "" || file.IsInit) && request.URL.Query().Get(hlsformat.SegmentVersionParameter) != "" {
 		return errNotFound
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file}
+	r := &mediaRequest{Request: request, writer: writer, file: file, player: hlsformat.ClassifyPlayer(request.Header)}
 	if r.recent, err = h.store.listRecent(channel); err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
 // A segment can begin a move too, because a player never reloads a playlist that has ended.
-func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, file *hlsformat.File) bool {
+func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, file *hlsformat.File, player hlsformat.Player) bool {
 	ctx, cancel := context.WithTimeout(request.Context(), redirectTimeout)
 	defer cancel()
 	r, err := h.parseManifestRequest(request.WithContext(ctx))
@@ -115,7 +115,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	}
 	h.redirects.extendRedirect(r.ticket.Session, target.expiryTime)
 	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
-	if !hlsformat.ClassifyPlayer(request.Header).NeedsNewEntry {
+	if player != hlsformat.PlayerChromium {
 		h.sessions.releaseSession(newSessionKey(&r.ticket))
 	}
 	query := request.URL.Query()

@@ -76,7 +76,7 @@ func (h *Handler) listReplayHistory(ctx context.Context, r *mediaRequest, follow
 
 // clipToPlayhead makes a player that ignores EXT-X-START begin at the position of route. Such a player begins at the first entry of a playlist
 // that has ended, and otherwise at the last three. Chromium's own player also skips to those whenever it has requested all that it knew.
-func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route hlsformat.Route, player hlsformat.Player) {
+func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route hlsformat.Route) {
 	position := route.LiveEnd - route.ReplayOffset
 	// A stream that ends after the join stays live for the player.
 	if playlist.ClipStart(position); playlist.HasEnded() && playlist.GetEnd() <= route.LiveEnd {
@@ -84,11 +84,11 @@ func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route h
 	}
 	if !r.session.hasStarted(r.file.Track) && !r.URL.Query().Has(startedParameter) {
 		playlist.ClipEnd(position, media.MaxLiveLagSegments)
-	} else if player.NeedsNewEntry {
+	} else if r.player == hlsformat.PlayerChromium {
 		// The first reload must have a new entry too.
 		playlist.ClipEnd(r.getReplayPlayhead(position), media.MaxLiveLagSegments+1)
 	}
-	if player.NeedsNewEntry {
+	if r.player == hlsformat.PlayerChromium {
 		r.session.replayClock.recordListing(playlist.GetLastEntry())
 	}
 }

@@ -19,7 +19,7 @@ type startTag struct {
 
 // getStartTag returns the EXT-X-START line of playlist, or "". It counts from the end of the first playlist
 // that the player loads, and then stays, because section 6.2.1 of RFC 8216 does not let a reload change it.
-func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist, route hlsformat.Route, player hlsformat.Player) string {
+func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist, route hlsformat.Route) string {
 	for {
 		stored := r.session.startTag.Load()
 		if stored != nil && stored.replayOffset == route.ReplayOffset && stored.liveEnd == route.LiveEnd {
@@ -30,7 +30,7 @@ func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist
 			position := cmp.Or(route.LiveEnd, newest.GetEnd()) - route.ReplayOffset
 			tag.position = max(position, playlist.Entries[0].Start)
 			tag.line = hlsformat.FormatStartTag(max(playlist.GetEnd()-position, time.Millisecond))
-		} else if !player.IsApple {
+		} else if !r.player.IsApple() {
 			tag.line = hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)), viewerhttp.GetMinRTT(r.Request))
 		}
 		if tag.line == "" || r.session.startTag.CompareAndSwap(stored, tag) {

@@ -65,6 +65,8 @@ type Ticket struct {
 	HandshakeDelay time.Duration
 	// TokenKeyID is set only in a backend placement, whose viewer joins later without its token. See SetTokenKeyID.
 	TokenKeyID TokenKeyID
+	// Player is the hlsformat.Player of an HLS join. It is not sealed: hlsformat.SealTicket authenticates it.
+	Player uint8
 }
 
 // GetJoinTime returns when the join would have reached steering without HandshakeDelay.

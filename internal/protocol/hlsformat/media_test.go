@@ -112,7 +112,7 @@ func TestPlayerAbilities(t *testing.T) {
 			header["Sec-Fetch-Dest"], header["Sec-Fetch-Mode"] = []string{test.destination}, []string{"cors"}
 		}
 		player := ClassifyPlayer(header)
-		if actual := [3]bool{player.CanFailOver, player.CanSubstitute(media.ContainerMPEGTS), player.CanSubstitute(media.ContainerFMP4)}; actual != test.expected {
+		if actual := [3]bool{!player.IsPinned(), player.CanSubstitute(media.ContainerMPEGTS), player.CanSubstitute(media.ContainerFMP4)}; actual != test.expected {
 			t.Errorf("header %v gives %v, expected %v", header, actual, test.expected)
 		}
 	}

@@ -80,15 +80,15 @@ type Multivariant struct {
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.player = player
-	if player.IgnoresStart && m.replayFile.Scope == ScopeStream {
+	if player.IsPinned() && m.replayFile.Scope == ScopeStream {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition
 		m.replayFile.Epoch = time.Now().Add(-m.replayPosition).Round(time.Second).Unix()
-		if !player.NeedsNewEntry && !player.KeepsListedPosition {
+		if player != PlayerChromium && player != PlayerGStreamer {
 			m.replayFile.JoinTime = time.Now().Unix()
 		}
 	}
-	if !player.CanFailOver && len(m.Edges) > 0 {
+	if player.IsPinned() && len(m.Edges) > 0 {
 		m.Edges, m.OverflowURL = m.Edges[:1], ""
 	}
 }
@@ -143,7 +143,7 @@ func (m *Multivariant) formatOverflowTarget() string {
 		return profile.formatName(string(LivePlaylist))
 	}
 	target := profile.formatName(m.replayFile.formatReplayName())
-	if m.player.CanChangeInit {
+	if m.player.IsBrowser() {
 		// video.js reads EXT-X-START only in a media playlist. All viewers share the CDN's, so the CDN inserts the tag.
 		target += fmt.Sprintf("?start=%.3f", -m.getStartOffset().Seconds())
 	}

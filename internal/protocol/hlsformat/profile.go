@@ -24,13 +24,13 @@ const scriptSuffix, vlcPlaylistName, undatedPrefix = "-script.m3u8", "live-vlc.m
 // GetProfile returns the Profile of p.
 func (p Player) GetProfile(isBlocking bool) Profile {
 	switch {
-	case p.RepeatsDatedSegment:
+	case p == PlayerChromium:
 		return ProfileChromium
-	case p.LosesInit:
+	case p == PlayerVLC:
 		return ProfileVLC
-	case p.FailsAtGap && isBlocking:
+	case p == PlayerScript && isBlocking:
 		return ProfileBlocking
-	case p.FailsAtGap:
+	case p == PlayerScript:
 		return ProfileScript
 	default:
 		return ProfilePlain

@@ -12,7 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
-// A ticket in a URL is followed by its expiry, in Unix seconds, and a tag under its session secret.
+// A ticket in a URL is followed by its Player in one byte, its expiry in seven, in Unix seconds, and a tag under its session secret.
 // UDP viewers' tickets travel in the clear, and without the tag an observer could use one here.
 const (
 	ticketExpirySize = 8
@@ -25,7 +25,8 @@ const (
 // asks for new variant URLs, so expiresAt must be the end of its session for it to fail over until then.
 func SealTicket(cipher *auth.TicketCipher, ticket *auth.Ticket, expiresAt time.Time) string {
 	rand.Read(ticket.Secret[:])
-	expiry := binary.BigEndian.AppendUint64(nil, uint64(expiresAt.Unix()))
+	expiry := binary.BigEndian.AppendUint64(nil, uint64(max(expiresAt.Unix(), 0)))
+	expiry[0] = ticket.Player
 	return base64.RawURLEncoding.EncodeToString(slices.Concat(cipher.Seal(nil, ticket), expiry, computeTicketTag(ticket, expiry)))
 }
 
@@ -42,6 +43,7 @@ func OpenTicket(cipher *auth.TicketCipher, text string, now time.Time) (auth.Tic
 	if err != nil || !hmac.Equal(tag, computeTicketTag(&ticket, expiry)) {
 		return auth.Ticket{}, auth.ErrInvalidTicket
 	}
+	ticket.Player, expiry[0] = expiry[0], 0
 	if now.Unix() > int64(binary.BigEndian.Uint64(expiry)) || ticket.HasSessionEnded(now) {
 		return auth.Ticket{}, auth.ErrExpiredToken
 	}
