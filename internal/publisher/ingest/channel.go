@@ -219,12 +219,17 @@ func (c *channel) prepareEntry(s *session, entry *publisher.Submission) {
 	if c.isEnded, c.lastEntryTime = false, now; !s.firstEntryTime.IsZero() {
 		return
 	}
-	for _, other := range c.sessions {
-		if other != s && (!other.isRunning(now) || now.Sub(other.getLastUploadTime()) > getMaxDuration(other.assembler.aligner.targetDuration)) {
-			other.submitRemainders(now)
+	for _, earlier := range c.sessions[:slices.Index(c.sessions, s)] {
+		lastUploadTime := earlier.getLastUploadTime()
+		isRestarted := earlier.id == s.id && earlier.tracks[s.firstTrack] != nil && lastUploadTime.Before(s.openTime) && len(s.assembler.aligner.slots) > 1
+		if !isRestarted && earlier.isRunning(now) && now.Sub(lastUploadTime) <= getMaxDuration(earlier.assembler.aligner.targetDuration) {
+			continue
 		}
-		if other != s && !other.endListTime.IsZero() && other.endListTime.Before(s.openTime) && other.isFlushed {
-			entry.ContinuedSession = other.number
+		for pending := earlier.assembler.aligner.findPendingSlot(); pending != nil; pending = earlier.assembler.aligner.findPendingSlot() {
+			earlier.submitOutputs(selectLatest(now, earlier.assembler.getSlotDeadline(pending)), func(last *publisher.Submission) { c.prepareEntry(earlier, last) })
+		}
+		if earlier.submitRemainders(now); !earlier.endListTime.IsZero() && earlier.endListTime.Before(s.openTime) {
+			entry.ContinuedSession = earlier.number
 		}
 	}
 }

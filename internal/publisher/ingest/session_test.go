@@ -245,3 +245,15 @@ func TestSharedTimestampsAreDeclaredOnlyOnRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestIncompleteEntryOfAKilledEncoderPrecedesItsSuccessor(t *testing.T) {
+	for _, directory := range []string{"", "@next/"} {
+		runScheduled(t, directory, func(t *testing.T, source *encoder) {
+			source.channel.options.RenditionDeadline = maxLateness
+			source.pushUploads(dropUploads(scheduleFFmpeg(t, "p", 3, testTrack{}), "high/", 3*roundDuration),
+				scheduleFFmpeg(t, "q", 3, testTrack{directory: directory, delay: 3*roundDuration + tick}))
+			time.Sleep(maxLateness)
+			source.checkLabels("|p0 p1 p2 |q0 q1 q2", "low")
+		})
+	}
+}
