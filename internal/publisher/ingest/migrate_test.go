@@ -19,7 +19,7 @@ func TestUpgradeKeepsSeparateAudio(t *testing.T) {
 			testutil.RequireSuccess(t, os.WriteFile(source.channel.getStatePath(), []byte(testCase.state), 0o600))
 			source.restartPublisher(true)
 			segments := cutPeriod("p", 0, 160)
-			source.pushUploads(testTrack{name: "v"}.scheduleUploads(t, segments)[2*testCase.firstIndex:], testTrack{name: "a"}.scheduleUploads(t, segments)[2*testCase.firstIndex:])
+			source.pushUploads(testTrack{name: "a"}.scheduleUploads(t, segments)[2*testCase.firstIndex:], testTrack{name: "v"}.scheduleUploads(t, segments)[2*testCase.firstIndex:])
 			// A running stream has its audio in the rendition, and a new one in a track.
 			frameCount, segmentIndex := 0, map[bool]int{true: 1}[testCase.firstIndex == 0]
 			for _, entry := range source.sink.listSubmissions() {

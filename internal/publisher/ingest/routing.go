@@ -118,7 +118,7 @@ func (c *channel) canJoin(s *session, version *playlistVersion, file *upload) bo
 		return true
 	case s.hasMultivariant() || c.headers.mentionsTracks("", version.path):
 		return c.sharesMultivariant(s, version.path)
-	case s.isProvisional:
+	case s.assembler.activeLadder.isEmpty() && len(s.catalog.savedProgress) == 0:
 		return true
 	}
 	// Without a multivariant playlist, an encoder's renditions are those of its first entry.
