@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -127,12 +128,16 @@ func (d *linkDeployment) startMachine(number int) {
 	d.supervisors[number] = d.startInside(d.machines[number].Namespace, "cluster")
 }
 
-// signalMachine signals the supervisor and the nodes of one of the first three machines.
-func (d *linkDeployment) signalMachine(number int, signal syscall.Signal) {
-	for _, role := range []string{"edge-", "steering-"} {
-		processIDs := d.listProcessIDs(fmt.Sprint(role, number))
+// signalNode does nothing for a node that does not exist.
+func (d *linkDeployment) signalNode(nodeName string, signal syscall.Signal) {
+	if processIDs := d.listProcessIDs(nodeName); len(processIDs) > 0 {
 		testutil.RequireSuccess(d.t, syscall.Kill(processIDs[len(processIDs)-1], signal))
 	}
+}
+
+func (d *linkDeployment) signalMachine(number int, signal syscall.Signal) {
+	d.signalNode(fmt.Sprint("edge-", number), signal)
+	d.signalNode(fmt.Sprint("steering-", number), signal)
 	testutil.RequireSuccess(d.t, d.supervisors[number].Signal(signal))
 }
 
@@ -224,7 +229,7 @@ func (d *linkDeployment) startViewers(count int, edgeName string) (viewers []*pi
 		viewer, playlistURL, fetchText := &pinnedViewer{}, d.joinViewer(d.viewerCount, "steering-3"), d.newFetcher(d.viewerCount, edgeName)
 		viewers = append(viewers, viewer)
 		group.Go(func() {
-			for err := d.t.Context().Err(); err == nil; err = wait.Sleep(d.t.Context(), time.Second) {
+			for err := wait.Sleep(d.t.Context(), rand.N(time.Second)); err == nil; err = wait.Sleep(d.t.Context(), time.Second) {
 				viewer.reloadPlaylist(d.t.Context(), func() (string, error) { return fetchText(playlistURL) })
 			}
 		})
@@ -249,9 +254,16 @@ func (v *pinnedViewer) reloadPlaylist(ctx context.Context, fetchText func() (str
 }
 
 // waitForReloads waits until a new request of each viewer has succeeded, and returns the errors since the previous call.
-func (d *linkDeployment) waitForReloads(viewers []*pinnedViewer) (errs []error) {
+func (d *linkDeployment) waitForReloads(viewers []*pinnedViewer) []error {
 	d.t.Helper()
-	startTime, maxDelay := time.Now(), time.Duration(0)
+	errs, _ := d.measureReloads(viewers)
+	return errs
+}
+
+// measureReloads is waitForReloads, and also returns the longest time that a reload has taken.
+func (d *linkDeployment) measureReloads(viewers []*pinnedViewer) (errs []error, maxDelay time.Duration) {
+	d.t.Helper()
+	startTime := time.Now()
 	for index, viewer := range viewers {
 		testutil.WaitUntil(d.t, fmt.Sprint("a request of viewer ", index, " succeeds"), func() bool {
 			viewer.mutex.Lock()
@@ -262,5 +274,5 @@ func (d *linkDeployment) waitForReloads(viewers []*pinnedViewer) (errs []error) 
 		})
 	}
 	d.t.Logf("%d viewers had %d errors, and waited at most %v", len(viewers), len(errs), maxDelay.Round(time.Millisecond))
-	return errs
+	return errs, maxDelay
 }

@@ -28,7 +28,8 @@ func expectNoRefusal(t *testing.T, errs []error) {
 	t.Helper()
 	for _, err := range errs {
 		if _, hasStatus := errors.AsType[*httpcall.StatusError](err); hasStatus || errors.Is(err, syscall.ECONNREFUSED) {
-			t.Fatalf("a viewer was refused: %v", err)
+			t.Errorf("a viewer was refused: %v", err)
+			return
 		}
 	}
 }
@@ -46,14 +47,7 @@ func expectClosed(t *testing.T, connections []net.Conn) {
 }
 
 func TestServiceAddressOutlivesItsMachine(t *testing.T) {
-	for name, fault := range map[string]struct{ begin, end func(d *linkDeployment) }{
-		"kill":  {func(d *linkDeployment) { d.supervisors[1].Kill() }, func(d *linkDeployment) { d.startMachine(1) }},
-		"pause": {func(d *linkDeployment) { d.signalMachine(1, syscall.SIGSTOP) }, func(d *linkDeployment) { d.signalMachine(1, syscall.SIGCONT) }},
-		"dead link": {
-			func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.machines[1].SetConnected(false)) },
-			func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.machines[1].SetConnected(true)) },
-		},
-	} {
+	for _, name := range []string{"kill", "pause", "dead link"} {
 		t.Run(name, func(t *testing.T) {
 			d := startLinkDeployment(t, 4, 2**takeoverViewerCount)
 			viewers, bystanders := d.startViewers(*takeoverViewerCount, "edge-1"), d.startViewers(4, "edge-2")
@@ -63,7 +57,7 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 				testutil.RequireSuccess(t, tls.Client(waiting[index], d.newTLSConfig()).Handshake())
 			}
 
-			fault.begin(d)
+			endFault := machineFaults[name](d, 1)
 			// The kernel of a paused machine accepts these.
 			for index := range 2 {
 				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
@@ -83,7 +77,7 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 				t.Errorf("the status omits the takeover:\n%s", output)
 			}
 
-			fault.end(d)
+			endFault()
 			d.waitUntilReady()
 			testutil.WaitUntil(t, "the viewers are back on edge-1", func() bool { return d.countViewers("edge-1") == len(viewers) })
 			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {

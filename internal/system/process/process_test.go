@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -108,5 +110,32 @@ func TestFinalCPUTimeIncludesTheWorkAfterSIGTERM(t *testing.T) {
 	userTime := testutil.RequireValue(time.ParseDuration(userTimeText))
 	if actual := child.GetFinalCPUTime(); userTime == 0 || actual < userTime-10*time.Millisecond {
 		t.Errorf("GetFinalCPUTime() = %v, expected at least the shell's own %v", actual, userTime)
+	}
+}
+
+func TestReloadableChildLacksTheNetworkCapabilities(t *testing.T) {
+	const parentVariable = "SPILLWAY_TEST_IS_PARENT"
+	if os.Getenv(parentVariable) != "" {
+		command := exec.Command("grep", "CapEff", "/proc/self/status")
+		command.Stdout = os.Stdout
+		child, _, err := StartReloadable(command)
+		if err != nil || child.Wait() != nil {
+			t.Fatalf("grep failed: %v", err)
+		}
+		return
+	}
+	if os.Geteuid() != 0 {
+		testutil.SkipOutsideCI(t, "granting capabilities needs root")
+	}
+	parent := exec.Command("/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	parent.Dir, parent.Env, parent.SysProcAttr = "/", append(os.Environ(), parentVariable+"=1"), &syscall.SysProcAttr{
+		Credential: &syscall.Credential{Uid: 65534, Gid: 65534}, AmbientCaps: []uintptr{unix.CAP_NET_ADMIN, unix.CAP_NET_RAW, unix.CAP_NET_BIND_SERVICE},
+	}
+	output, err := parent.CombinedOutput()
+	if parent.Process == nil {
+		testutil.SkipOutsideCI(t, "cannot grant capabilities: "+err.Error())
+	}
+	if expected := fmt.Sprintf("CapEff:\t%016x", 1<<unix.CAP_NET_BIND_SERVICE); !strings.Contains(string(output), expected) {
+		t.Errorf("expected %q, got %q and error %v", expected, output, err)
 	}
 }
