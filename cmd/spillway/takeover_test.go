@@ -17,6 +17,7 @@ import (
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -49,6 +50,7 @@ func expectClosed(t *testing.T, connections []net.Conn) {
 func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 	for _, name := range []string{"kill", "pause", "dead link"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			d := startLinkDeployment(t, 4, 2**takeoverViewerCount)
 			viewers, bystanders := d.startViewers(*takeoverViewerCount, "edge-1"), d.startViewers(4, "edge-2")
 			var waiting []net.Conn
@@ -79,7 +81,12 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 
 			endFault()
 			d.waitUntilReady()
-			testutil.WaitUntil(t, "the viewers are back on edge-1", func() bool { return d.countViewers("edge-1") == len(viewers) })
+			testutil.RequireSuccess(t, wait.PollUntilSuccess(t.Context(), time.Second, time.Minute, func() error {
+				if count := d.countViewers("edge-1"); count != len(viewers) {
+					return fmt.Errorf("%d of %d viewers are back on edge-1", count, len(viewers))
+				}
+				return nil
+			}))
 			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {
 				t.Errorf("%d requests failed in the return or on another edge, first: %v", len(errs), errs[0])
 			}

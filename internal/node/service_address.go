@@ -3,11 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
-var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` on the region's other machines, and UDP on the port of each node's address")
+var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` with the same ticket.keys on the region's other machines, and UDP on the port of each node's address")
 
 // SetHeadroomSource sets the function that returns how many further viewers the node can admit. The default is the same for all nodes.
 func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
@@ -93,6 +95,20 @@ func (l *supervisorLink) receiveNotices() {
 	}
 }
 
+// FindAdoptedAddress returns nil unless request has arrived at another node's service address.
+func (e *Environment) FindAdoptedAddress(request *http.Request) *loadreport.AdoptedAddress {
+	status := e.GetAddressStatus()
+	if status == nil {
+		return nil
+	}
+	for index, adopted := range status.Adopted {
+		if slices.Contains(adopted.Addresses, request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap()) {
+			return &status.Adopted[index]
+		}
+	}
+	return nil
+}
+
 // ReturnViewers wraps a handler of ListenForViewers. Once an adopted address is back with its owner, it ends each
 // connection to it after a complete response, so that the player reconnects to the owner without an error.
 func (e *Environment) ReturnViewers(handler http.Handler) http.Handler {
@@ -100,9 +116,9 @@ func (e *Environment) ReturnViewers(handler http.Handler) http.Handler {
 		return handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if status := e.supervisor.addressStatus.Load(); status != nil && slices.ContainsFunc(status.Adopted, func(adopted loadreport.AdoptedAddress) bool {
-			return adopted.IsReturning && slices.Contains(adopted.Addresses, request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap())
-		}) {
+		// All connections of a viewer return together.
+		host, _, _ := net.SplitHostPort(request.RemoteAddr) // A TCP address always has a port.
+		if adopted := e.FindAdoptedAddress(request); adopted != nil && float64(xxhash.Sum64String(host)) < adopted.ReturningShare*math.MaxUint64 {
 			writer.Header().Set("Connection", "close")
 		}
 		handler.ServeHTTP(writer, request)

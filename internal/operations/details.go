@@ -109,7 +109,7 @@ func summarizeAddresses(status *loadreport.AddressStatus) string {
 	var summary strings.Builder
 	for _, adopted := range cmp.Or(status, &loadreport.AddressStatus{}).Adopted {
 		switch {
-		case adopted.IsReturning:
+		case adopted.ReturningShare > 0:
 			fmt.Fprintf(&summary, ", returns viewers to %s", adopted.Owner)
 		case adopted.IsHolder:
 			fmt.Fprintf(&summary, ", serves %.0f%% of %s and holds its address", 100*adopted.Share, adopted.Owner)

@@ -27,6 +27,7 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 			inherited, err = child.link.attachProcess(command)
 		}
 		if err != nil {
+			child.link.closeListeners()
 			return err
 		}
 		defer child.link.detachProcess()

@@ -142,13 +142,13 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 	defer a.mutex.Unlock()
 	status, nodes := &loadreport.AddressStatus{}, a.plan.Load().nodes
 	for _, owner := range slices.Sorted(maps.Keys(a.membersByOwner)) {
-		duty := a.membersByOwner[owner].latestOrder.Load().Duty
+		duty := a.membersByOwner[owner].latestOrder.Load()
 		if owner == a.id {
 			status.Holder, status.HasSuccessor, status.IsReturning = nodes[duty.Holder].Name, duty.HasSuccessor, duty.IsReturning
 		} else if duty.IsServing {
 			status.Adopted = append(status.Adopted, loadreport.AdoptedAddress{
 				Owner: nodes[owner].Name, Addresses: nodes[owner].ServiceAddresses.List(),
-				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), IsReturning: duty.IsReturning,
+				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), ReturningShare: duty.computeReturningShare(),
 			})
 		}
 	}

@@ -2,7 +2,9 @@ package takeover
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os/exec"
 	"slices"
@@ -20,7 +22,9 @@ func CheckMachine(ctx context.Context, deployment *config.Config, entry config.N
 	if !entry.HasServiceAddress() {
 		return nil
 	}
-	if _, err := findLink(ctx, deployment, entry); err != nil {
+	// An outage of DNS delays only this node, whose agent repeats the checks, and not the machine's others.
+	_, err := findLink(ctx, deployment, entry)
+	if lookupErr, isLookup := errors.AsType[*net.DNSError](err); err != nil && (!isLookup || lookupErr.IsNotFound) {
 		return err
 	}
 	return dataplane.CheckKernel()

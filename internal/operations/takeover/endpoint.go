@@ -26,7 +26,7 @@ const (
 // Announcements and probes are repeated after each of these pauses, for lost packets and for servers that were not yet prepared.
 // The later ones cover a takeover.command that is slow.
 var repetitionPauses = []time.Duration{
-	0, 30 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second,
+	0, 30 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond, 800 * time.Millisecond, time.Second, 2 * time.Second, 2 * time.Second, 2 * time.Second,
 }
 
 // endpoint is one service address on this machine, with the goroutines that work for it.
@@ -106,9 +106,10 @@ func (e *endpoint) applyOrder(next *order) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancelRepetition = cancel
 	if state.IsHolder && !e.member.settings.IsRouted {
-		e.repeatAction(ctx, func() error { return e.member.link.Announce(e.address.Addr()) })
+		// A virtual machine whose clock stood still in a pause can answer one more request, so a successor never stops.
+		e.repeatAction(ctx, e.member.ownerID != e.member.id, func() error { return e.member.link.Announce(e.address.Addr()) })
 	}
-	e.repeatAction(ctx, func() error {
+	e.repeatAction(ctx, false, func() error {
 		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.listConnections(), e.member.requests.listConnections()))
 	})
 	return nil
@@ -133,10 +134,10 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 	return state
 }
 
-func (e *endpoint) repeatAction(ctx context.Context, action func() error) {
+func (e *endpoint) repeatAction(ctx context.Context, isEndless bool, action func() error) {
 	e.tasks.Go(func() {
-		for _, pause := range repetitionPauses {
-			if wait.Sleep(ctx, pause) != nil {
+		for index := 0; index < len(repetitionPauses) || isEndless; index++ {
+			if wait.Sleep(ctx, repetitionPauses[min(index, len(repetitionPauses)-1)]) != nil {
 				return
 			}
 			// The fence refuses the packets of a machine that has lost the address meanwhile.

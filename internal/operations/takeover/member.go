@@ -21,6 +21,9 @@ const (
 	replicaCount = 3
 	// idleTimeout without a message ends the member for another node's address.
 	idleTimeout = 2 * time.Minute
+	// returnRampDuration spreads the handshakes of a return, which would overload the owner. The rest of
+	// lease.ReturnDuration exceeds the timeout of an idle connection.
+	returnRampDuration = 15 * time.Second
 	// failureBackoff is how long a machine leaves an address to the others after its kernel has refused a change.
 	failureBackoff = 5 * time.Second
 )
@@ -35,6 +38,15 @@ type order struct {
 	lease.Duty
 	owner    config.Node
 	replicas []lease.Server
+	// returnTime is when IsReturning was set.
+	returnTime time.Time
+}
+
+func (o *order) computeReturningShare() float64 {
+	if !o.IsReturning {
+		return 0
+	}
+	return min(1, float64(time.Since(o.returnTime))/float64(returnRampDuration))
 }
 
 // member runs a lease.Participant for the service addresses of one node. Another goroutine changes the kernel, which can be slow.
@@ -107,7 +119,10 @@ func (m *member) runStep(ctx context.Context, owner config.Node, received receiv
 		m.findPeerAddresses(ctx, received.Claim.Membership.Current.ListMembers())
 	}
 	nextTime := m.participant.Advance(now)
-	next := order{Duty: m.participant.GetDuty(now)}
+	next := order{Duty: m.participant.GetDuty(now), returnTime: time.Now()}
+	if previous := m.latestOrder.Load(); previous.IsReturning {
+		next.returnTime = previous.returnTime
+	}
 	if m.canServe(owner) && (next.IsServing || m.ownerID == m.id) {
 		next.owner, next.replicas = owner, m.participant.ListReplicas(replicaCount)
 	}

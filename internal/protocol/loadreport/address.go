@@ -20,6 +20,6 @@ type AdoptedAddress struct {
 	IsHolder  bool         `json:"holding"`
 	// Share is this node's fraction of the viewers.
 	Share float64 `json:"share"`
-	// IsReturning is set once the owner takes the new connections again.
-	IsReturning bool `json:"returning"`
+	// ReturningShare of those must reconnect. It rises from 0 to 1 once the owner takes the new connections again.
+	ReturningShare float64 `json:"returning_share"`
 }
