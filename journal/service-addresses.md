@@ -58,6 +58,7 @@ That is also the way by which a repaired socket could reach it.
 
 In a return, the owner records each SYN in a set, and forwards all other connections as before. The successors answer with `Connection: close`.
 Doing that for all 2,500 viewers at once overloaded an owner with two threads: 804 and 2,624 requests failed in two runs. The return is now spread over 15 s.
+The former holder also reset other successors' connections, in the milliseconds between its release and the owner's announcement. Go's HTTP client hid that by retrying. A successor now drops the packets of others' buckets.
 
 ## Resets
 

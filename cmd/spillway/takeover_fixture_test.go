@@ -14,6 +14,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -43,6 +44,8 @@ type linkDeployment struct {
 	machines    []*lan.Machine
 	supervisors []*process.Process
 	viewerCount int
+	// resetCount includes the resets after which net/http repeats a request without an error.
+	resetCount atomic.Int64
 }
 
 func getIPv6Twin(address netip.Addr) netip.Addr {
@@ -93,6 +96,7 @@ func initLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploym
 		addIPv6(&region.Steering[index].ViewerAddress, &region.Steering[index].ServiceAddresses)
 		d.config.Origins[index].Address, region.Shields[index].Address = fmt.Sprint("198.18.0.99:710", index), fmt.Sprint("198.18.0.99:720", index)
 	}
+	d.config.Edge.CPUBudget = false // Other tests share the cores.
 	d.config.Takeover.Command = []string{"sh", "-c", `echo "$*" >>takeover.log`, "sh"}
 	testutil.RequireSuccess(t, errors.Join(config.Write(d.getPath("spillway.yaml"), d.config), d.secrets.RenewCertificates(d.config.ListViewerHosts())))
 	return d
@@ -192,10 +196,24 @@ type pinnedViewer struct {
 	errs        []error
 }
 
+type resetCounter struct {
+	net.Conn
+	count *atomic.Int64
+}
+
+func (c resetCounter) Read(buffer []byte) (int, error) {
+	length, err := c.Conn.Read(buffer)
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.count.Add(1)
+	}
+	return length, err
+}
+
 // newFetcher returns a function that sends every request of a viewer to one node.
 func (d *linkDeployment) newFetcher(viewerIndex int, nodeName string) func(address string) (string, error) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newTLSConfig(), DialContext: func(context.Context, string, string) (net.Conn, error) {
-		return d.dialNode(d.t.Context(), viewerIndex, nodeName)
+		connection, err := d.dialNode(d.t.Context(), viewerIndex, nodeName)
+		return resetCounter{connection, &d.resetCount}, err
 	}}}
 	d.t.Cleanup(client.CloseIdleConnections)
 	return func(address string) (string, error) {
@@ -248,7 +266,7 @@ func (v *pinnedViewer) reloadPlaylist(ctx context.Context, fetchText func() (str
 			v.mutex.Unlock()
 			return
 		}
-		v.errs = append(v.errs, err)
+		v.errs = append(v.errs, fmt.Errorf("at %s: %w", requestTime.Format(time.StampMilli), err))
 		v.mutex.Unlock()
 	}
 }

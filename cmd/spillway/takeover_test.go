@@ -61,7 +61,7 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 
 			endFault := machineFaults[name](d, 1)
 			// The kernel of a paused machine accepts these.
-			for index := range 2 {
+			for index := 0; index < 2 && name == "pause"; index++ {
 				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
 			}
 			expectNoRefusal(t, d.waitForReloads(viewers))
@@ -71,14 +71,12 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 					t.Errorf("%s has %d of %d viewers", edgeName, count, len(viewers))
 				}
 			}
-			if name != "pause" {
-				waiting = waiting[:2]
-			}
 			expectClosed(t, waiting)
 			if output, _ := d.runInside(d.router, "status", "edge-2"); !strings.Contains(output, "% of edge-1") {
 				t.Errorf("the status omits the takeover:\n%s", output)
 			}
 
+			d.resetCount.Store(0)
 			endFault()
 			d.waitUntilReady()
 			testutil.RequireSuccess(t, wait.PollUntilSuccess(t.Context(), time.Second, time.Minute, func() error {
@@ -89,6 +87,9 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 			}))
 			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {
 				t.Errorf("%d requests failed in the return or on another edge, first: %v", len(errs), errs[0])
+			}
+			if count := d.resetCount.Load(); count > 0 {
+				t.Errorf("the return reset %d connections", count)
 			}
 			for _, address := range []string{"198.18.0.101", "2001:db8::101"} {
 				testutil.WaitUntil(t, "takeover.command has followed "+address, func() bool {

@@ -99,6 +99,16 @@ def count_transfers() -> int:
     return sum(int(row.split()[1]) > 0 for row in rows)
 
 
+def hold_transfers() -> None:
+    """Lets each connection receive only the first part of a segment, for one segment duration."""
+    run_command("ip netns exec router nft -f -", """table ip throttle {
+        set ports { type inet_service; flags dynamic; }
+        chain hold { type filter hook forward priority 0; ip saddr 198.18.0.101 add @ports { tcp dport limit rate over 5 kbytes/second burst 40 kbytes } drop; }
+    }""")
+    time.sleep(2)
+    run_command("ip netns exec router nft delete table ip throttle")
+
+
 def inject_fault(fault: str, executable: Path, supervisor: subprocess.Popen[bytes]) -> None:
     """Returns at the end of the fault. The last three of FAULTS strike only the edge's process."""
     child_ids = [int(text) for text in run_command(f"pgrep -P {supervisor.pid}").split()]
@@ -129,8 +139,6 @@ def run_trial(arguments: argparse.Namespace) -> None:
     os.chdir(output_directory / name)
     encode_source(output_directory / "source.mp4")
     create_network()
-    if arguments.phase == "transfer":
-        run_command("ip netns exec router tc qdisc add dev viewers root tbf rate 12mbit burst 20k latency 60ms")
     run_command("gst-inspect-1.0 playbin3")  # The first start builds the registry.
     supervisors = start_deployment(executable)
     start_encoder(executable, output_directory / "source.mp4", arguments.container)
@@ -142,7 +150,9 @@ def run_trial(arguments: argparse.Namespace) -> None:
     for player in playback.PLAYER_COMMANDS:
         playbacks[player].start_process()
     time.sleep(random.uniform(18, 20))
-    while (count_transfers() > 0) != (arguments.phase == "transfer"):
+    if arguments.phase == "transfer":
+        hold_transfers()
+    while arguments.phase == "idle" and count_transfers() > 0:
         time.sleep(random.uniform(0.1, 1))
     fault_time = time.time()
     inject_fault(arguments.fault, executable, supervisors["machine1"])
@@ -159,7 +169,7 @@ def main() -> None:
     parser.add_argument("--modules", type=Path, default="node_modules")
     parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang and restart strike the edge's process, and the others its machine")
     parser.add_argument("--container", choices=["mpegts", "fmp4"], default="mpegts")
-    parser.add_argument("--phase", choices=["idle", "transfer"], default="idle", help="transfer narrows the link, and interrupts at least one response")
+    parser.add_argument("--phase", choices=["idle", "transfer"], default="idle", help="transfer strikes every player in mid-segment, which adds up to 2 s to its freeze")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.

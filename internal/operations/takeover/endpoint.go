@@ -122,7 +122,7 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 	state.Expiry, state.IsHolder = e.member.startTime.Add(next.Expiry), next.Holder == e.member.id
 	state.IsReturning = state.IsHolder && next.IsReturning
 	for bucket := range lease.BucketCount {
-		if server := next.Assignment.GetServer(bucket); state.IsHolder && server.ID != e.member.id {
+		if server := next.Assignment.GetServer(bucket); server.ID != e.member.id {
 			state.Servers[bucket] = server.HardwareAddress
 		}
 	}

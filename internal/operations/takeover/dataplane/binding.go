@@ -87,7 +87,7 @@ func (b *Binding) SetState(state State) error {
 		b.addMirrors(state.Replicas)
 	}
 	var err error
-	if state.Servers != previous.Servers || state.IsReturning != previous.IsReturning {
+	if state.Servers != previous.Servers || state.IsReturning != previous.IsReturning || state.IsHolder != previous.IsHolder {
 		err = b.addForwarding(&state)
 	}
 	if err = errors.Join(err, b.batch.Flush()); err != nil {

@@ -100,7 +100,7 @@ func (b *Binding) addForwarding(state *State) error {
 			continue
 		}
 		elements = append(elements, nftables.SetElement{Key: encodeUint32(uint32(bucket)), Val: server[:]})
-		if !slices.Contains(state.Servers[:bucket], server) {
+		if state.IsHolder && !slices.Contains(state.Servers[:bucket], server) {
 			b.addRule(pathMTUChain, ethernetDestination.setValue(server[:]), ethernetSource.setValue(ownAddress), sendCopy(b.link))
 		}
 	}
@@ -113,9 +113,13 @@ func (b *Binding) addForwarding(state *State) error {
 			statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_ADD}})
 		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), applyVerdict(expr.VerdictAccept))
 	}
+	// A former holder still gets packets until the announcement. It only drops them: its kernel would reset them, and forwarding could loop.
+	var forward statement
+	if state.IsHolder {
+		forward = slices.Concat(ethernetDestination.storeFrom(valueRegister), ethernetSource.setValue(ownAddress), sendCopy(b.link))
+	}
 	// The port is not hashed, because all connections of a viewer must reach the edge that has admitted it.
-	b.addRule(forwardingChain, hashField(family.source), lookUpValue(b.servers),
-		ethernetDestination.storeFrom(valueRegister), ethernetSource.setValue(ownAddress), sendCopy(b.link), applyVerdict(expr.VerdictDrop))
+	b.addRule(forwardingChain, hashField(family.source), lookUpValue(b.servers), forward, applyVerdict(expr.VerdictDrop))
 	return b.batch.SetAddElements(b.servers, elements)
 }
 
