@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // Live sources of one channel produce the same content at the same time. So the time at which a segment
@@ -39,7 +41,8 @@ func assignSourceTime(previous, next *record) {
 	switch {
 	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
 		next.SourceTime = next.SubmitTime
-	case isAfterPause || next.Entry.Discontinuity || len(previous.delays) > 0:
+	// The time of a gap is only inferred, so the source may have skipped time within it.
+	case isAfterPause || next.Entry.Discontinuity || len(previous.delays) > 0 || previous.Entry.Duration > 0 && previous.Entry.DeriveKind() == upload.KindGap:
 		if next.Lag = min(previous.Lag, delay); isAfterPause {
 			next.Lag = discardJitter(next.Lag, next)
 		}

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -369,7 +370,7 @@ func TestSlowSourceClockIsNoLag(t *testing.T) {
 	var previous *record
 	for index := range 43_200 {
 		next := &record{SubmitTime: time.UnixMilli(int64(index*2002 + index*index%7*10))}
-		next.Entry.Duration, next.Entry.TargetDuration = segmentDuration, segmentDuration
+		next.Entry.Duration, next.Entry.TargetDuration, next.Entry.Renditions = segmentDuration, segmentDuration, []media.Rendition{{Length: 1}}
 		if assignSourceTime(previous, next); next.SubmitTime.Sub(next.SourceTime) > segmentDuration/4 {
 			t.Fatalf("segment %d has the source time %s and the submit time %s", index, next.SourceTime, next.SubmitTime)
 		}

@@ -37,6 +37,8 @@ type Submission struct {
 	SourceState json.RawMessage `json:"-"`
 	// HoldDuration is how long the source held the complete segments, which is no part of its cadence.
 	HoldDuration time.Duration
+	// AssemblyDelay is how long before that hold the first rendition had arrived. It is no delay of the encoder.
+	AssemblyDelay time.Duration `json:"-"`
 	// Renditions is in ascending order of Bitrate. The publisher computes Length and Digest.
 	Renditions []media.Rendition
 	media.Program
@@ -68,9 +70,10 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	if err := repairEntry(&entry); err != nil {
 		return nil, fmt.Errorf("invalid submission: %w", err)
 	}
+	delay := s.AssemblyDelay + s.HoldDuration
 	stored := &record{
 		Version: spoolVersion, Session: s.Session, ContinuedSession: s.ContinuedSession, AudioLag: s.AudioLag, HasSharedTimestamps: s.HasSharedTimestamps,
-		Entry: entry, SubmitTime: time.Now().Add(-s.HoldDuration), HoldDuration: s.HoldDuration, SourceState: s.SourceState, resumesSource: s.ResumesSource,
+		Entry: entry, SubmitTime: time.Now().Add(-delay), HoldDuration: delay, SourceState: s.SourceState, resumesSource: s.ResumesSource,
 	}
 	// The origin would refuse the segments along with an invalid name.
 	if named := (upload.Entry{Channel: s.Channel, Candidate: upload.Candidate{Session: 1, Index: 1, Kind: upload.KindIdle, Name: s.SessionName}}); named.Validate() == nil {

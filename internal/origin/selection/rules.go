@@ -98,7 +98,14 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 	if s.mayHavePassed(next) {
 		deadline = max(deadline, next.SaveClock+next.TargetDuration)
 	}
-	// So can the silence of its encoder, by dropRepeats.
+	// Its successor can show that next is as late as MaxEnd, and that another session resumes earlier.
+	latestStart := next.MaxEnd - next.Shortfall - next.Duration - tolerance
+	if next.hasPictures() && slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+		return other != selected && other.holdsMedia() && other.getResumeTime() < latestStart
+	}) {
+		deadline = max(deadline, next.SaveClock+next.TargetDuration+leaseMargin)
+	}
+	// The silence of its encoder can show that next is a repeat.
 	if index := selected.findLastPictures(); index >= 0 && (s.isEqualEnding(&selected.Held[index]) || !s.IsOpen && s.mayHavePassed(&selected.Held[index])) {
 		deadline = max(deadline, selected.getLeaseEnd())
 	}
@@ -109,7 +116,12 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 		return deadline
 	}
 	if slices.ContainsFunc(s.Sessions, func(other *Session) bool { return other.PublisherID != selected.PublisherID }) {
-		deadline = max(deadline, min(s.ReconnectClock, next.SaveClock+reconnectTimeout))
+		timeout := reconnectTimeout
+		if next.Kind == upload.KindEnd && !next.IsOperatorEnd && !slices.ContainsFunc(s.Sessions, (*Session).holdsMedia) {
+			// The rest of a backlog can begin another session.
+			timeout = endTimeout
+		}
+		deadline = max(deadline, min(s.ReconnectClock, next.SaveClock+timeout))
 	}
 	// A running session can still have media for the time that would be skipped.
 	for _, other := range s.Sessions {

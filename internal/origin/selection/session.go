@@ -70,6 +70,10 @@ func (s *Session) narrowIntervals(next *Candidate) {
 		held := &s.Held[index]
 		held.MinEnd = min(held.MinEnd, next.MaxEnd)
 		held.MaxEnd = max(held.MinEnd, min(held.MaxEnd, next.MaxEnd-next.Duration))
+		if !next.FollowsIdle && next.hasPictures() {
+			// Without a pause between them, held ends where next begins.
+			held.MinEnd = max(held.MinEnd, min(held.MaxEnd, next.getStart()))
+		}
 		next = held
 	}
 }

@@ -24,6 +24,8 @@ const (
 
 // submittedSlot is what a late rendition needs to know about its entry.
 type submittedSlot struct {
+	// arrivalTime is that of the first rendition, or zero.
+	arrivalTime time.Time
 	// index is the spool's. The caller of takeOutputs sets it and isSpooled.
 	index     uint64
 	isSpooled bool
@@ -91,6 +93,9 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	}
 	for index, listed := range tracks.Variants {
 		if clip := a.encodeRendition(pending, index, submission); clip != nil {
+			if file := pending.parts[listed.Track].source; file != nil && (pending.submission.arrivalTime.IsZero() || file.arrivalTime.Before(pending.submission.arrivalTime)) {
+				pending.submission.arrivalTime = file.arrivalTime
+			}
 			isChanged := a.updateEncoding(pending.parts[listed.Track])
 			submission.Discontinuity, a.container = submission.Discontinuity || isChanged, clip.Container
 		}

@@ -145,6 +145,9 @@ func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Subm
 			prepareEntry(submission)
 			// A shutdown passes a time in the future.
 			submission.HoldDuration = max(0, submission.HoldDuration-max(0, time.Until(now)))
+			if arrivalTime := next.slot.arrivalTime; !arrivalTime.IsZero() {
+				submission.AssemblyDelay = max(0, time.Since(arrivalTime)-submission.HoldDuration)
+			}
 			submission.AudioLag, submission.HasSharedTimestamps = s.sequencer.measureAudioLag(next.slot), s.options.HasSharedTimestamps
 			s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || submission.Discontinuity || s.isEnded
 			s.isEnded, s.isProvisional, s.history, s.firstEntryTime = submission.IsEnd, false, nil, cmp.Or(s.firstEntryTime, now)
