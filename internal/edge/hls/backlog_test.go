@@ -1,12 +1,15 @@
 package hls
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
@@ -33,5 +36,22 @@ func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
 			time.Sleep(feedtest.SegmentDuration)
 			appendEntry(source, media.ContainerMPEGTS, 0)
 		}
+	})
+}
+
+func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		time.Sleep(5 * feedtest.SegmentDuration)
+		for range 5 {
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		testutil.ExpectFailure(t, "built-in-player-stays-behind-after-pause", `continues with`, func() error {
+			if strings.Contains(edge.getText(edge.issueTicket(), "0/live.m3u8", "Origin", ""), "\n7.ts\n") {
+				return errors.New("the player continues with segment 7, five segments behind the live point")
+			}
+			return nil
+		})
 	})
 }
