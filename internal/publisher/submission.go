@@ -31,6 +31,8 @@ type Submission struct {
 	HasSharedTimestamps bool
 	// Discontinuity marks a timestamp or encoding change since the previous submission.
 	Discontinuity bool
+	// HasEncoderDate means that ProgramTime is the encoder's, and no estimate.
+	HasEncoderDate bool `json:"-"`
 	// ResumesSource says that the encoder is that of the previous process, and may be retrying what that one has missed.
 	ResumesSource bool `json:"-"`
 	// SourceState is spooled atomically with the submission, for Publisher.GetLastSubmission after a crash.

@@ -38,7 +38,7 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 	var entries []*entry
 	current, hasMedia := c.findSession(submission.Session), newEntry(submission).findRendition() != nil
 	if predecessor := c.findPredecessor(now, submission, stoppedID); current == nil && predecessor != nil && hasMedia && !submission.ResumesSource {
-		if current, entries, err = predecessor.continueWith(submission); err != nil {
+		if current, entries, err = predecessor.continueWith(now, submission); err != nil {
 			current, entries, err = nil, nil, fmt.Errorf("the encoder's restart is a discontinuity: %w", err)
 		} else {
 			predecessor.releaseStreams()

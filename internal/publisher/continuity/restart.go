@@ -18,13 +18,22 @@ const (
 	minPause = 200 * time.Millisecond
 	// bufferSegments is a live player's buffer, and windowSegments its playlist, in target durations.
 	bufferSegments, windowSegments = 2, 6
-	// maxDateOffset bounds the change of a session's dates that makes them continue the filler's.
+	// maxDateOffset bounds the change of an encoder's own dates that makes them continue the filler's.
 	maxDateOffset = 500 * time.Millisecond
 	// maxOverlapSegments bounds the pause that audio needs because it outlasts the old video or precedes the new.
 	maxOverlapSegments = 4
 	// audioLead is how much audio that has not arrived yet is taken to precede its video. It covers priming, and 3 reordered frames at 25 frames/s.
 	audioLead = 150 * time.Millisecond
 )
+
+// measureMissingTime returns the time between the last frame of s and first. Estimated dates understate it if s has begun faster than real time.
+func (s *session) measureMissingTime(now time.Time, first *publisher.Submission) time.Duration {
+	missing, silence := first.ProgramTime.Sub(s.ProgramTime), now.Sub(s.SubmitTime)-first.Duration-first.HoldDuration
+	if !first.HasEncoderDate && silence > missing+maxDateOffset {
+		return silence
+	}
+	return missing
+}
 
 // choosePause returns how much of the missing time before first becomes filler. A live player has already stalled for the part
 // beyond its buffer, so more would freeze it twice. But less makes the dates jump, after which Shaka Player misplaces every cue.
@@ -37,7 +46,7 @@ func choosePause(missing time.Duration, first *publisher.Submission) (pause time
 }
 
 // continueWith returns the session of first, whose entries follow those of s without a discontinuity. They are filler for the pause, and then first.
-func (s *session) continueWith(first *publisher.Submission) (*session, []*entry, error) {
+func (s *session) continueWith(now time.Time, first *publisher.Submission) (*session, []*entry, error) {
 	opening := newEntry(first)
 	if opening.describeLadder() != s.Ladder {
 		return nil, nil, errors.New("the renditions or tracks have changed")
@@ -54,7 +63,7 @@ func (s *session) continueWith(first *publisher.Submission) (*session, []*entry,
 		return nil, nil, fmt.Errorf("the tracks must begin and end within %d segments of the video, got %v", maxOverlapSegments, overlap)
 	}
 	lead := successors[opening.findRendition().stream]
-	pause, needsDiscontinuity := choosePause(first.ProgramTime.Sub(s.ProgramTime), first)
+	pause, needsDiscontinuity := choosePause(s.measureMissingTime(now, first), first)
 	pause = lead.RoundToFrames(max(pause, overlap, minPause))
 	next := s.forkSession(first.Session)
 	if !first.HasSharedTimestamps {
@@ -67,7 +76,10 @@ func (s *session) continueWith(first *publisher.Submission) (*session, []*entry,
 		return nil, nil, err
 	}
 	// Shaka Player places pictures by their dates, and cues by their timestamps, so between discontinuities both must advance alike.
-	if offset := next.ProgramTime.Sub(first.ProgramTime); offset.Abs() <= maxDateOffset && next.Continuation != nil {
+	switch offset := next.ProgramTime.Sub(first.ProgramTime); {
+	case offset > maxDateOffset && (first.HasEncoderDate || next.Continuation == nil):
+		needsDiscontinuity = true
+	case offset >= -maxDateOffset && next.Continuation != nil:
 		next.Continuation.DateOffset = offset
 	}
 	continued := *first

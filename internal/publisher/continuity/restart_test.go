@@ -316,3 +316,21 @@ func TestCleanRestartOfThePublisherIsADiscontinuityOnlyWithAStep(t *testing.T) {
 		})
 	}
 }
+
+func TestDatesNeverStepBackWithoutADiscontinuity(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, true, "")
+	for _, hasEncoderDate := range []bool{false, true} {
+		runFixture(t, func(f *fixture) {
+			// These dates lead, as after a history.
+			early, first := run[0], run[0]
+			early.Session, early.ProgramTime, first.HasEncoderDate = 1, time.Now().Add(time.Minute), hasEncoderDate
+			testutil.RequireValue(f.sink.Submit(t.Context(), &early))
+			time.Sleep(time.Second)
+			saved := f.submitLive(2, first)
+			filler := f.saved[1]
+			if isContinued := saved.ProgramTime.Equal(filler.ProgramTime.Add(filler.Duration)) && filler.Duration >= time.Second; isContinued == hasEncoderDate || saved.Discontinuity != hasEncoderDate {
+				t.Errorf("encoder's date %t: got %v and discontinuity %t after %v of filler from %v", hasEncoderDate, saved.ProgramTime, saved.Discontinuity, filler.Duration, filler.ProgramTime)
+			}
+		})
+	}
+}

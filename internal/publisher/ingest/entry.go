@@ -117,6 +117,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	for _, listed := range tracks.Alternates {
 		a.appendTrack(pending, tracks, listed, submission)
 	}
+	submission.HasEncoderDate = slices.ContainsFunc(tracks.Variants, func(listed variant) bool { return !pending.getTags(listed.Track).programTime.IsZero() })
 	submission.ResumesSource = a.entryCount == 1 && a.catalog.findSavedPosition(tracks) != nil
 	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
 	a.lastHeader = newGapSubmission(submission)
