@@ -40,10 +40,13 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 	if predecessor := c.findPredecessor(now, submission, stoppedID); current == nil && predecessor != nil && hasMedia && !submission.ResumesSource {
 		if current, entries, err = predecessor.continueWith(now, submission); err != nil {
 			current, entries, err = nil, nil, fmt.Errorf("the encoder's restart is a discontinuity: %w", err)
-		} else {
-			predecessor.releaseStreams()
-			c.isOffsetChanged = true
+			if !submission.HasSharedTimestamps {
+				// The origin would otherwise order both sessions by their estimated times, and discard what seems to overlap.
+				submission.ContinuedSession, submission.Discontinuity = predecessor.ID, true
+			}
 		}
+		predecessor.releaseStreams()
+		c.isOffsetChanged = true
 	}
 	if current == nil {
 		current = &session{ID: submission.Session}

@@ -184,7 +184,7 @@ func (f *fixture) expectNoDiscontinuity() {
 
 func (f *fixture) expectUnchanged(actual *publisher.Submission, expected publisher.Submission) {
 	f.t.Helper()
-	if !reflect.DeepEqual(actual.Segments, expected.Segments) || actual.ContinuedSession != 0 {
+	if !reflect.DeepEqual(actual.Segments, expected.Segments) || actual.ContinuedSession != 0 && !actual.Discontinuity {
 		f.t.Errorf("session %d does not have the encoder's bytes, or continues session %d", actual.Session, actual.ContinuedSession)
 	}
 }

@@ -202,6 +202,10 @@ func TestStoppedSessionIsContinuedAtOnce(t *testing.T) {
 		first.ContinuedSession = 1
 		f.submitNow(2, first)
 		f.expectNoDiscontinuity()
+		first.ContinuedSession, first.Container = 2, media.ContainerFMP4
+		if saved := f.submitNow(3, first); saved.ContinuedSession != 2 || !saved.Discontinuity {
+			t.Errorf("another encoding follows session %d with discontinuity %t, expected 2 and true", saved.ContinuedSession, saved.Discontinuity)
+		}
 	})
 }
 
