@@ -299,7 +299,7 @@ func TestRestartWithSharedTimestampsOnlyGetsFiller(t *testing.T) {
 	run[0].HasSharedTimestamps, run[2].HasSharedTimestamps, run[2].Discontinuity = true, true, true
 	f := runFixture(t, func(f *fixture) {
 		f.submitLive(1, run[0])
-		time.Sleep(time.Second)
+		time.Sleep(run[1].Duration)
 		f.expectUnchanged(f.submitLive(2, run[2]), run[2])
 	})
 	f.expectNoDiscontinuity()
