@@ -34,7 +34,7 @@ type timeline struct {
 	acknowledgementsByChannel map[string][]record.Upload
 }
 
-// convertFillerToGaps returns a copy of run in which no rendition is filler. Filler needs the same cause as a gap, and viewers must report the same skip.
+// convertFillerToGaps returns a copy of run in which filler renditions have no length. Filler needs the same cause as a gap, and viewers must report the same skip.
 func convertFillerToGaps(run *record.Record) *record.Record {
 	converted := *run
 	converted.Uploads = slices.Clone(run.Uploads)
@@ -42,7 +42,7 @@ func convertFillerToGaps(run *record.Record) *record.Record {
 		renditions := slices.Clone(upload.Renditions)
 		for index, rendition := range renditions {
 			if rendition.IsFiller {
-				renditions[index] = record.Rendition{Bitrate: rendition.Bitrate}
+				renditions[index].Length = 0
 			}
 		}
 		converted.Uploads[uploadIndex].Renditions = renditions
@@ -157,6 +157,10 @@ func (c *checker) checkDurability() {
 // compareDigest requires that a publisher sent digest, and that all acknowledgements and deliveries of one segment have the same bytes.
 func (c *checker) compareDigest(key segmentKey, digest, source string, at time.Duration) {
 	c.CaseCounts[Integrity]++
+	// A page loads filler, which a late segment replaces only in replays.
+	if slices.Contains(c.timeline.ladders[key.entryKey], record.Rendition{Bitrate: key.bitrate, Digest: digest, IsFiller: true}) {
+		return
+	}
 	if expected, isKnown := c.digests[key]; isKnown && expected != digest {
 		c.addViolation(Integrity, at, "%s: segment %v has digest %s, expected %s", source, key, digest, expected)
 	} else if !slices.Contains(c.timeline.sentDigests[key], digest) {

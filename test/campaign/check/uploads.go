@@ -1,6 +1,7 @@
 package check
 
 import (
+	"path"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (c *checker) checkIngest() {
 func (c *checker) checkGaps(entry entryKey, saved record.Upload) {
 	// A late rendition is saved by a second upload, which the record may end before.
 	_, hasSuccessors := c.timeline.firstAcknowledgements[entryKey{entry.channel, entry.sequence + maxLagSegments}]
-	if !hasSuccessors || !slices.ContainsFunc(saved.Renditions, func(rendition record.Rendition) bool {
+	if !hasSuccessors || c.timeline.isPauseFiller(entry) || !slices.ContainsFunc(saved.Renditions, func(rendition record.Rendition) bool {
 		return !slices.ContainsFunc(c.timeline.sentDigests[segmentKey{entry, rendition.Bitrate}], func(digest string) bool { return c.timeline.isAcknowledged(entry, digest) })
 	}) {
 		return
@@ -98,6 +99,20 @@ func (c *checker) checkGaps(entry entryKey, saved record.Upload) {
 	if !c.hasPublisherFault(period, func(record.FaultKind) bool { return true }) {
 		// The encoders abandon an upload after one segment duration.
 		c.addTimeViolation(Ingest, period, c.run.SegmentDuration, "%s %d has a gap without a fault of its publisher", entry.channel, entry.sequence)
+	}
+}
+
+// isPauseFiller reports whether entry is filler that precedes all media of its encoder, and so stands for the pause of a restart.
+func (t *timeline) isPauseFiller(entry entryKey) bool {
+	session := path.Dir(t.firstAcknowledgements[entry].Candidate)
+	for ; ; entry.sequence-- {
+		saved, isSaved := t.firstAcknowledgements[entry]
+		if isSaved && path.Dir(saved.Candidate) != session {
+			return true
+		}
+		if !isSaved || hasMedia(saved, 0) || !saved.Renditions[0].IsFiller {
+			return false
+		}
 	}
 }
 
