@@ -122,6 +122,20 @@ func TestFillerIsSilent(t *testing.T) {
 	}
 }
 
+func TestSilenceAfterOneShortenedFrameHasWholeFrames(t *testing.T) {
+	for _, codec := range []string{"aac", "ac3"} {
+		clip := createFMP4Clip(t, audioInput+"-c:a "+codec)
+		audio := clip.tracks[0]
+		expected := convertTicks(audio.getUsualDuration(), audio.timeScale)
+		audio.samples, clip.body = audio.samples[1:2], nil
+		audio.samples[0].duration /= 2
+		template := testutil.RequireValue(ParseTemplate(clip.Container, clip.initSection, encodeClip(t, clip)[len(clip.initSection):], 0))
+		if actual := template.Tracks[0].measureFrames(1); actual != expected || template.Tracks[0].End-template.Start != expected {
+			t.Errorf("%s: a frame lasts %v, expected %v", codec, actual, expected)
+		}
+	}
+}
+
 func TestMultiplexedFillerContinuesBothTracks(t *testing.T) {
 	for container, arguments := range map[media.Container]string{
 		// The timestamps wrap within the filler.

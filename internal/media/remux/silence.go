@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/Eyevinn/mp4ff/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
@@ -21,11 +22,15 @@ func buildSilence(t *track) (silence, error) {
 	frame, _ := parseAudioFrame(last)
 	result, codec := silence{sampleCount: int64(frame.sampleCount), sampleRate: int64(frame.sampleRate)}, frame.mp4Codec
 	if t.initTrack != nil {
-		result, codec = silence{sampleCount: t.getUsualDuration(), sampleRate: t.timeScale}, t.initTrack.Codec
+		// The codec determines the duration, because an encoder shortens that of its last sample, which can be a file's only one.
+		codec = t.initTrack.Codec
 	}
 	var err error
 	switch codec := codec.(type) {
 	case *codecs.MPEG4Audio:
+		if result.sampleCount, result.sampleRate = mpeg4audio.SamplesPerAccessUnit, int64(codec.Config.SampleRate); codec.Config.FrameLengthFlag {
+			result.sampleCount = 960
+		}
 		if result.payload, err = buildSilentAAC(codec.Config.ChannelConfig); err == nil && t.initTrack == nil {
 			addHeader, _ := newADTSConverter(&codec.Config, nil) // Only a channel configuration of 0 can fail.
 			result.payload, err = addHeader(result.payload)
@@ -39,6 +44,7 @@ func buildSilence(t *track) (silence, error) {
 		result.payload, err = buildSilentMPEGAudio(last)
 	case *codecs.AC3:
 		result.payload, err = buildSilentAC3(codec)
+		result.sampleCount, result.sampleRate = dolbyBlockCount*eac3BlockSamples, int64(codec.SampleRate)
 	case *codecs.EAC3:
 		result.payload, err = buildSilentEAC3(codec)
 		result.sampleCount, result.sampleRate = dolbyBlockCount*eac3BlockSamples, int64(codec.SampleRate)

@@ -31,7 +31,7 @@ type Template struct {
 	ClockLead int64 `json:"clock_lead,omitempty"`
 	// HasSampleAES means that MPEG-TS has encrypted samples.
 	HasSampleAES bool `json:"sample_aes,omitempty"`
-	// Tracks holds those with samples. The first defines Start and End.
+	// Tracks holds the video, audio or subtitles. The first defines Start and End.
 	Tracks []templateTrack `json:"tracks,omitempty"`
 }
 
@@ -66,7 +66,7 @@ func ParseTemplate(container media.Container, initSection, body []byte, expected
 		return nil, err
 	}
 	for _, source := range clip.tracks {
-		if source.kind <= kindAudio && len(source.samples) > 0 {
+		if source.kind <= kindAudio {
 			added, err := newTemplateTrack(source, body, clip.protection != nil)
 			if err != nil {
 				return nil, err
@@ -142,6 +142,9 @@ func (t *Template) describeText(body []byte) bool {
 }
 
 func newTemplateTrack(source *track, body []byte, isProtected bool) (added templateTrack, err error) {
+	if len(source.samples) == 0 {
+		return added, errors.New("a multiplexed track has no samples in the last segment")
+	}
 	added = templateTrack{StreamID: source.streamID, Kind: source.kind, TimeScale: source.timeScale, EditOffset: source.editOffset, Start: source.getSampleTime(0)}
 	if added.End = added.Start + source.measureSamples(len(source.samples)); source.stream != nil {
 		added.ID = int(source.stream.ElementaryPID)
@@ -165,15 +168,17 @@ func newTemplateTrack(source *track, body []byte, isProtected bool) (added templ
 		added.Picture = newHeldPicture(source, index, added.Protection)
 		return added, nil
 	}
-	if source.initTrack != nil {
-		// A decoder returns all of the last frame, whatever duration the encoder has given it.
-		added.End = source.getSampleTime(index) + convertTicks(source.getUsualDuration(), source.timeScale)
-	}
 	frame, err := buildSilence(source)
 	if err == nil && min(frame.sampleCount, frame.sampleRate) <= 0 {
 		err = fmt.Errorf("an audio frame must have a duration, got %d samples at %d Hz", frame.sampleCount, frame.sampleRate)
 	}
 	added.Payload, added.FrameSeconds = frame.payload, float64(frame.sampleCount)/float64(frame.sampleRate)
+	// A decoder returns all of the last frame, whatever duration the encoder has given it.
+	if source.initTrack != nil && index > 0 {
+		added.End = source.getSampleTime(index) + convertTicks(source.getUsualDuration(), source.timeScale)
+	} else if source.initTrack != nil {
+		added.End = added.Start + added.measureFrames(1)
+	}
 	return added, err
 }
 
