@@ -1,4 +1,73 @@
 # Filler, and one clock across restarts
 
+## Problem
+
 Stock players failed at the encoder's holes and restarts. Behind a plain web server, all 15 failing combinations played once they had filler and continuous timestamps.
 `internal/publisher/continuity` makes both, between ingest and the spool.
+
+The figures below come from hls.js, Shaka Player, video.js, Chromium, VLC, mpv, ffmpeg and GStreamer, which watched a live ffmpeg at 29.97 frames/s. Pictures and tones encoded their own times.
+Each case ran once, on a busy machine.
+
+## The held picture
+
+| Option | Outcome |
+|---|---|
+| One sample of 2 s, or 5 keyframes | Script players stalled for 8 to 14 s at the former in MPEG-TS. VLC dropped pictures at the latter. |
+| 50 copies of the keyframe | It plays, but has 3.8 MB at 1080p. It remains for codecs without skip frames. |
+| **The keyframe and skip frames** | 81 KB. They need only the parameter sets, and so no content key. |
+
+An H.265 CRA picture becomes a BLA picture, because a repeated CRA has a duplicate order count. In `cbcs` audio, ffmpeg refuses subsamples, so a silent frame of under 16 bytes has none.
+
+## Late media
+
+| Option | Outcome |
+|---|---|
+| Wait 10 s before saving filler | Not built. Live viewers would still get the gap. |
+| Filler on schedule while the encoder is silent | Not built. It would take the time of a backlog. Its absence costs live players about 2 s beyond a dropout of 6 s. |
+| **Filler at once, which late media replaces in replays** | The entry keeps both descriptions, so no URI changes its bytes. |
+
+## The pause of a restart
+
+Filler can only follow the pause, when a live player has already stalled. The table has the frozen time beyond the missing 8 and 21 s, in the six players that showed pictures in real time.
+
+| Filler | Extra freeze | Shaka Player's cues |
+|---|---|---|
+| All of the pause | 2 to 9 s, and up to 13 s | Right |
+| Two segments, and a discontinuity | Up to 2 s, but 5 s in VLC | 45% missing |
+| Two segments, and a jump in the dates | Up to 1.1 s, for 11 s missing | 5 s early or missing |
+
+A channel without subtitles gets the third. One with subtitles gets the first up to six segments, and then the second.
+Shaka Player places video by its dates, and keeps one offset of the cues for each discontinuity. **Wrong guess:** that an `X-TIMESTAMP-MAP` would make them follow.
+It also stalled for 20 s when the new dates overlapped the old ones, which lead after a history. Estimated dates therefore continue the filler's.
+
+The pause also aligns the audio: silence lasts until the new audio begins, which moves by under half a frame onto the old frames. A prototype dropped leading frames instead, which needs a rewrite of an encrypted segment.
+Without any alignment, ffmpeg and Shaka Player were 110 ms off after ten restarts. With it, the error is at most 11 ms.
+
+## Where silence ends
+
+The segment after a dropout keeps the encoder's bytes, and is not known when the filler is made.
+
+| Option | Outcome |
+|---|---|
+| Keep the last distance between the audio's and the video's boundaries | One frame of overlap stopped Chromium at the fourth gap. |
+| End one frame earlier | Chromium and ffmpeg drifted by 20 ms at each gap. |
+| **Multiplexed: cut at the keyframe's decode time, as the multiplexer does** | Exact for ffmpeg's MPEG-TS. Other cuts get the previous option. |
+| **Separate: end early, and close the hole with a short file** | No drift in six dropouts. GStreamer failed at a file of three packets until it was padded. |
+
+**Wrong assumption:** that samples state the duration of a frame. ffmpeg's last audio file can be one shortened sample, and the silence then played twice as long as its timestamps.
+
+The continuity counters still step where the encoder's bytes follow filler. VLC loses up to 1 s more there.
+
+## Cost
+
+`go test ./internal/media/remux -run '^$' -bench Segment`, for 2 s of 1080p at 8 Mbit/s on a Xeon core:
+
+| Step | When | MPEG-TS | fMP4 |
+|---|---|---|---|
+| SHA-256, for comparison | Always | 1.8 ms | 1.7 ms |
+| First timestamp | Always | 0.001 ms | 0.14 ms |
+| Template | At a hole, and every 10 s in the background | 4.9 ms | 2.7 ms |
+| Shift and counters | After a restart | 1.5 ms | 0.9 ms |
+| Filler | At a hole | 5.7 ms | 6.2 ms |
+
+The MPEG-TS template took 36 ms until the packets inside other frames than keyframes were dropped before parsing.
