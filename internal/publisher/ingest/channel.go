@@ -226,7 +226,11 @@ func (c *channel) prepareEntry(s *session, entry *publisher.Submission) {
 			continue
 		}
 		for pending := earlier.assembler.aligner.findPendingSlot(); pending != nil; pending = earlier.assembler.aligner.findPendingSlot() {
-			earlier.submitOutputs(selectLatest(now, earlier.assembler.getSlotDeadline(pending)), func(last *publisher.Submission) { c.prepareEntry(earlier, last) })
+			earlier.submitOutputs(selectLatest(now, earlier.assembler.getSlotDeadline(pending)), func(last *publisher.Submission) {
+				// The origin orders sessions by their times.
+				last.HoldDuration = max(last.HoldDuration, now.Sub(lastUploadTime))
+				c.prepareEntry(earlier, last)
+			})
 		}
 		if earlier.submitRemainders(now); !earlier.endListTime.IsZero() && earlier.endListTime.Before(s.openTime) {
 			entry.ContinuedSession = earlier.number

@@ -142,9 +142,9 @@ func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Subm
 		submission := next.submission
 		submission.Session, submission.SessionName, submission.Omissions = s.number, s.getName(), omissions
 		if !next.isLate {
-			prepareEntry(submission)
-			// A shutdown passes a time in the future.
+			// A flush passes a time in the future.
 			submission.HoldDuration = max(0, submission.HoldDuration-max(0, time.Until(now)))
+			prepareEntry(submission)
 			if arrivalTime := next.slot.arrivalTime; !arrivalTime.IsZero() {
 				submission.AssemblyDelay = max(0, time.Since(arrivalTime)-submission.HoldDuration)
 			}

@@ -248,12 +248,18 @@ func TestSharedTimestampsAreDeclaredOnlyOnRequest(t *testing.T) {
 
 func TestIncompleteEntryOfAKilledEncoderPrecedesItsSuccessor(t *testing.T) {
 	for _, directory := range []string{"", "@next/"} {
-		runScheduled(t, directory, func(t *testing.T, source *encoder) {
-			source.channel.options.RenditionDeadline = maxLateness
-			source.pushUploads(dropUploads(scheduleFFmpeg(t, "p", 3, testTrack{}), "high/", 3*roundDuration),
-				scheduleFFmpeg(t, "q", 3, testTrack{directory: directory, delay: 3*roundDuration + tick}))
-			time.Sleep(maxLateness)
-			source.checkLabels("|p0 p1 p2 |q0 q1 q2", "low")
-		})
+		for _, speed := range []int64{1, 4} {
+			runScheduled(t, fmt.Sprint(directory, speed), func(t *testing.T, source *encoder) {
+				source.channel.options.RenditionDeadline = maxLateness
+				uploads := append(dropUploads(scheduleFFmpeg(t, "p", 16, testTrack{}), "high/", 16*roundDuration),
+					scheduleFFmpeg(t, "q", 3, testTrack{directory: directory, delay: 16*roundDuration + tick})...)
+				for index := range uploads {
+					uploads[index].offset /= time.Duration(speed)
+				}
+				source.pushUploads(uploads)
+				time.Sleep(maxLateness)
+				source.checkLabels(joinNames(cutPeriod("p", 0, 16*segmentTicks))+" |q0 q1 q2", "low")
+			})
+		}
 	}
 }
