@@ -29,6 +29,7 @@ because only it has numbers. A segment waits until a session lists it and lacks 
 | A backlog needs its own parser. | Connections are accepted in order, and only their handlers complete out of order. | An upload waits for earlier connections of its host, unless their bodies stall for 20 ms: ffmpeg opens a subtitle file 2 s early. |
 | After a pause of the publisher, the order of sessions does not matter. | The standby's backlog reached the origin first in 80 of 100 runs, and went on air. | The backlog is dated by its playlists, and the standby's waits 1 s. |
 | The origin can derive a silent encoder's last audio. | It stayed queued until the successor had begun. | Remainders are submitted just before the publisher reports the silence. |
+| A process has all tracks. | With one ffmpeg for each rendition, a restarted one became a standby, and its rendition stayed a gap. | A silent track is replaced within its session if the others continue and the timestamps agree. |
 
 ## Limits that no receiver can remove
 

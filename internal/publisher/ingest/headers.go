@@ -28,6 +28,8 @@ type initSection struct {
 	Body []byte `json:"body"`
 	// UseTime is that of the last segment that has needed it, or else Time.
 	UseTime time.Time `json:"use_time,omitzero"`
+	// isOutdated means that the process that has sent it has been replaced.
+	isOutdated bool
 }
 
 type multivariant struct {
@@ -105,7 +107,7 @@ func (c *channel) addInitSection(file upload) error {
 	if len(file.body) > maxInitLength {
 		return fmt.Errorf("initialization section length must be at most %d bytes, got %d", maxInitLength, len(file.body))
 	}
-	added, count := &initSection{header{file.getKey(), file.sender, file.arrivalTime}, file.body, file.arrivalTime}, len(c.headers.InitSections)
+	added, count := &initSection{header: header{file.getKey(), file.sender, file.arrivalTime}, Body: file.body, UseTime: file.arrivalTime}, len(c.headers.InitSections)
 	stored := append(slices.DeleteFunc(c.headers.InitSections, added.isRepeatOf), added)
 	isRepeat := len(stored) == count
 	for len(stored) > maxInitCount || measureInitSections(slices.Values(stored)) > maxInitTotalLength {
@@ -153,7 +155,7 @@ func (c *channel) assignInitSections(s *session) {
 	for _, file := range s.catalog.pending {
 		listed := s.catalog.listings[file.path]
 		own := s.catalog.initSections[listed.initPath]
-		if listed.initPath == "" || own != nil && !listed.isDiscontinuity && !s.isProvisional {
+		if listed.initPath == "" || own != nil && !listed.isDiscontinuity && !s.isProvisional && !own.isOutdated {
 			continue
 		}
 		found := c.findInitSection(s, listed.initPath, file.sender)
