@@ -32,6 +32,7 @@ type Track struct {
 
 func runProgram(t testing.TB, directory, name, arguments string) []byte {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	if _, err := exec.LookPath(name); err != nil {
 		testutil.SkipOutsideCI(t, name+" is not installed")
 	}
