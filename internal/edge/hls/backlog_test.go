@@ -39,6 +39,22 @@ func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
 	})
 }
 
+func TestHeldReloadWaitsForTheWholeBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.getText(ticket, "0/6.ts")
+		time.Sleep(3 * time.Second)
+		edge.getText(ticket, "0/live.m3u8")
+		time.Sleep(time.Second)
+		for index := range 4 {
+			time.AfterFunc(4*time.Second+time.Duration(index)*300*time.Millisecond, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+		}
+		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, "0/live.m3u8"), ""), "MEDIA-SEQUENCE:9 9.ts 10.ts")
+	})
+}
+
 func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(6, media.ContainerMPEGTS)

@@ -17,6 +17,8 @@ const (
 	lateTargetCount = 1.5
 	// maxLateReloadHold is below the 20 s that hls.js allows for a playlist.
 	maxLateReloadHold = 18 * time.Second
+	// A backlog is complete once no entry has followed for a target duration divided by backlogIntervalDivisor.
+	backlogIntervalDivisor = 4
 	// keepAliveInterval is below the 1.5 s of silence after which the manual lets Shaka Player abort a request.
 	keepAliveInterval = 500 * time.Millisecond
 )
@@ -65,7 +67,7 @@ func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route,
 	return err
 }
 
-// holdLateReload sends the first line of a playlist, and then comments until the channel has a newer entry,
+// holdLateReload sends the first line of a playlist, and then comments until the channel has newer entries,
 // the edge is leaving, or maxLateReloadHold has passed.
 func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.TextEncoder) error {
 	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
@@ -77,10 +79,18 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 			return err
 		}
 		recent, err := h.store.listRecent(listed.Channel)
-		if err != nil || r.findLastListedEntry(recent).Sequence != listed.Sequence || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
+		if err != nil || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
 			return err
 		}
-		if err := wait.Sleep(r.Context(), keepAliveInterval); err != nil {
+		delay := keepAliveInterval
+		if newest := r.findLastListedEntry(recent); newest.Sequence != listed.Sequence {
+			// A player that gets the beginning of a backlog plays all of it, instead of jumping to its end.
+			delay = min(delay, newest.TargetDuration/backlogIntervalDivisor-time.Since(h.options.Timeline.GetSavedTime(newest)))
+			if delay <= 0 || newest.IsEnd {
+				return nil
+			}
+		}
+		if err := wait.Sleep(r.Context(), delay); err != nil {
 			return err
 		}
 	}
