@@ -80,3 +80,22 @@ ffmpeg's audio begins 21 ms before its video, and is that much longer. Shaka Pla
 | Omit a last audio file of one frame | **Wrong guess.** It changed nothing in a stream of 20 s. |
 | Give both the same first date | Not built. A player that starts there would shift the sound. |
 | **Give both the same duration, in the audio's last `EXTINF`** | The player ends. Only a script player's ended replay has it, so such players got a replay playlist of their own on the CDN. |
+
+## The grant at the segment request
+
+A lowered viewer's live playlist lists `../1/123.ts`, which only its edge remembers. Another edge lists `123.ts`. Choosing the rendition at the segment request would make the playlist the same everywhere.
+Both ways to do that were rejected from the code and the players' behaviour. Neither was measured.
+
+| Option | Obstacle |
+|---|---|
+| Answer with the lower rendition's bytes | One URI would have two contents. Media3 resumes an interrupted segment with `Range` at the same URL, on whichever edge answers, and would join both. |
+| Redirect to the lower rendition | The resumed request can get another redirect. Each lowered segment costs another request and round trip, exactly when the edge is full. In fMP4 it needs its initialization section in front, and so does the first segment after it, which is again one edge's memory. |
+
+The substitutes therefore stay in the playlist. Every listed URI keeps its bytes on every edge, and the file name, which hls.js compares, is the same.
+
+## The player's kind
+
+The join classifies the player, and the ticket's URL carries the result in the first byte of its expiry. A query would not reach segments, whose URIs are relative.
+An edge of 0.5.1 reads that byte as a distant expiry, and so accepts the ticket during an upgrade.
+
+The rules for gaps remain, as one `Profile`, because AES-128 and a restore still leave gaps.
