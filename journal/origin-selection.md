@@ -39,8 +39,12 @@ The rejected options in this table were not built.
 - **A paused publisher with two encoders** caused a takeover and a return. Waiting up to a minute broke the bound of 10 s on saved media in 59 of 8,000 seeds, and renewing the lease at the publisher's return in 13 of 15,000.
   A plain wait of 10 s passes. A longer pause still costs one repeated segment.
 - **An upload that waits in a socket buffer understates its ages.** A session therefore remembers 256 indexes, and the next candidate corrects the timeline's end.
+- **A model that tested the write path independently** found four more. A backlog with many restarts drained in real time, because each change of session was paced.
+  An end that followed an upgrade, a session that continued an ended one, and an input that restarted with the same timestamps counted as covered.
 - The replica simulation failed 3 of 1,500 seeds through its new checker: it ordered an entry after a lost one whose candidate had become missed media.
 
 ## Costs
 
 [Performance](../docs/performance.md#origin) has the latency of a save and the cost of a standby.
+The first six runs had only 200 saves each on a shared disk. Their p99 was 0.92 to 1.48 times that of release 0.5.1, so the runs were made five times as long.
+From the encoder's last request to the acknowledgement, the long runs' p99 was 1.28, 0.75 and 0.91 times that release's.

@@ -119,7 +119,12 @@ func TestEncoderContinuesAfterWipeOfAllReplicas(t *testing.T) {
 	c.submitSegments(p, "c")
 	c.flushSpool(p)
 	c.waitUntilComplete()
-	entries := testutil.RequireValue(c.members[0].feed.ListEntries(t.Context(), "match", 1, 3))
+	// After an outage, the origin holds acknowledged candidates for the backlogs of other publishers.
+	var entries []*media.Entry
+	testutil.WaitUntil(t, "the origin has appended both candidates", func() bool {
+		entries, _ = c.members[0].feed.ListEntries(t.Context(), "match", 1, 3)
+		return len(entries) >= 2
+	})
 	if len(entries) != 2 || entries[0].Sequence != 2 || string(c.members[0].fetchSegment(entries[0], 0)) != "b" {
 		t.Errorf(`expected "b" and "c" at sequences 2 and 3, got %+v`, entries)
 	}

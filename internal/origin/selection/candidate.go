@@ -11,7 +11,7 @@ import (
 type Candidate struct {
 	upload.CandidateKey
 	Kind                                upload.CandidateKind
-	ContinuedSession                    uint64
+	PublisherID, ContinuedSession       uint64
 	Duration, TargetDuration            time.Duration
 	Lag, AudioLag, SpoolDelay, EndDelay time.Duration
 	IsOperatorEnd                       bool

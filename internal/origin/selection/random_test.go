@@ -155,6 +155,7 @@ func (b *broadcast) addSession(publisherIndex int, position time.Duration) time.
 
 func applyUpload(selector *Selector, clock time.Duration, next *record) {
 	candidate, publisherID := next.Candidate, uint64(next.publisherIndex)
+	candidate.PublisherID = publisherID
 	if selector.RecordSpoolDelay(clock, candidate.SpoolDelay); candidate.Kind == upload.KindIdle {
 		selector.MarkIdle(candidate.CandidateKey)
 	} else if !selector.HasSaved(candidate.CandidateKey) {

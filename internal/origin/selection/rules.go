@@ -61,9 +61,10 @@ func (s *Selector) sharesOutage(active *Session, clock time.Duration) bool {
 }
 
 // isEarly reports whether next, which was held at a takeover, would put the timeline ahead of its cadence.
-// A replica delays other early saves before it proposes them.
+// A replica delays other early saves before it proposes them. A backlog is behind live, and is not paced.
 func (s *Selector) isEarly(next *Candidate, clock time.Duration) bool {
-	return next.SaveClock < s.ChangeClock && clock < min(s.DueClock+next.Duration-tolerance, s.ChangeClock+next.TargetDuration)
+	lagDeadline := next.SaveClock - next.SpoolDelay + 2*next.TargetDuration
+	return next.SaveClock < s.ChangeClock && clock < min(s.DueClock+next.Duration-tolerance, s.ChangeClock+next.TargetDuration, lagDeadline)
 }
 
 // selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie.
@@ -159,7 +160,8 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	return decision
 }
 
-// isSuccessor reports whether candidate continues the clock and the encoding of the timeline's last entry.
+// isSuccessor reports whether candidate continues the clock and the encoding of the timeline's last entry, or of the one before its end.
 func (s *Selector) isSuccessor(candidate *Candidate) bool {
-	return s.Newest.Index > 0 && candidate.Predecessor == s.Newest.CandidateKey
+	predecessor := candidate.Predecessor
+	return predecessor.Index > 0 && (predecessor == s.Newest.CandidateKey || s.Newest.Kind == upload.KindEnd && predecessor == s.Newest.Predecessor)
 }

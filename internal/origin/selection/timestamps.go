@@ -48,6 +48,9 @@ func (s *Selector) alignCandidate(next, last *Candidate) {
 
 // selectTimestampOffset returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.
 func (s *Selector) selectTimestampOffset(next, last *Candidate) (selected time.Duration) {
+	if last.Index == 0 && s.hasInputRestarted(next) {
+		s.TimestampOffsets = nil
+	}
 	minDeviation := maxTimestampSkew
 	for _, offset := range s.TimestampOffsets {
 		end := next.applyOffset(offset)
@@ -64,6 +67,19 @@ func (s *Selector) selectTimestampOffset(next, last *Candidate) (selected time.D
 		s.TimestampOffsets = appendBounded(s.TimestampOffsets, selected, maxTimestampOffsetCount)
 	}
 	return selected
+}
+
+// hasInputRestarted reports whether first, which begins a session, has timestamps that the timeline has passed, although it has started after all other encoders stopped.
+// In an open stream, that of another publisher counts as an encoder with a longer delay.
+func (s *Selector) hasInputRestarted(first *Candidate) bool {
+	if s.IsOpen && first.PublisherID != s.Newest.PublisherID {
+		return false
+	}
+	newest := &s.NewestPictures
+	return newest.TimestampOffset != 0 && first.applyOffset(newest.TimestampOffset)-maxTimestampError <= s.VideoEnd && first.getStart() > newest.MinEnd &&
+		!slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+			return other.Last.Session != first.Session && (len(other.Held) > 0 || s.IsOpen && other.isRunning())
+		})
 }
 
 // applyOffset returns EndTimestamp plus offset, in the period that is nearest to the estimate.

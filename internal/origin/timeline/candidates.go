@@ -157,12 +157,17 @@ func (c *Channel) findUnbrokenStart() *media.Entry {
 // saveCandidate reports false if a limit refuses request.
 func (s *State) saveCandidate(request *upload.Entry, command *Command, change *Change) bool {
 	selected, key := s.Selections[request.Channel], request.Candidate.GetKey()
+	candidate := newCandidate(request, command.getTime().getOriginTime())
 	if numbered := selected.FindSession(selection.NumberedSession); numbered != nil && numbered.PublisherID == request.PublisherID {
 		// An upgraded publisher uploads its numbered records first.
 		selected.MarkIdle(upload.CandidateKey{Session: selection.NumberedSession, Index: math.MaxUint64})
+		if candidate.Kind == upload.KindEnd && !candidate.IsOperatorEnd && candidate.MaxEnd+candidate.TargetDuration > numbered.Last.MinEnd {
+			// The end has the time of the last of them, which would otherwise cover it.
+			candidate.Predecessor = numbered.Last.CandidateKey
+		}
 	}
 	selected.RecordSpoolDelay(s.Clock, request.Candidate.SpoolDelay)
-	switch candidate, state := newCandidate(request, command.getTime().getOriginTime()), s.GetDecision(request.Channel, key).State; {
+	switch state := s.GetDecision(request.Channel, key).State; {
 	case request.Candidate.Kind == upload.KindIdle:
 		selected.MarkIdle(key)
 	case request.IsLate:
@@ -185,7 +190,7 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 	uploaded := &request.Candidate
 	candidate := selection.Candidate{
 		CandidateKey: uploaded.GetKey(), Kind: uploaded.Kind, ContinuedSession: uploaded.ContinuedSession, IsOperatorEnd: uploaded.IsOperatorEnd,
-		Duration: request.Duration, TargetDuration: request.TargetDuration, HasEncoderSegment: request.HasEncoderSegment(),
+		PublisherID: request.PublisherID, Duration: request.Duration, TargetDuration: request.TargetDuration, HasEncoderSegment: request.HasEncoderSegment(),
 		Lag: uploaded.Lag, AudioLag: max(0, uploaded.AudioLag), SpoolDelay: max(0, uploaded.SpoolDelay), EndDelay: max(0, uploaded.EndDelay),
 		MinEnd: now - max(0, uploaded.MaxEndAge), MaxEnd: now - max(0, uploaded.MinEndAge),
 	}
