@@ -84,7 +84,7 @@ func (t *Template) predictAudioCut(audio *templateTrack, videoStart time.Duratio
 	}
 	if video := &t.Tracks[0]; video.Picture != nil {
 		// A multiplexer that orders by decode time cuts at the first audio frame from that of the keyframe on.
-		offset := frameDuration/2 - roundingMargin - convertTicks(video.Picture.PresentationOffset, video.TimeScale)
+		offset := t.AudioDelays[audio.ID] + frameDuration/2 - roundingMargin - convertTicks(video.Picture.PresentationOffset, video.TimeScale)
 		if audio.snapToFrame(t.End+offset) == audio.End {
 			return audio.snapToFrame(videoStart + offset)
 		}

@@ -15,6 +15,8 @@ type Shift struct {
 	Offset time.Duration `json:"offset"`
 	// Corrections adds to Offset for the samples of a track. Its key is the track ID or the packet ID.
 	Corrections map[int]time.Duration `json:"corrections,omitempty"`
+	// AudioDelays is the part of Corrections that moves a track against the video.
+	AudioDelays map[int]time.Duration `json:"audio_delays,omitempty"`
 }
 
 func (s Shift) getTicks(trackID int, timeScale int64) int64 {

@@ -80,7 +80,7 @@ func TestShiftWrapsMPEGTSAndRefusesNegativeFMP4(t *testing.T) {
 func TestShiftMovesPackedAudio(t *testing.T) {
 	source := mediatest.PackageTracks(t, toneInput, "", "", "aac:in=media.mp4,stream=audio")[0]
 	expected := parseStoredTemplate(t, source, 1).Start + time.Hour + time.Millisecond
-	source.Bodies[1] = testutil.RequireValue(Shift{time.Hour, map[int]time.Duration{0: time.Millisecond}}.ShiftSegment(source.Container, nil, source.Bodies[1]))
+	source.Bodies[1] = testutil.RequireValue(Shift{Offset: time.Hour, Corrections: map[int]time.Duration{0: time.Millisecond}}.ShiftSegment(source.Container, nil, source.Bodies[1]))
 	if actual := parseStoredTemplate(t, source, 1).Start; actual != expected {
 		t.Errorf("got %v, expected %v", actual, expected)
 	}

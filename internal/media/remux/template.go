@@ -31,6 +31,8 @@ type Template struct {
 	ClockLead int64 `json:"clock_lead,omitempty"`
 	// HasSampleAES means that MPEG-TS has encrypted samples.
 	HasSampleAES bool `json:"sample_aes,omitempty"`
+	// AudioDelays is that of the Shift that the segment has had, if any. The caller of ParseTemplate sets it.
+	AudioDelays map[int]time.Duration `json:"audio_delays,omitempty"`
 	// Tracks holds the video, audio or subtitles. The first defines Start and End.
 	Tracks []templateTrack `json:"tracks,omitempty"`
 }
@@ -246,11 +248,12 @@ func (t *Template) findTrack(id int) *templateTrack {
 // ComputeShift returns the Shift that presents next later by offset, under the initialization section of t. Audio moves
 // by up to half a frame more, onto the frames of t: some players concatenate audio, so that each remainder would add to their error.
 func (t *Template) ComputeShift(next *Template, offset time.Duration) Shift {
-	shift := Shift{offset, make(map[int]time.Duration)}
+	shift := Shift{offset, make(map[int]time.Duration), make(map[int]time.Duration)}
 	for _, later := range next.Tracks {
 		if earlier := t.findTrack(later.ID); earlier != nil {
 			if shift.Corrections[later.ID] = later.EditOffset - earlier.EditOffset; later.Kind == kindAudio {
-				shift.Corrections[later.ID] += earlier.snapToFrame(later.Start+offset) - later.Start - offset
+				shift.AudioDelays[later.ID] = earlier.snapToFrame(later.Start+offset) - later.Start - offset
+				shift.Corrections[later.ID] += shift.AudioDelays[later.ID]
 			}
 		}
 	}

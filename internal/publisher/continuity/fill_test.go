@@ -125,3 +125,17 @@ func TestSilenceEndsBeforeTheEncodersNextCut(t *testing.T) {
 		}
 	}
 }
+
+func TestMultiplexedSilenceMeetsShiftedAudio(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, true, "")
+	f := runFixture(t, func(f *fixture) {
+		f.submitLive(1, run...)
+		// Each pause moves the audio by another part of a frame.
+		for session := range uint64(12) {
+			time.Sleep(time.Second + time.Duration(session)*40*time.Millisecond)
+			f.submitLive(session+2, run[0], withGaps(run[1]), run[2])
+		}
+	})
+	f.expectNoDiscontinuity()
+	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "a", "", f.listFiles(0)...), 50*time.Microsecond)
+}

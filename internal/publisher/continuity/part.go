@@ -30,6 +30,8 @@ type part struct {
 	initSection []byte
 	files       []file
 	isChanged   bool
+	// shift has been applied to files.
+	shift remux.Shift
 }
 
 // file has an empty body if it is a gap.

@@ -74,9 +74,10 @@ func (s *session) joinStream(p *part, offset time.Duration) (_ joint, later *rem
 }
 
 func (c *continuation) shiftPart(p *part) (err error) {
-	shift, initSection := remux.Shift{Offset: c.Offset}, p.initSection
+	initSection := p.initSection
+	p.shift = remux.Shift{Offset: c.Offset}
 	if known := c.Joints[p.stream]; known.InitDigest == media.ComputeDigest(initSection) {
-		shift, p.initSection = known.Shift, known.InitSection
+		p.shift, p.initSection = known.Shift, known.InitSection
 	}
 	p.isChanged = len(initSection) > 0 || p.findMedia(0) != nil
 	for index := range p.files {
@@ -85,7 +86,7 @@ func (c *continuation) shiftPart(p *part) (err error) {
 		case next.isOpaque():
 			return errOpaque
 		default:
-			if next.body, err = shift.ShiftSegment(p.container, initSection, next.body); err != nil {
+			if next.body, err = p.shift.ShiftSegment(p.container, initSection, next.body); err != nil {
 				return err
 			}
 		}

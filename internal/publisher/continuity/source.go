@@ -36,15 +36,18 @@ type storedSource struct {
 
 // newSource takes a file of owner, whose entry begins at position and near the timestamp expectedStart.
 func newSource(owner *part, original file, position, expectedStart time.Duration) *source {
-	container, initSection := owner.container, owner.initSection
+	container, initSection, audioDelays := owner.container, owner.initSection, owner.shift.AudioDelays
 	return &source{
 		sourceFields{position + original.StartOffset, original.Keys, owner.description.InitKeys, owner.description.Layout},
-		sync.OnceValues(func() (_ *remux.Template, err error) {
+		sync.OnceValues(func() (template *remux.Template, err error) {
 			defer recoverError(&err)
 			if original.isOpaque() {
 				return nil, errOpaque
 			}
-			return remux.ParseTemplate(container, initSection, original.body, expectedStart)
+			if template, err = remux.ParseTemplate(container, initSection, original.body, expectedStart); err == nil {
+				template.AudioDelays = audioDelays
+			}
+			return template, err
 		}),
 	}
 }
