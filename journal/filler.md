@@ -43,6 +43,9 @@ It also stalled for 20 s when the new dates overlapped the old ones, which lead 
 The pause also aligns the audio: silence lasts until the new audio begins, which moves by under half a frame onto the old frames. A prototype dropped leading frames instead, which needs a rewrite of an encrypted segment.
 Without any alignment, ffmpeg and Shaka Player were 110 ms off after ten restarts. With it, the error is at most 11 ms.
 
+A restart is told from a backup by a silence of one segment and 100 ms, which an immediate restart only just exceeds. A primary that was 0.7 s late at a backup's first segment therefore lost the channel to it, without a loss of media.
+Waiting for 1.5 segments would settle that, but ingest holds the channel's lock during a submission, so the primary could not answer.
+
 ## Where silence ends
 
 The segment after a dropout keeps the encoder's bytes, and is not known when the filler is made.
@@ -51,7 +54,7 @@ The segment after a dropout keeps the encoder's bytes, and is not known when the
 |---|---|
 | Keep the last distance between the audio's and the video's boundaries | One frame of overlap stopped Chromium at the fourth gap. |
 | End one frame earlier | Chromium and ffmpeg drifted by 20 ms at each gap. |
-| **Multiplexed: cut at the keyframe's decode time, as the multiplexer does** | Exact for ffmpeg's MPEG-TS. Other cuts get the previous option. |
+| **Multiplexed: cut at the keyframe's decode time, as the multiplexer does** | Exact for ffmpeg's MPEG-TS, once it allowed for the shift of audio at a restart. Other cuts get the previous option. |
 | **Separate: end early, and close the hole with a short file** | No drift in six dropouts. GStreamer failed at a file of three packets until it was padded. |
 
 **Wrong assumption:** that samples state the duration of a frame. ffmpeg's last audio file can be one shortened sample, and the silence then played twice as long as its timestamps.
