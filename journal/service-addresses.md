@@ -56,9 +56,23 @@ Each renewal therefore adds a new element, reads the clock, and only then points
 The nftables library has no `fwd` expression, so a rule sets the Ethernet addresses, sends a copy and drops the original. The supervisor accepts the adopted connections and passes them to the node.
 That is also the way by which a repaired socket could reach it.
 
-In a return, the owner records each SYN in a set, and forwards all other connections as before. The successors answer with `Connection: close`.
-Doing that for all 2,500 viewers at once overloaded an owner with two threads: 804 and 2,624 requests failed in two runs. The return is now spread over 15 s.
-The former holder also reset other successors' connections, in the milliseconds between its release and the owner's announcement. Go's HTTP client hid that by retrying. A successor now drops the packets of others' buckets.
+A hash can overfill one successor, above all with a carrier's NAT, so one that is nearly full redirects. When two of five edges died and left 162 viewers for 180 slots,
+one run without the redirect and one with it each had 4 violations of `failover`, and 87 and 100 refusals. The likely cause is that departed HLS viewers keep their slots for several seconds.
+
+## The return
+
+The owner records each SYN in a set, and forwards all other connections as before. A successor returns a viewer by answering with `Connection: close`.
+
+| Which viewers return | Result |
+|---|---|
+| All at once | 2,500 viewers overloaded an owner with two threads: 804 and 2,624 requests failed in two runs. |
+| All within 15 s | 1, 4 and 3 rebalancing moves lowered a rendition in three runs of `broadcast.yaml`, mostly just after the return. These moves gained nothing. |
+| Those of an overloaded successor, and those that open a connection | Chosen. The owner's SYN-ACK tells the successor, so that no viewer stays divided between two edges. |
+
+Keeping every connection of an IP address on its successor would need no such signal, but a carrier's NAT would then never return.
+
+The former holder at first reset 30 to 59 of 60 connections, in the milliseconds between its release and the owner's announcement. Go's HTTP client hid that by retrying.
+A successor now drops the packets of others' buckets.
 
 ## Resets
 

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,9 +42,10 @@ type linkDeployment struct {
 	*testDeployment
 	router *lan.Namespace
 	// machines and supervisors are indexed from 1.
-	machines    []*lan.Machine
-	supervisors []*process.Process
-	viewerCount int
+	machines            []*lan.Machine
+	supervisors         []*process.Process
+	viewerCount         int
+	hasOneViewerAddress bool
 	// resetCount includes the resets after which net/http repeats a request without an error.
 	resetCount atomic.Int64
 }
@@ -167,8 +169,25 @@ func (d *linkDeployment) countViewers(edgeName string) int {
 	return statuses[0].Edge.ViewerCount
 }
 
+func (d *linkDeployment) waitForViewerCount(expected int, edgeNames ...string) {
+	d.t.Helper()
+	testutil.RequireSuccess(d.t, wait.PollUntilSuccess(d.t.Context(), 500*time.Millisecond, 2*time.Minute, func() error {
+		total := 0
+		for _, edgeName := range edgeNames {
+			total += d.countViewers(edgeName)
+		}
+		if total != expected {
+			return fmt.Errorf("%v have %d viewers, expected %d", edgeNames, total, expected)
+		}
+		return nil
+	}))
+}
+
 // dialNode connects from the address of the viewer with an index, which has IPv6 if that is odd.
 func (d *linkDeployment) dialNode(ctx context.Context, viewerIndex int, nodeName string) (connection net.Conn, err error) {
+	if d.hasOneViewerAddress {
+		viewerIndex = 0
+	}
 	node, _ := d.config.FindNode(nodeName)
 	source, destination := netip.AddrFrom4([4]byte{100, 64, byte(1 + viewerIndex>>8), byte(viewerIndex)}), node.ServiceAddresses.IPv4
 	if viewerIndex%2 == 1 {
@@ -211,13 +230,17 @@ func (c resetCounter) Read(buffer []byte) (int, error) {
 
 // newFetcher returns a function that sends every request of a viewer to one node.
 func (d *linkDeployment) newFetcher(viewerIndex int, nodeName string) func(address string) (string, error) {
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newTLSConfig(), DialContext: func(context.Context, string, string) (net.Conn, error) {
-		connection, err := d.dialNode(d.t.Context(), viewerIndex, nodeName)
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newTLSConfig(), DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+		nodes := d.config.ListNodes()
+		connection, err := d.dialNode(d.t.Context(), viewerIndex, nodes[slices.IndexFunc(nodes, func(node config.Node) bool { return node.ViewerAddress == address })].Name)
 		return resetCounter{connection, &d.resetCount}, err
 	}}}
 	d.t.Cleanup(client.CloseIdleConnections)
 	return func(address string) (string, error) {
-		body, err := httpcall.FetchBody(client, testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, address, nil)), 1<<20)
+		request := testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, address, nil))
+		node, _ := d.config.FindNode(nodeName)
+		request.URL.Host, request.Host = node.ViewerAddress, node.ViewerAddress
+		body, err := httpcall.FetchBody(client, request, 1<<20)
 		return string(body), err
 	}
 }

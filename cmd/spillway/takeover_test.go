@@ -17,7 +17,6 @@ import (
 	"github.com/google/nftables"
 	"golang.org/x/sys/unix"
 
-	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -79,12 +78,14 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 			d.resetCount.Store(0)
 			endFault()
 			d.waitUntilReady()
-			testutil.RequireSuccess(t, wait.PollUntilSuccess(t.Context(), time.Second, time.Minute, func() error {
-				if count := d.countViewers("edge-1"); count != len(viewers) {
-					return fmt.Errorf("%d of %d viewers are back on edge-1", count, len(viewers))
-				}
-				return nil
-			}))
+			newcomers := d.startViewers(3, "edge-1")
+			d.waitForViewerCount(len(newcomers), "edge-1")
+			// One new connection of a viewer brings its others back.
+			for index := range len(viewers) / 2 {
+				testutil.RequireValue(d.dialNode(t.Context(), 1+index, "edge-1")).Close()
+				time.Sleep(10 * time.Millisecond)
+			}
+			d.waitForViewerCount(len(newcomers)+len(viewers)/2, "edge-1")
 			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {
 				t.Errorf("%d requests failed in the return or on another edge, first: %v", len(errs), errs[0])
 			}
@@ -108,6 +109,22 @@ func TestServiceAddressSurvivesASecondDeath(t *testing.T) {
 	time.Sleep(time.Second)
 	d.signalMachine(2, syscall.SIGSTOP)
 	expectNoRefusal(t, d.waitForReloads(viewers))
+}
+
+func TestServiceAddressKeepsViewersBeyondTheRoomOfTheirSuccessor(t *testing.T) {
+	d := startLinkDeployment(t, 4, 40)
+	d.hasOneViewerAddress = true
+	viewers := d.startViewers(30, "edge-1")
+	for _, edgeName := range []string{"edge-2", "edge-3", "edge-4"} {
+		viewers = append(viewers, d.startViewers(22, edgeName)...)
+	}
+	endFault := machineFaults["kill"](d, 1)
+	d.waitForReloads(viewers)
+	d.waitForViewerCount(len(viewers), "edge-2", "edge-3", "edge-4")
+	// A full successor gives its viewers back.
+	endFault()
+	d.waitUntilReady()
+	d.waitForViewerCount(30, "edge-1")
 }
 
 func TestServiceAddressSurvivesAFirewallReloadAndLeavesNothingBehind(t *testing.T) {

@@ -67,6 +67,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	s.handler = hls.NewHandler(hls.Options{
 		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
+		IsAdopted: func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status := s.handler.GetStatus()
@@ -91,7 +92,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), s.env.ReturnViewers(mux), viewerhttp.Options{
+	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		GetMaxConnectionCount: func() int {
 			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)

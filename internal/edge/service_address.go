@@ -35,11 +35,17 @@ func (s *server) countHeadroom() int {
 	return slotCount - load.ViewerCount
 }
 
+// isOverloaded reports whether the edge is nearly full, or limits its viewers' renditions.
+func (s *httpsService) isOverloaded() bool {
+	load := s.shared.Ledger.GetLoad()
+	return load.Demand > load.Capacity || s.handler.GetStatus().IsFull
+}
+
 // applyAddressStatus corrects this edge's status for the viewers that reach other edges at its service address.
 func (s *httpsService) applyAddressStatus(status *hls.Status) {
 	if s.env.CheckServiceAddress() != nil {
 		*status = hls.Status{Reason: wire.ReasonFailover}
-	} else if address := s.env.GetAddressStatus(); address != nil && address.IsReturning {
+	} else if address := s.env.GetAddressStatus(); address != nil && address.HasJustReturned {
 		status.Arrivals, status.Moves = nil, maps.Clone(status.Moves)
 		maps.DeleteFunc(status.Moves, func(_ wire.SessionID, move hls.Move) bool { return move.Reason == wire.ReasonFailover })
 	}

@@ -3,11 +3,12 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
+
+// An overloaded node returns the viewers of each IP address during reliefWindow of every reliefPeriod. All at once would overload the owner.
+const reliefPeriod, reliefWindow = 30 * time.Second, 3 * time.Second
+
+const maxReturnedClientCount = 1 << 16
 
 var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` with the same ticket.keys on the region's other machines, and UDP on the port of each node's address")
 
@@ -80,6 +86,9 @@ func (l *supervisorLink) receiveNotices() {
 				(*callback)()
 			}
 		}
+		if notice.ReturnedClient.IsValid() {
+			l.returnedClients.SetValue(notice.ReturnedClient, struct{}{})
+		}
 		if socket == nil {
 			continue
 		}
@@ -109,17 +118,19 @@ func (e *Environment) FindAdoptedAddress(request *http.Request) *loadreport.Adop
 	return nil
 }
 
-// ReturnViewers wraps a handler of ListenForViewers. Once an adopted address is back with its owner, it ends each
-// connection to it after a complete response, so that the player reconnects to the owner without an error.
-func (e *Environment) ReturnViewers(handler http.Handler) http.Handler {
+// ReturnViewers wraps a handler of ListenForViewers. Once an adopted address is back with its owner, a viewer stays unless
+// its return gains something. Its connections then end after a complete response, so that it reconnects without an error.
+func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bool) http.Handler {
 	if !e.GetNode().HasServiceAddress() {
 		return handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// All connections of a viewer return together.
-		host, _, _ := net.SplitHostPort(request.RemoteAddr) // A TCP address always has a port.
-		if adopted := e.FindAdoptedAddress(request); adopted != nil && float64(xxhash.Sum64String(host)) < adopted.ReturningShare*math.MaxUint64 {
-			writer.Header().Set("Connection", "close")
+		if adopted := e.FindAdoptedAddress(request); adopted != nil && adopted.IsReturning {
+			client := netip.MustParseAddrPort(request.RemoteAddr).Addr().Unmap()
+			phase := (xxhash.Sum64(client.AsSlice())/2 + uint64(time.Since(e.startTime))) % uint64(reliefPeriod)
+			if e.supervisor.returnedClients.HasKey(client) || !e.isServing.Load() || phase < uint64(reliefWindow) && isOverloaded() {
+				writer.Header().Set("Connection", "close")
+			}
 		}
 		handler.ServeHTTP(writer, request)
 	})

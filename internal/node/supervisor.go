@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/expiring"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
@@ -21,6 +23,7 @@ type supervisorLink struct {
 	inheritedListeners []net.Listener
 	adopted            adoptedListener
 	addressStatus      atomic.Pointer[loadreport.AddressStatus]
+	returnedClients    *expiring.Map[netip.Addr, struct{}]
 	addressCallback    atomic.Pointer[func()]
 	headroomSource     atomic.Pointer[func() int]
 	reloadCount        atomic.Int64
@@ -38,6 +41,7 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 	if e.GetNode().HasServiceAddress() {
 		link.addressStatus.Store(&loadreport.AddressStatus{})
 	}
+	link.returnedClients = expiring.NewMap[netip.Addr, struct{}](reliefPeriod, maxReturnedClientCount)
 	link.adopted.connections, link.adopted.closed = make(chan net.Conn), make(chan struct{})
 	context.AfterFunc(ctx, func() { link.channel.Close() })
 	go e.sendHeartbeats(ctx)

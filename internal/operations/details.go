@@ -109,8 +109,8 @@ func summarizeAddresses(status *loadreport.AddressStatus) string {
 	var summary strings.Builder
 	for _, adopted := range cmp.Or(status, &loadreport.AddressStatus{}).Adopted {
 		switch {
-		case adopted.ReturningShare > 0:
-			fmt.Fprintf(&summary, ", returns viewers to %s", adopted.Owner)
+		case adopted.IsReturning:
+			fmt.Fprintf(&summary, ", keeps earlier viewers of %s", adopted.Owner)
 		case adopted.IsHolder:
 			fmt.Fprintf(&summary, ", serves %.0f%% of %s and holds its address", 100*adopted.Share, adopted.Owner)
 		default:

@@ -49,7 +49,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
-	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux), viewerhttp.Options{
+	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, func() bool { return true }), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return min(maxHTTPConnectionCount, s.env.FileBudget.ViewerConnections) }, Logger: s.env.Logger,
 		ReceivesJoins: true, Metrics: s.env.Metrics,
 	})

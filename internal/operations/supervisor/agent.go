@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -82,5 +83,12 @@ func (l *nodeLink) PassConnection(ctx context.Context, connection *net.TCPConn) 
 		if err := wait.Sleep(ctx, passRetryInterval); err != nil {
 			return err
 		}
+	}
+}
+
+// ReturnClient implements takeover.Node.
+func (l *nodeLink) ReturnClient(client netip.Addr) {
+	if state := l.getProcessState(); state.hasBeenReady {
+		_ = state.channel.SendMessage(supervision.Notice{ReturnedClient: client}, nil) // A process that hangs or has exited loses its connections anyway.
 	}
 }

@@ -26,6 +26,8 @@ type Node interface {
 	GetHealth() lease.Health
 	// PassConnection gives the node a duplicate of connection. It waits while the node's process restarts.
 	PassConnection(ctx context.Context, connection *net.TCPConn) error
+	// ReturnClient tells the node that client has connected to the owner of an adopted address again.
+	ReturnClient(client netip.Addr)
 }
 
 // Agent represents one node in the leases of its own and other nodes' service addresses. Its methods are safe for concurrent use.
@@ -56,7 +58,7 @@ func StartAgent(deployment *config.Config, entry config.Node, node Node, logger 
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &Agent{
 		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel,
-		requests: connectionTable{lifetime: requestLifetime}, handshakes: connectionTable{lifetime: handshakeLifetime}, membersByOwner: map[lease.ID]*member{},
+		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), membersByOwner: map[lease.ID]*member{},
 	}
 	a.commands = commandRunner{getCommand: func() []string { return a.plan.Load().command }, logger: logger, isHeld: map[netip.Addr]bool{}}
 	err := a.Reload(deployment)
@@ -101,7 +103,7 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 			return err
 		}
 		context.AfterFunc(ctx, func() { mirrors.Close() })
-		a.receivers.Go(func() { mirrors.ReadConnections(a.handshakes.addConnection) })
+		a.receivers.Go(func() { mirrors.ReadConnections(a.handleHandshake) })
 	}
 	return a.findMember(ctx, a.id).applyLatestOrder()
 }
@@ -144,15 +146,29 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 	for _, owner := range slices.Sorted(maps.Keys(a.membersByOwner)) {
 		duty := a.membersByOwner[owner].latestOrder.Load()
 		if owner == a.id {
-			status.Holder, status.HasSuccessor, status.IsReturning = nodes[duty.Holder].Name, duty.HasSuccessor, duty.IsReturning
+			status.Holder, status.HasSuccessor = nodes[duty.Holder].Name, duty.HasSuccessor
+			status.HasJustReturned = duty.IsReturning && time.Since(duty.returnTime) < requestLifetime
 		} else if duty.IsServing {
 			status.Adopted = append(status.Adopted, loadreport.AdoptedAddress{
 				Owner: nodes[owner].Name, Addresses: nodes[owner].ServiceAddresses.List(),
-				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), ReturningShare: duty.computeReturningShare(),
+				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), IsReturning: duty.IsReturning,
 			})
 		}
 	}
 	return status
+}
+
+// handleHandshake takes a connection that another machine has accepted.
+func (a *Agent) handleHandshake(connection dataplane.Connection) {
+	a.handshakes.addConnection(connection)
+	a.mutex.Lock()
+	members := slices.Collect(maps.Values(a.membersByOwner))
+	a.mutex.Unlock()
+	for _, m := range members {
+		if duty := m.latestOrder.Load(); duty.IsReturning && slices.Contains(duty.owner.ServiceAddresses.List(), connection.Server) && m.clients.HasKey(connection.Client.Addr()) {
+			a.node.ReturnClient(connection.Client.Addr())
+		}
+	}
 }
 
 func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload []byte, source netip.AddrPort) {

@@ -2,13 +2,11 @@ package takeover
 
 import (
 	"encoding/binary"
-	"maps"
 	"net/netip"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/system/expiring"
 )
 
 const (
@@ -30,40 +28,16 @@ type connectionKey struct {
 	client netip.AddrPort
 }
 
-// connectionTable keeps each connection for one to two lifetimes after its last packet. It is safe for concurrent use.
 type connectionTable struct {
-	lifetime time.Duration
-
-	mutex             sync.Mutex
-	current, previous map[connectionKey]dataplane.Connection
-	rotationTime      time.Time
+	*expiring.Map[connectionKey, dataplane.Connection]
 }
 
-func (t *connectionTable) rotateLocked(now time.Time) {
-	if age := now.Sub(t.rotationTime); age >= t.lifetime {
-		t.current, t.previous, t.rotationTime = map[connectionKey]dataplane.Connection{}, t.current, now
-		if age >= 2*t.lifetime {
-			t.previous = nil
-		}
-	}
+func newConnectionTable(lifetime time.Duration) connectionTable {
+	return connectionTable{expiring.NewMap[connectionKey, dataplane.Connection](lifetime, maxConnectionCount)}
 }
 
-func (t *connectionTable) addConnection(connection dataplane.Connection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rotateLocked(time.Now())
-	key := connectionKey{connection.Server, connection.Client}
-	if _, isKnown := t.current[key]; isKnown || len(t.current) < maxConnectionCount {
-		t.current[key] = connection
-		delete(t.previous, key)
-	}
-}
-
-func (t *connectionTable) listConnections() []dataplane.Connection {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rotateLocked(time.Now())
-	return slices.AppendSeq(slices.Collect(maps.Values(t.current)), maps.Values(t.previous))
+func (t connectionTable) addConnection(connection dataplane.Connection) {
+	t.SetValue(connectionKey{connection.Server, connection.Client}, connection)
 }
 
 func appendRecord(data []byte, connection dataplane.Connection) []byte {

@@ -62,6 +62,9 @@ func (e *endpoint) open() (err error) {
 	context.AfterFunc(ctx, func() { capture.Close() })
 	m.receivers.Go(func() {
 		capture.ReadConnections(func(connection dataplane.Connection) {
+			if m.ownerID != m.id {
+				m.clients.SetValue(connection.Client.Addr(), struct{}{})
+			}
 			select {
 			case records <- connection:
 			default: // The connection's next request makes up for it.
@@ -110,7 +113,7 @@ func (e *endpoint) applyOrder(next *order) error {
 		e.repeatAction(ctx, e.member.ownerID != e.member.id, func() error { return e.member.link.Announce(e.address.Addr()) })
 	}
 	e.repeatAction(ctx, false, func() error {
-		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.listConnections(), e.member.requests.listConnections()))
+		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.ListValues(), e.member.requests.ListValues()))
 	})
 	return nil
 }
@@ -126,8 +129,12 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 			state.Servers[bucket] = server.HardwareAddress
 		}
 	}
-	for _, replica := range next.replicas {
-		if replica.HardwareAddress != (dataplane.HardwareAddress{}) {
+	replicas := next.replicas
+	if state.IsReturning {
+		replicas = slices.Concat(replicas, next.Assignment.Servers[:]) // See handleHandshake.
+	}
+	for _, replica := range replicas {
+		if replica.HardwareAddress != (dataplane.HardwareAddress{}) && !slices.Contains(state.Replicas, replica.HardwareAddress) {
 			state.Replicas = append(state.Replicas, replica.HardwareAddress)
 		}
 	}

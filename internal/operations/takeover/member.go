@@ -12,6 +12,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/expiring"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -21,9 +22,6 @@ const (
 	replicaCount = 3
 	// idleTimeout without a message ends the member for another node's address.
 	idleTimeout = 2 * time.Minute
-	// returnRampDuration spreads the handshakes of a return, which would overload the owner. The rest of
-	// lease.ReturnDuration exceeds the timeout of an idle connection.
-	returnRampDuration = 15 * time.Second
 	// failureBackoff is how long a machine leaves an address to the others after its kernel has refused a change.
 	failureBackoff = 5 * time.Second
 )
@@ -42,13 +40,6 @@ type order struct {
 	returnTime time.Time
 }
 
-func (o *order) computeReturningShare() float64 {
-	if !o.IsReturning {
-		return 0
-	}
-	return min(1, float64(time.Since(o.returnTime))/float64(returnRampDuration))
-}
-
 // member runs a lease.Participant for the service addresses of one node. Another goroutine changes the kernel, which can be slow.
 type member struct {
 	*Agent
@@ -57,6 +48,8 @@ type member struct {
 	inbox       chan receivedMessage
 	latestOrder atomic.Pointer[order]
 	hasNewOrder chan struct{}
+	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
+	clients *expiring.Map[netip.Addr, struct{}]
 	// backoffEnd is a time of the participant's clock.
 	backoffEnd atomic.Int64
 
@@ -68,7 +61,8 @@ type member struct {
 func newMember(agent *Agent, owner lease.ID) *member {
 	m := &member{
 		Agent: agent, ownerID: owner, participant: lease.NewParticipant(agent.id, owner, rand.Uint64()|1, 0),
-		inbox: make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1), endpoints: map[netip.AddrPort]*endpoint{},
+		clients: expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
+		inbox:   make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1), endpoints: map[netip.AddrPort]*endpoint{},
 	}
 	initial := &order{}
 	if owner == agent.id {
@@ -107,6 +101,7 @@ func (m *member) run(ctx context.Context) {
 // runStep returns the time of the next one. A zero owner gives the addresses up.
 func (m *member) runStep(ctx context.Context, owner config.Node, received receivedMessage) time.Time {
 	health, now := m.getHealth(owner), time.Since(m.startTime)
+	health.HasViewers = !m.clients.IsEmpty()
 	if now < time.Duration(m.backoffEnd.Load()) {
 		health = lease.Health{}
 	}

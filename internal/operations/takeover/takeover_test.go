@@ -64,7 +64,7 @@ func TestTransportAcceptsOnlyDatagramsWithAKnownKey(t *testing.T) {
 
 func TestConnectionTableKeepsTheNewestNumbersForALimitedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := connectionTable{lifetime: requestLifetime}
+		table := newConnectionTable(requestLifetime)
 		active := dataplane.Connection{Server: netip.MustParseAddr("192.0.2.101"), Client: netip.MustParseAddrPort("198.51.100.1:5"), ClientSequence: 7}
 		table.addConnection(dataplane.Connection{Server: netip.MustParseAddr("2001:db8::1"), Client: netip.MustParseAddrPort("[2001:db8::2]:5")})
 		for range 5 {
@@ -72,7 +72,7 @@ func TestConnectionTableKeepsTheNewestNumbersForALimitedTime(t *testing.T) {
 			active.ServerSequence += 1000
 			table.addConnection(parseRecord([recordLength]byte(appendRecord(nil, active))))
 		}
-		if actual := table.listConnections(); !slices.Equal(actual, []dataplane.Connection{active}) {
+		if actual := table.ListValues(); !slices.Equal(actual, []dataplane.Connection{active}) {
 			t.Errorf("got %v, expected only %v", actual, active)
 		}
 	})

@@ -8,9 +8,9 @@ type AddressStatus struct {
 	Holder string `json:"holder"`
 	// HasSuccessor is set while this node holds them, and enough other machines answer to take them over.
 	HasSuccessor bool `json:"has_successor"`
-	// IsReturning is set while other nodes finish the connections that they accepted on them.
-	IsReturning bool             `json:"returning"`
-	Adopted     []AdoptedAddress `json:"adopted,omitempty"`
+	// HasJustReturned is set while the node may have sessions of viewers that other nodes serve since a takeover.
+	HasJustReturned bool             `json:"just_returned"`
+	Adopted         []AdoptedAddress `json:"adopted,omitempty"`
 }
 
 // AdoptedAddress describes another node's service addresses, on which this node serves viewers.
@@ -20,6 +20,6 @@ type AdoptedAddress struct {
 	IsHolder  bool         `json:"holding"`
 	// Share is this node's fraction of the viewers.
 	Share float64 `json:"share"`
-	// ReturningShare of those must reconnect. It rises from 0 to 1 once the owner takes the new connections again.
-	ReturningShare float64 `json:"returning_share"`
+	// IsReturning is set once the owner takes the new connections again.
+	IsReturning bool `json:"returning"`
 }

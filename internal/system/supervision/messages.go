@@ -3,6 +3,7 @@
 package supervision
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -25,4 +26,6 @@ type Heartbeat struct {
 type Notice struct {
 	// Addresses is nil if the status is unchanged.
 	Addresses *loadreport.AddressStatus `json:"addresses,omitempty"`
+	// ReturnedClient, if valid, has connected to the owner of an adopted address again.
+	ReturnedClient netip.Addr `json:"returned_client,omitzero"`
 }

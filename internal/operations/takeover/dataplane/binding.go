@@ -60,7 +60,7 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 		leases:  &nftables.Set{Table: table, ID: 1, Name: "leases", KeyType: nftables.TypeMark, HasTimeout: true},
 		servers: &nftables.Set{Table: table, ID: 2, Name: "servers", KeyType: nftables.TypeMark, IsMap: true, DataType: nftables.TypeEtherAddr},
 		newConnections: &nftables.Set{
-			Table: table, ID: 3, Name: "new_connections", Dynamic: true, Size: maxNewConnectionCount,
+			Table: table, ID: 3, Name: "new_connections", Dynamic: true, Size: maxNewConnectionCount, HasTimeout: true, Timeout: newConnectionLifetime,
 			KeyType: nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService),
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -23,6 +24,8 @@ const (
 	maxCopyRate = 20_000
 	// maxNewConnectionCount bounds the connections that a returning owner tells from the earlier ones.
 	maxNewConnectionCount = 1 << 20
+	// newConnectionLifetime after its last packet exceeds every timeout of a connection.
+	newConnectionLifetime = 2 * time.Minute
 )
 
 func (b *Binding) addRule(chain string, statements ...statement) {
@@ -91,9 +94,6 @@ func (b *Binding) addForwarding(state *State) error {
 	family, ownAddress := getFamily(b.address.Addr()), b.link.HardwareAddress[:]
 	b.flushChains(forwardingChain, pathMTUChain)
 	b.batch.FlushSet(b.servers)
-	if !state.IsReturning {
-		b.batch.FlushSet(b.newConnections)
-	}
 	var elements []nftables.SetElement
 	for bucket, server := range state.Servers {
 		if server == (HardwareAddress{}) {
@@ -109,9 +109,9 @@ func (b *Binding) addForwarding(state *State) error {
 	}
 	if state.IsReturning {
 		loadClient := slices.Concat(family.source.loadInto(valueRegister), sourcePort.loadInto(unix.NFT_REG32_00+family.source.length/4))
-		b.addRule(forwardingChain, matchTCPFlag(flagSYN), loadClient,
-			statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_ADD}})
-		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), applyVerdict(expr.VerdictAccept))
+		recordClient := statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}}
+		b.addRule(forwardingChain, matchTCPFlag(flagSYN), loadClient, recordClient)
+		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), recordClient, applyVerdict(expr.VerdictAccept))
 	}
 	// A former holder still gets packets until the announcement. It only drops them: its kernel would reset them, and forwarding could loop.
 	var forward statement

@@ -209,14 +209,11 @@ func (p *Participant) updateServers(now time.Duration) {
 			p.claim.Candidates[1+index] = server
 		}
 		isReachable := id == p.id || successor.Health.HardwareAddress != [6]byte{} && p.health.HardwareAddress != [6]byte{}
-		if isReachable && successor.Health.IsRunning && now-successor.readyRound < gracePeriod {
+		if isReachable && successor.Health.IsRunning && now-successor.readyRound < gracePeriod && (p.id != p.owner || successor.Health.HasViewers) {
 			offers = append(offers, offer{server, int(successor.Health.Headroom)})
 		}
 	}
-	switch {
-	case p.id == p.owner && now-p.firstRound >= ReturnDuration:
-		p.claim.Assignment = Assignment{}
-	case p.id == p.owner || len(offers) > 0:
+	if p.id == p.owner || len(offers) > 0 {
 		p.claim.Assignment = p.claim.Assignment.reassign(offers, p.id != p.owner)
 	}
 }

@@ -230,7 +230,10 @@ func TestOwnerReturnsWithoutInterruption(t *testing.T) {
 		if duty.Holder != ownerID || !duty.IsReturning || duty.Assignment != assignment || s.acquisitionCount != 1 || s.vacantTime > 50*time.Millisecond {
 			return fmt.Errorf("holder %d after %d acquisitions and %v without one; returning: %t", duty.Holder, s.acquisitionCount, s.vacantTime, duty.IsReturning)
 		}
-		if s.runFor(ReturnDuration + time.Second); slices.ContainsFunc(s.machines[ownerID+1:], func(m *machine) bool { return m.duty.IsServing }) {
+		for _, m := range s.machines {
+			m.health.HasViewers = false
+		}
+		if s.runFor(time.Second); slices.ContainsFunc(s.machines[ownerID+1:], func(m *machine) bool { return m.duty.IsServing }) {
 			return fmt.Errorf("a successor still serves at %v", s.now)
 		}
 		return nil

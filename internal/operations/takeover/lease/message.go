@@ -48,6 +48,8 @@ type Health struct {
 	Headroom uint32
 	// HardwareAddress receives the packets that a holder forwards. It is zero if the machines share no link.
 	HardwareAddress [6]byte
+	// HasViewers is set while viewers use the address on this machine. A server keeps its buckets after a return for that long.
+	HasViewers bool
 }
 
 // Reply is a voter's answer.

@@ -25,8 +25,6 @@ const (
 	minTakeoverDuration = 10 * time.Second
 	// recoveryDelay after its own pause or isolation, a successor leaves the address to an owner that has shared the fault.
 	recoveryDelay = 400 * time.Millisecond
-	// ReturnDuration is how long the servers keep their connections after a return. They end them gradually in its first part.
-	ReturnDuration = 35 * time.Second
 	// gracePeriod is how long a server keeps its buckets while its process restarts, or while the address changes its holder.
 	gracePeriod = 2 * time.Second
 	// maxMessageDelay matters only in a change of the group, where a later message could restore a voter's former membership.

@@ -62,7 +62,7 @@ func newSimulator(seed uint64, successorCount, otherCount int) *simulator {
 	for _, id := range listIDs(1, 1+successorCount+otherCount) {
 		s.machines = append(s.machines, &machine{
 			id: id, clockRate: 1 + maxClockError*float64(s.random.IntN(3)-1),
-			health: Health{IsRunning: true, IsReady: true, Headroom: 100, HardwareAddress: [6]byte{2, byte(id)}},
+			health: Health{IsRunning: true, IsReady: true, HasViewers: true, Headroom: 100, HardwareAddress: [6]byte{2, byte(id)}},
 		})
 		s.events.Schedule(s.drawDuration(RenewalInterval), func() { s.startMachine(id) })
 	}

@@ -1,0 +1,23 @@
+package hls
+
+import (
+	"net/http"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+)
+
+// adoptionLoadFraction of its limits leaves an edge room for the admissions that run concurrently with lacksRoomForAdopted.
+const adoptionLoadFraction = 0.95
+
+// lacksRoomForAdopted reports whether a viewer that a takeover has brought here should be redirected. The takeover divides
+// viewers by a hash of their IP address, so one edge can get more than its share, and no steering manifest moves them on.
+func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket) bool {
+	if h.options.IsAdopted == nil || !h.options.IsAdopted(request) {
+		return false
+	}
+	if _, isRedirected := h.redirects.findRedirect(ticket.Session); isRedirected {
+		return true
+	}
+	s, load := h.sessions.getSession(newSessionKey(ticket)), h.options.Ledger.GetLoad()
+	return (s == nil || !s.hasSlot()) && max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= adoptionLoadFraction
+}

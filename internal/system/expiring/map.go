@@ -1,0 +1,67 @@
+// Package expiring provides a bounded map whose elements expire without a goroutine.
+package expiring
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Map keeps an element for at least one lifetime after its last SetValue, and for less than three. It is safe for concurrent use.
+type Map[Key comparable, Value any] struct {
+	lifetime time.Duration
+	maxCount int
+
+	mutex             sync.Mutex
+	current, previous map[Key]Value
+	rotationTime      time.Time
+}
+
+// NewMap returns a Map that ignores new keys beyond maxCount in one lifetime.
+func NewMap[Key comparable, Value any](lifetime time.Duration, maxCount int) *Map[Key, Value] {
+	return &Map[Key, Value]{lifetime: lifetime, maxCount: maxCount}
+}
+
+func (m *Map[Key, Value]) lockAndRotate() {
+	m.mutex.Lock()
+	if age := time.Since(m.rotationTime); age >= m.lifetime {
+		m.current, m.previous, m.rotationTime = map[Key]Value{}, m.current, time.Now()
+		if age >= 2*m.lifetime {
+			m.previous = nil
+		}
+	}
+}
+
+// SetValue adds or renews an element.
+func (m *Map[Key, Value]) SetValue(key Key, value Value) {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	if _, isKnown := m.current[key]; isKnown || len(m.current) < m.maxCount {
+		m.current[key] = value
+		delete(m.previous, key)
+	}
+}
+
+// HasKey reports whether the map has an element with key.
+func (m *Map[Key, Value]) HasKey(key Key) bool {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	_, isCurrent := m.current[key]
+	_, isPrevious := m.previous[key]
+	return isCurrent || isPrevious
+}
+
+// IsEmpty reports whether the map has no element.
+func (m *Map[Key, Value]) IsEmpty() bool {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	return len(m.current)+len(m.previous) == 0
+}
+
+// ListValues returns the values in no particular order.
+func (m *Map[Key, Value]) ListValues() []Value {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	return slices.AppendSeq(slices.Collect(maps.Values(m.current)), maps.Values(m.previous))
+}
