@@ -160,8 +160,8 @@ func TestServiceAddressCampaign(t *testing.T) {
 		d.waitUntilReady()
 		errs, maxDelay := d.measureReloads(viewers)
 		if *takeoverRoundCount > 0 && !isPartition {
-			if expectNoRefusal(t, errs); maxDelay > resumeLimit {
-				t.Errorf("round %d: a viewer waited %v", round, maxDelay)
+			if err := findRefusal(errs); err != nil || maxDelay > resumeLimit {
+				t.Errorf("round %d: the longest wait was %v; refusal: %v", round, maxDelay, err)
 			}
 		}
 	}

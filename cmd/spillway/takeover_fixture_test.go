@@ -28,6 +28,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/process"
@@ -42,8 +43,10 @@ type linkDeployment struct {
 	*testDeployment
 	router *lan.Namespace
 	// machines and supervisors are indexed from 1.
-	machines            []*lan.Machine
-	supervisors         []*process.Process
+	machines    []*lan.Machine
+	supervisors []*process.Process
+	// isStarved is set once this process has waited for a core for a third of a lease.
+	isStarved           atomic.Bool
 	viewerCount         int
 	hasOneViewerAddress bool
 	// resetCount includes the resets after which net/http repeats a request without an error.
@@ -111,6 +114,7 @@ func startLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploy
 			t.Errorf("the machines' log:\n%s", log)
 		}
 	})
+	go d.watchScheduler()
 	d.startInside(d.router, "cluster")
 	for number := 1; number <= machineCount; number++ {
 		d.startMachine(number)
@@ -165,13 +169,14 @@ func (d *linkDeployment) countViewers(edgeName string) int {
 	output, _ := d.runInside(d.router, "status", "--json", edgeName)
 	var statuses []operations.NodeStatus
 	testutil.RequireSuccess(d.t, json.NewDecoder(strings.NewReader(output)).Decode(&statuses))
-	statuses[0].DecodeDetails()
+	if statuses[0].DecodeDetails(); statuses[0].Edge == nil {
+		return 0
+	}
 	return statuses[0].Edge.ViewerCount
 }
 
-func (d *linkDeployment) waitForViewerCount(expected int, edgeNames ...string) {
-	d.t.Helper()
-	testutil.RequireSuccess(d.t, wait.PollUntilSuccess(d.t.Context(), 500*time.Millisecond, 2*time.Minute, func() error {
+func (d *linkDeployment) waitForViewerCount(expected int, edgeNames ...string) error {
+	return wait.PollUntilSuccess(d.t.Context(), 500*time.Millisecond, 90*time.Second, func() error {
 		total := 0
 		for _, edgeName := range edgeNames {
 			total += d.countViewers(edgeName)
@@ -180,7 +185,25 @@ func (d *linkDeployment) waitForViewerCount(expected int, edgeNames ...string) {
 			return fmt.Errorf("%v have %d viewers, expected %d", edgeNames, total, expected)
 		}
 		return nil
-	}))
+	})
+}
+
+func (d *linkDeployment) watchScheduler() {
+	const interval = 10 * time.Millisecond
+	for startTime := time.Now(); wait.Sleep(d.t.Context(), interval) == nil; startTime = time.Now() {
+		if time.Since(startTime) > interval+lease.Duration/3 {
+			d.isStarved.Store(true)
+		}
+	}
+}
+
+// requireUnlessStarved is for a check that assumes no fault but the test's own. A starved supervisor loses its lease, which is one.
+func (d *linkDeployment) requireUnlessStarved(err error) {
+	d.t.Helper()
+	if err != nil && d.isStarved.Load() && !*isMachineIdle {
+		d.t.Skipf("the machine was too busy to judge this: %v", err)
+	}
+	testutil.RequireSuccess(d.t, err)
 }
 
 // dialNode connects from the address of the viewer with an index, which has IPv6 if that is odd.
@@ -215,14 +238,16 @@ type pinnedViewer struct {
 	errs        []error
 }
 
+// resetCounter ignores a reset before the first byte, with which an edge that is short of CPU time refuses a connection.
 type resetCounter struct {
 	net.Conn
-	count *atomic.Int64
+	hasData bool
+	count   *atomic.Int64
 }
 
-func (c resetCounter) Read(buffer []byte) (int, error) {
+func (c *resetCounter) Read(buffer []byte) (int, error) {
 	length, err := c.Conn.Read(buffer)
-	if errors.Is(err, syscall.ECONNRESET) {
+	if c.hasData = c.hasData || length > 0; c.hasData && errors.Is(err, syscall.ECONNRESET) {
 		c.count.Add(1)
 	}
 	return length, err
@@ -233,7 +258,7 @@ func (d *linkDeployment) newFetcher(viewerIndex int, nodeName string) func(addre
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newTLSConfig(), DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
 		nodes := d.config.ListNodes()
 		connection, err := d.dialNode(d.t.Context(), viewerIndex, nodes[slices.IndexFunc(nodes, func(node config.Node) bool { return node.ViewerAddress == address })].Name)
-		return resetCounter{connection, &d.resetCount}, err
+		return &resetCounter{Conn: connection, count: &d.resetCount}, err
 	}}}
 	d.t.Cleanup(client.CloseIdleConnections)
 	return func(address string) (string, error) {

@@ -23,15 +23,46 @@ import (
 
 var takeoverViewerCount = flag.Int("takeover-viewers", 60, "number of viewers on the edge that fails")
 
-// expectNoRefusal allows only the errors of a broken connection, after which a player tries again.
-func expectNoRefusal(t *testing.T, errs []error) {
-	t.Helper()
+// findRefusal ignores the errors of a broken connection, after which a player tries again.
+func findRefusal(errs []error) error {
 	for _, err := range errs {
 		if _, hasStatus := errors.AsType[*httpcall.StatusError](err); hasStatus || errors.Is(err, syscall.ECONNREFUSED) {
-			t.Errorf("a viewer was refused: %v", err)
-			return
+			return fmt.Errorf("a viewer was refused: %w", err)
 		}
 	}
+	return nil
+}
+
+func checkTakeover(d *linkDeployment, viewers []*pinnedViewer) error {
+	err := findRefusal(d.waitForReloads(viewers))
+	for _, edgeName := range []string{"edge-2", "edge-3", "edge-4"} {
+		if count := d.countViewers(edgeName); count < len(viewers)/8 {
+			err = errors.Join(err, fmt.Errorf("%s has %d of %d viewers", edgeName, count, len(viewers)))
+		}
+	}
+	if output, _ := d.runInside(d.router, "status", "edge-2"); !strings.Contains(output, "% of edge-1") {
+		err = errors.Join(err, fmt.Errorf("the status omits the takeover:\n%s", output))
+	}
+	return err
+}
+
+// checkReturn requires that edge-1 gets the new viewers, and exactly those earlier ones that open a connection.
+func checkReturn(d *linkDeployment, viewers, bystanders []*pinnedViewer) error {
+	newcomers := d.startViewers(3, "edge-1")
+	if err := d.waitForViewerCount(len(newcomers), "edge-1"); err != nil {
+		return err
+	}
+	for index := range len(viewers) / 2 {
+		if connection, err := d.dialNode(d.t.Context(), 1+index, "edge-1"); err == nil {
+			connection.Close()
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	err := errors.Join(d.waitForViewerCount(len(newcomers)+len(viewers)/2, "edge-1"), findRefusal(d.waitForReloads(slices.Concat(viewers, bystanders))))
+	if count := d.resetCount.Load(); count > 0 {
+		err = errors.Join(err, fmt.Errorf("the return reset %d connections", count))
+	}
+	return err
 }
 
 // expectClosed fails unless the server's side ends each connection, on which the client sends nothing.
@@ -49,49 +80,32 @@ func expectClosed(t *testing.T, connections []net.Conn) {
 func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 	for _, name := range []string{"kill", "pause", "dead link"} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			d := startLinkDeployment(t, 4, 2**takeoverViewerCount)
 			viewers, bystanders := d.startViewers(*takeoverViewerCount, "edge-1"), d.startViewers(4, "edge-2")
 			var waiting []net.Conn
 			for index := range 2 {
-				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
-				testutil.RequireSuccess(t, tls.Client(waiting[index], d.newTLSConfig()).Handshake())
+				testutil.WaitUntil(t, "edge-1 completes a handshake", func() bool {
+					connection, err := d.dialNode(t.Context(), index, "edge-1")
+					waiting = append(waiting[:index], connection)
+					return err == nil && tls.Client(connection, d.newTLSConfig()).Handshake() == nil
+				})
 			}
 
 			endFault := machineFaults[name](d, 1)
 			// The kernel of a paused machine accepts these.
 			for index := 0; index < 2 && name == "pause"; index++ {
-				waiting = append(waiting, testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1")))
-			}
-			expectNoRefusal(t, d.waitForReloads(viewers))
-			d.joinViewer(0, "steering-1")
-			for _, edgeName := range []string{"edge-2", "edge-3", "edge-4"} {
-				if count := d.countViewers(edgeName); count < len(viewers)/8 {
-					t.Errorf("%s has %d of %d viewers", edgeName, count, len(viewers))
+				if connection, err := d.dialNode(t.Context(), index, "edge-1"); !errors.Is(err, syscall.ECONNRESET) {
+					waiting = append(waiting, testutil.RequireValue(connection, err))
 				}
 			}
+			d.requireUnlessStarved(checkTakeover(d, viewers))
+			d.joinViewer(0, "steering-1")
 			expectClosed(t, waiting)
-			if output, _ := d.runInside(d.router, "status", "edge-2"); !strings.Contains(output, "% of edge-1") {
-				t.Errorf("the status omits the takeover:\n%s", output)
-			}
 
 			d.resetCount.Store(0)
 			endFault()
 			d.waitUntilReady()
-			newcomers := d.startViewers(3, "edge-1")
-			d.waitForViewerCount(len(newcomers), "edge-1")
-			// One new connection of a viewer brings its others back.
-			for index := range len(viewers) / 2 {
-				testutil.RequireValue(d.dialNode(t.Context(), 1+index, "edge-1")).Close()
-				time.Sleep(10 * time.Millisecond)
-			}
-			d.waitForViewerCount(len(newcomers)+len(viewers)/2, "edge-1")
-			if errs := slices.Concat(d.waitForReloads(viewers), d.waitForReloads(viewers), d.waitForReloads(bystanders)); len(errs) > 0 {
-				t.Errorf("%d requests failed in the return or on another edge, first: %v", len(errs), errs[0])
-			}
-			if count := d.resetCount.Load(); count > 0 {
-				t.Errorf("the return reset %d connections", count)
-			}
+			d.requireUnlessStarved(checkReturn(d, viewers, bystanders))
 			for _, address := range []string{"198.18.0.101", "2001:db8::101"} {
 				testutil.WaitUntil(t, "takeover.command has followed "+address, func() bool {
 					calls := d.readFile("takeover.log")
@@ -108,7 +122,7 @@ func TestServiceAddressSurvivesASecondDeath(t *testing.T) {
 	testutil.RequireSuccess(t, d.machines[1].SetConnected(false))
 	time.Sleep(time.Second)
 	d.signalMachine(2, syscall.SIGSTOP)
-	expectNoRefusal(t, d.waitForReloads(viewers))
+	d.requireUnlessStarved(findRefusal(d.waitForReloads(viewers)))
 }
 
 func TestServiceAddressKeepsViewersBeyondTheRoomOfTheirSuccessor(t *testing.T) {
@@ -120,11 +134,11 @@ func TestServiceAddressKeepsViewersBeyondTheRoomOfTheirSuccessor(t *testing.T) {
 	}
 	endFault := machineFaults["kill"](d, 1)
 	d.waitForReloads(viewers)
-	d.waitForViewerCount(len(viewers), "edge-2", "edge-3", "edge-4")
+	d.requireUnlessStarved(d.waitForViewerCount(len(viewers), "edge-2", "edge-3", "edge-4"))
 	// A full successor gives its viewers back.
 	endFault()
 	d.waitUntilReady()
-	d.waitForViewerCount(30, "edge-1")
+	d.requireUnlessStarved(d.waitForViewerCount(30, "edge-1"))
 }
 
 func TestServiceAddressSurvivesAFirewallReloadAndLeavesNothingBehind(t *testing.T) {

@@ -13,6 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -100,13 +101,13 @@ def count_transfers() -> int:
 
 
 def hold_transfers() -> None:
-    """Lets each connection receive only the first part of a segment, for one segment duration."""
+    """Lets each connection receive only the first part of a segment, for one segment duration and 1 s after the return."""
     run_command("ip netns exec router nft -f -", """table ip throttle {
         set ports { type inet_service; flags dynamic; }
         chain hold { type filter hook forward priority 0; ip saddr 198.18.0.101 add @ports { tcp dport limit rate over 5 kbytes/second burst 40 kbytes } drop; }
     }""")
     time.sleep(2)
-    run_command("ip netns exec router nft delete table ip throttle")
+    threading.Timer(1, run_command, ["ip netns exec router nft delete table ip throttle"]).start()
 
 
 def inject_fault(fault: str, executable: Path, supervisor: subprocess.Popen[bytes]) -> None:
@@ -169,7 +170,7 @@ def main() -> None:
     parser.add_argument("--modules", type=Path, default="node_modules")
     parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang and restart strike the edge's process, and the others its machine")
     parser.add_argument("--container", choices=["mpegts", "fmp4"], default="mpegts")
-    parser.add_argument("--phase", choices=["idle", "transfer"], default="idle", help="transfer strikes every player in mid-segment, which adds up to 2 s to its freeze")
+    parser.add_argument("--phase", choices=["idle", "transfer"], default="idle", help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.
