@@ -15,6 +15,7 @@ A closed port alone stops several players, although the next process listens 200
 | The node opens it and leaves a copy with the supervisor | Chosen. The supervisor closes its copy when it starts the next process, which sends it back. |
 
 A hang was first defined as no heartbeat and under 1% of a core. A starved process meets that too, so the watchdog now looks for a thread that runs or waits for a core.
+Killing a stopped process broke the tests that use SIGSTOP for a dead machine, so without a service address that is not the default.
 
 ## Who votes
 

@@ -33,7 +33,7 @@ func newClusterCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	impairments := addImpairFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
-	hangTimeout := command.Flags().Duration("hang-timeout", time.Second, "time after which a hung edge or steering node is restarted; 0 for a debugger")
+	hangTimeout := command.Flags().Duration("hang-timeout", time.Second, "time after which a hung edge or steering node is restarted, or 0; if given, SIGSTOP counts as a hang")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
 		executable, err := findExecutable(os.Args[0])
 		if err != nil {
@@ -41,10 +41,11 @@ func newClusterCommand() *cobra.Command {
 		}
 		standardError := command.ErrOrStderr() // Each node has its own log queue.
 		nodes := &supervisor.Supervisor{
-			StopTimeout: *stopTimeout,
-			HangTimeout: *hangTimeout,
-			LoadConfig:  configFile.loadConfig,
-			Logger:      telemetry.NewLogger(openLogQueue(command), slog.LevelInfo),
+			StopTimeout:          *stopTimeout,
+			HangTimeout:          *hangTimeout,
+			ReplacesStoppedNodes: command.Flags().Changed("hang-timeout"),
+			LoadConfig:           configFile.loadConfig,
+			Logger:               telemetry.NewLogger(openLogQueue(command), slog.LevelInfo),
 			NewCommand: func(entry config.Node) *exec.Cmd {
 				child := exec.Command(executable, string(entry.Role), "--config", configFile.path, "--name", entry.Name)
 				child.Stdout, child.Stderr = command.OutOrStdout(), standardError

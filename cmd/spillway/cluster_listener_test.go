@@ -27,7 +27,8 @@ func (d *testDeployment) listProcessIDs(nodeName string) (processIDs []int) {
 
 func TestClusterRefusesNoViewerWhileItReplacesAProcess(t *testing.T) {
 	testutil.SkipIfShort(t)
-	d := startDeployment(t)
+	d := initDeployment(t)
+	d.startCommand("cluster", "--hang-timeout", "1s")
 	for _, nodeName := range []string{"edge-1", "steering-1"} {
 		entry, _ := d.config.FindNode(nodeName)
 		for index, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGTERM} {

@@ -51,7 +51,7 @@ func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *pr
 	var reloadRequests chan struct{}
 	var reloadCount int64
 	logReadiness := sync.OnceFunc(func() { s.Logger.Info("node is ready", "node", child.node.Name) })
-	hangDetector := watchdog{timeout: s.HangTimeout}
+	hangDetector := watchdog{timeout: s.HangTimeout, allowsStop: !s.ReplacesStoppedNodes && !child.processEntry.HasServiceAddress()}
 	for {
 		select {
 		case <-handlerInstalled:
@@ -73,7 +73,7 @@ func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *pr
 				reloadCount = state.ReloadCount
 				s.reloadAgent(child)
 			}
-			if hangDetector.checkProcess(state.heartbeatCount, func() bool { return hasBusyThread(running.GetID()) }) {
+			if hangDetector.checkProcess(state.heartbeatCount, func() string { return readThreadStates(running.GetID()) }) {
 				running.Kill()
 				return errHung
 			}

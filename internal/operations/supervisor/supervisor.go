@@ -37,7 +37,9 @@ type Supervisor struct {
 	StopTimeout time.Duration
 	// HangTimeout, unless it is 0, is the time after which an edge or steering node without heartbeats and CPU use is killed.
 	HangTimeout time.Duration
-	Logger      *slog.Logger
+	// ReplacesStoppedNodes applies that to a process that SIGSTOP or a debugger has stopped. With a service address it always applies.
+	ReplacesStoppedNodes bool
+	Logger               *slog.Logger
 
 	children        map[string]*child
 	unresolvedNodes []config.Node

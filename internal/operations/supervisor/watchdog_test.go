@@ -3,6 +3,7 @@ package supervisor
 import (
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 )
@@ -12,17 +13,20 @@ func TestWatchdogTellsHangFromSaturation(t *testing.T) {
 	for name, test := range map[string]struct {
 		timeout                      time.Duration
 		initialCount, countIncrement int
-		isBusy                       bool
+		states                       string
+		allowsStop                   bool
 		expectedTime                 time.Duration
 	}{
 		"healthy":         {timeout: time.Second, initialCount: 1, countIncrement: 1, expectedTime: never},
-		"stopped":         {timeout: time.Second, initialCount: 1, expectedTime: time.Second},
-		"saturated":       {timeout: time.Second, initialCount: 1, isBusy: true, expectedTime: 30 * time.Second},
+		"deadlocked":      {timeout: time.Second, initialCount: 1, states: "SS", allowsStop: true, expectedTime: time.Second},
+		"stopped":         {timeout: time.Second, initialCount: 1, states: "TT", expectedTime: time.Second},
+		"allowed to stop": {timeout: time.Second, initialCount: 1, states: "TT", allowsStop: true, expectedTime: never},
+		"saturated":       {timeout: time.Second, initialCount: 1, states: "SRS", expectedTime: 30 * time.Second},
 		"earlier version": {timeout: time.Second, expectedTime: never},
 		"disabled":        {initialCount: 1, expectedTime: never},
 	} {
-		detector, elapsed := watchdog{timeout: test.timeout}, time.Duration(0)
-		for count := test.initialCount; elapsed < never && !detector.checkProcess(count, func() bool { return test.isBusy }); count += test.countIncrement {
+		detector, elapsed := watchdog{timeout: test.timeout, allowsStop: test.allowsStop}, time.Duration(0)
+		for count := test.initialCount; elapsed < never && !detector.checkProcess(count, func() string { return test.states }); count += test.countIncrement {
 			elapsed += checkInterval
 		}
 		if elapsed != test.expectedTime {
@@ -34,7 +38,7 @@ func TestWatchdogTellsHangFromSaturation(t *testing.T) {
 func TestRunningProcessHasBusyThread(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if !hasBusyThread(os.Getpid()) {
+	if !strings.ContainsAny(readThreadStates(os.Getpid()), busyStates) {
 		t.Error("the calling thread does not count as busy")
 	}
 }
