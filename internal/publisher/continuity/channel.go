@@ -40,7 +40,8 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 	if predecessor := c.findPredecessor(now, submission, stoppedID); current == nil && predecessor != nil && hasMedia && !submission.ResumesSource {
 		if current, entries, err = predecessor.continueWith(now, submission); err != nil {
 			current, entries, err = nil, nil, fmt.Errorf("the encoder's restart is a discontinuity: %w", err)
-			if !submission.HasSharedTimestamps {
+			hasStopped := predecessor.ID == stoppedID || now.Sub(predecessor.SubmitTime) > submission.TargetDuration*3/2
+			if hasStopped && !submission.HasSharedTimestamps {
 				// The origin would otherwise order both sessions by their estimated times, and discard what seems to overlap.
 				submission.ContinuedSession, submission.Discontinuity = predecessor.ID, true
 			}
