@@ -473,7 +473,7 @@ func TestSegmentsPostponeEndWhileOneTracksPlaylistIsLost(t *testing.T) {
 
 // After its outage, a publisher receives ffmpeg's queued files at once and in any order.
 func TestReorderedUploadsOfOneEncoderCauseNoPanic(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range *broadcastCount / 4 {
 		synctest.Test(t, func(t *testing.T) {
 			options, sink := newTestOptions(t)
 			options.Logger = slog.New(slog.DiscardHandler)

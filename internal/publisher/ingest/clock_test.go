@@ -124,7 +124,7 @@ func simulateFFmpeg(target *encoder, random *rand.Rand) (intactStarts [2][]time.
 }
 
 func TestOpaqueSegmentsKeepTheirPositionsThroughFailedUploads(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range *broadcastCount / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source := newEncoder(t)
@@ -143,7 +143,7 @@ func TestOpaqueSegmentsKeepTheirPositionsThroughFailedUploads(t *testing.T) {
 
 // After a pause, a publisher reads the files in its queue of connections at once and in any order.
 func TestReorderedBacklogLosesNoSegment(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range *broadcastCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source, random := newEncoder(t), rand.New(rand.NewPCG(seed, 0))

@@ -124,6 +124,7 @@ func TestStallOfBothEncodersLosesNothing(t *testing.T) {
 			for _, end := range []time.Duration{10500 * millisecond, 11300 * millisecond, 12300 * millisecond, 14500 * millisecond} {
 				for _, backupLag := range []time.Duration{-203 * millisecond, -3 * millisecond, 3 * millisecond, 203 * millisecond, 1503 * millisecond} {
 					t.Run(fmt.Sprint(delay, " ", start, " ", end, " ", backupLag), func(t *testing.T) {
+						sampleIfShort(t)
 						synctest.Test(t, func(t *testing.T) {
 							backup := stalledEncoder{directory: "backup/", id: 1, delay: delay, stallStart: start, stallEnd: end + backupLag}
 							if losses := listStallLosses(t, stalledEncoder{stallStart: start, stallEnd: end}, backup); len(losses) > 0 {

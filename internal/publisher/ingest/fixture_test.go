@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,6 +24,9 @@ const testToken = "0123456789abcdef"
 func TestMain(m *testing.M) {
 	if directory, err := os.MkdirTemp("/dev/shm", "ingest-test"); err == nil && os.Setenv("TMPDIR", directory) == nil {
 		defer os.RemoveAll(directory)
+	}
+	if flag.Parse(); testing.Short() {
+		*broadcastCount = min(*broadcastCount, 20)
 	}
 	m.Run()
 }

@@ -78,6 +78,7 @@ func TestFilesEncryptedAsAWholeKeepTheirKeysAndIVs(t *testing.T) {
 		"publisher starts after an hour":   {videoDuration: 2002 * millisecond, elapsed: time.Hour + 500*millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
+			sampleIfShort(t)
 			synctest.Test(t, func(t *testing.T) {
 				source, tracks := newEncoder(t), []opaqueTrack{{name: "low", duration: testCase.videoDuration}, {name: "high", duration: testCase.videoDuration}, {name: "audio", duration: 2 * time.Second}}
 				source.putFile("master.m3u8", []byte(encryptedLadder))

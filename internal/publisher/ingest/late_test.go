@@ -142,6 +142,7 @@ func TestAudioFilesThatOutlastSeveralEntriesAreCarried(t *testing.T) {
 		for _, delay := range []time.Duration{0, time.Second} {
 			for _, isEncrypted := range []bool{false, true} {
 				runScheduled(t, fmt.Sprint(fileTicks, " ticks, delay ", delay, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+					sampleIfShort(t)
 					video, audio := testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", delay: delay, isEncrypted: isEncrypted, isEnded: true}
 					var files []testSegment
 					for startTick := 0; startTick < totalTicks; startTick += fileTicks {
@@ -241,6 +242,7 @@ func TestLateAudioFileIsSavedAtAnyPosition(t *testing.T) {
 		for _, delay := range []time.Duration{time.Second, 3500 * time.Millisecond, 7 * time.Second} {
 			for _, isEncrypted := range []bool{false, true} {
 				runScheduled(t, fmt.Sprint(segments[index].name, " by ", delay, ", encrypted ", isEncrypted), func(t *testing.T, source *encoder) {
+					sampleIfShort(t)
 					uploads := scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: isEncrypted, isEnded: true}, testTrack{name: "a", isEncrypted: isEncrypted, isEnded: true})
 					source.pushUploads(delayUpload(uploads, fmt.Sprintf("a/%d.seg", index), delay))
 					source.checkAudioFiles(segments)

@@ -94,6 +94,7 @@ func TestChannelLimitCountsActiveChannels(t *testing.T) {
 }
 
 func TestEndDelayContinuesAfterARestartOfThePublisher(t *testing.T) {
+	testutil.SkipIfShort(t)
 	options, sink := newTestOptions(t)
 	url, stop := startServer(t, options)
 	for path, body := range map[string]string{"0.ts": string(encodeVideo(t, 0, 2, 2)), "index.m3u8": endedPlaylist} {

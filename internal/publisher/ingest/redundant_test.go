@@ -110,6 +110,7 @@ func TestBackupEncoderTakesOver(t *testing.T) {
 		for _, firstTimestamp := range []int{0, 6, 5000} {
 			for _, delay := range []time.Duration{1 * tenth, 9 * tenth, 19 * tenth, 21 * tenth, 43 * tenth, 75 * tenth} {
 				t.Run(fmt.Sprint(directory, hasSeparateAudio, " from ", firstTimestamp, " after ", delay), func(t *testing.T) {
+					sampleIfShort(t)
 					synctest.Test(t, func(t *testing.T) {
 						timeline, longestInterval := runEncoders(t, 40*time.Second,
 							redundantEncoder{stopTime: 20 * time.Second, framesPerSecond: 10, hasSeparateAudio: hasSeparateAudio},

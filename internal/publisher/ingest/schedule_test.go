@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"regexp"
 	"slices"
@@ -246,6 +247,13 @@ func (e *encoder) checkLabels(expected string, tracks ...string) {
 }
 
 func (e *encoder) getStatus() ChannelStatus { return e.channel.reporter.getStatus().Channels["final"] }
+
+// sampleIfShort skips seven of eight subtests of a large table under -short.
+func sampleIfShort(t *testing.T) {
+	if crc32.ChecksumIEEE([]byte(t.Name()))%8 != 0 {
+		testutil.SkipIfShort(t)
+	}
+}
 
 // runScheduled runs a subtest with a new encoder on a fake clock.
 func runScheduled(t *testing.T, name any, test func(t *testing.T, source *encoder)) {

@@ -198,6 +198,7 @@ func TestTakeoverNearASpliceLosesNoTrailingAudio(t *testing.T) {
 		for _, delay := range []time.Duration{3 * tick, 11 * tick} {
 			for failureOffset := 5 * time.Second; failureOffset < 24*time.Second; failureOffset += 700 * time.Millisecond {
 				runScheduled(t, fmt.Sprint(lag, " ", delay, " ", failureOffset), func(t *testing.T, source *encoder) {
+					sampleIfShort(t)
 					source.pushUploads(scheduleTakeover(t, segments, lag, delay, failureOffset))
 					for _, track := range []string{"v", "a"} {
 						labels := source.formatLabels(track)
