@@ -30,6 +30,7 @@ because only it has numbers. A segment waits until a session lists it and lacks 
 | After a pause of the publisher, the order of sessions does not matter. | The standby's backlog reached the origin first in 80 of 100 runs, and went on air. | The backlog is dated by its playlists, and the standby's waits 1 s. |
 | The origin can derive a silent encoder's last audio. | It stayed queued until the successor had begun. | Remainders are submitted just before the publisher reports the silence. |
 | A process has all tracks. | With one ffmpeg for each rendition, a restarted one became a standby, and its rendition stayed a gap. | A silent track is replaced within its session if the others continue and the timestamps agree. |
+| Uploads with different IDs need no order. | Five runs that followed each other during a pause all seemed to end with it, and the origin kept 14 of 20 s. | The order covers the channel, and each such run is dated before its successors. |
 
 ## Limits that no receiver can remove
 

@@ -151,3 +151,19 @@ func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
 	})
 }
+
+func TestEncodersThatFollowEachOtherDuringAPauseLoseNoSegment(t *testing.T) {
+	for _, directoryFormat := range []string{"@%s/", "%.0s"} {
+		runScheduled(t, directoryFormat, func(t *testing.T, source *encoder) {
+			var uploads []timedUpload
+			var expected []string
+			for index, prefix := range []string{"p", "q", "x", "y"} {
+				template := testTrack{directory: fmt.Sprintf(directoryFormat, prefix), delay: time.Duration(index) * 50 * tick}
+				uploads, expected = append(uploads, scheduleFFmpeg(t, prefix, 3, template)...), append(expected, joinNames(cutPeriod(prefix, 0, 48)))
+			}
+			source.pushUploads(addPause(uploads, 40*tick, 190*tick, nil))
+			time.Sleep(maxLateness)
+			source.checkLabels(strings.Join(expected, " "), "low", "high")
+		})
+	}
+}

@@ -95,6 +95,8 @@ type catalog struct {
 	// lastPause is that of the channel, and hasDeclaredPeer the result of its method.
 	lastPause       pause
 	hasDeclaredPeer bool
+	// successorDuration is the result of channel.measureSuccessors.
+	successorDuration time.Duration
 	// hasWaitingText means that a WebVTT file waits for its playlist.
 	hasWaitingText bool
 	// videoSpliceTime is when the last segment of a rendition that follows a marked discontinuity has begun.
@@ -243,7 +245,7 @@ func (c *catalog) getReadyTime(file upload) time.Time {
 		return time.Time{}
 	case c.lastPause.hasDelayed(file.arrivalTime) && clock.expectedSequence > 0 && listed.sequence > clock.expectedSequence && !c.isNearlyFull:
 		return c.lastPause.endTime.Add(backlogTimeout)
-	case c.lastPause.hasDelayed(clock.beginTime) && clock.hasFirstVersion && clock.expectedSequence == 0 && c.getLadderTime(listed).IsZero() && !c.isNearlyFull:
+	case c.lastPause.hasDelayed(clock.beginTime) && clock.hasFirstVersion && clock.expectedSequence == 0 && (!listed.isOpaque && !c.hasDeclaredPeer || c.getLadderTime(listed).IsZero()) && !c.isNearlyFull:
 		// Only the newest version in the backlog shows when the encoder has started.
 		return c.lastPause.getBacklogEnd()
 	case c.needsPredecessor(listed) && c.getLadderTime(listed).Before(cmp.Or(clock.useTime, clock.beginTime).Add(predecessorTimeout)):
@@ -345,7 +347,7 @@ func (c *catalog) resolveSegment(now time.Time, file upload) (trackSegment, bool
 	if segment.isSaved {
 		return segment, true
 	}
-	if dueTime := listed.clock.originTime.Add(listed.start + listed.duration); c.lastPause.hasDelayed(file.arrivalTime) && file.arrivalTime.Sub(dueTime) > reorderWindow {
+	if dueTime := listed.clock.originTime.Add(listed.start + listed.duration - c.successorDuration); c.lastPause.hasDelayed(file.arrivalTime) && file.arrivalTime.Sub(dueTime) > reorderWindow {
 		segment.listing.restoredTime = cmp.Or(segment.listing.restoredTime, selectLatest(dueTime, c.lastPause.startTime))
 	}
 	if listed.isDiscontinuity && c.findLadder(listed.track).hasVariant(listed.track) {

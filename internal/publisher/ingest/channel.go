@@ -197,6 +197,17 @@ func (c *channel) getResumeTime(s *session) time.Time {
 	return c.lastPause.getBacklogEnd()
 }
 
+// measureSuccessors returns the duration of the encoder processes that have followed s, one after the other, within the last pause.
+// It is 0 unless s has begun in that pause too.
+func (c *channel) measureSuccessors(s *session) (duration time.Duration) {
+	for _, next := range c.sessions[slices.Index(c.sessions, s)+1:] {
+		if clock := next.catalog.clocks[next.firstTrack]; clock != nil && c.lastPause.hasDelayed(s.openTime) && c.lastPause.hasDelayed(next.openTime) && !next.openTime.Before(s.updateTime) {
+			duration, s = duration+max(0, c.lastPause.endTime.Sub(clock.originTime)), next
+		}
+	}
+	return duration
+}
+
 // passSegments moves the files that are ready to their sessions' assemblers.
 func (c *channel) passSegments(now time.Time) {
 	maxLength := c.heldMemory.getLimit()
@@ -206,6 +217,9 @@ func (c *channel) passSegments(now time.Time) {
 		s.catalog.hasWaitingText = slices.ContainsFunc(c.unlisted, func(file upload) bool { return file.id == s.id && classifyFile(file) == kindWebVTT })
 		if measureUploads(s.history) > maxLength/maxSessionCount {
 			s.isProvisional, s.history = false, nil
+		}
+		if !now.After(c.lastPause.endTime.Add(backlogTimeout)) {
+			s.catalog.successorDuration = c.measureSuccessors(s)
 		}
 		c.assignInitSections(s)
 		s.passSegments(now, max(0, maxLength-c.measureWaiting()+measureUploads(s.catalog.pending)))
@@ -368,7 +382,7 @@ func (c *channel) flushSession(s *session) {
 // removeSession submits all that s still holds, and forgets it.
 func (c *channel) removeSession(s *session) {
 	c.flushSession(s)
-	if _, ok := s.getEndTime(); ok {
+	if _, ok := s.getEndTime(); ok && s == c.findNewestSession() {
 		c.submitEnd(time.Now(), s)
 	}
 	s.submitRemainders(time.Now())

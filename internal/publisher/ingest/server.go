@@ -209,7 +209,7 @@ func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	path := request.PathValue("path")
-	getTicket(request).setScope(request.PathValue("channel") + "/" + parseFileKey(path).ID)
+	getTicket(request).setScope(request.PathValue("channel"))
 	if len(path) > maxPathLength {
 		s.refuseRequest(writer, "", http.StatusRequestURITooLong, fmt.Errorf("file path must have at most %d bytes, got %d", maxPathLength, len(path)))
 		return

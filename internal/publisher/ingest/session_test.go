@@ -284,3 +284,16 @@ func TestProcessOfOneTrackRestartsWithinItsSession(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionThatYieldsToANewOneDoesNotEndTheStream(t *testing.T) {
+	runScheduled(t, "files", func(t *testing.T, source *encoder) {
+		for index := range maxSessionCount + 4 {
+			source.putFile(fmt.Sprint("@", index, "/0.ts"), encodeVideo(t, 0, 2, 2))
+			source.putFile(fmt.Sprint("@", index, "/index.m3u8"), []byte(endedPlaylist))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if source.checkEndCount(1); len(source.sink.listSubmissions()) != maxSessionCount+4 {
+			t.Errorf("the timeline is %q, expected %d entries", source.sink.formatTimeline(), maxSessionCount+4)
+		}
+	})
+}

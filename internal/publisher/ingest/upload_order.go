@@ -26,7 +26,7 @@ type uploadOrder struct {
 type requestProgress struct {
 	host       string
 	acceptTime time.Time
-	// scope is the channel and the @ID. It is stored before scoped occurs.
+	// scope is the channel. It is stored before scoped occurs.
 	scope atomic.Value
 	// read occurs when the body is complete, and released when it is processed or has stalled.
 	scoped, read, released event
