@@ -357,3 +357,15 @@ def decrypt_segment(segment, key):
 
 def format_cue_time(seconds):
     return f"{int(seconds // 3600):02}:{int(seconds // 60) % 60:02}:{seconds % 60:06.3f}"
+
+
+def check_saved_duration(events_path: str, channel: str, expected_seconds: float, event_types: tuple[str, ...] = ("acknowledged",)) -> list[str]:
+    """Returns a violation unless the publisher's events of event_types reach expected_seconds of media within 40 s."""
+    def measure_duration() -> float:
+        events = [json.loads(line) for line in read_file(events_path).decode().split("\n")[:-1]]
+        return sum(event["duration"] for event in events if event["channel"] == channel and event["type"] in event_types
+                   and any(rendition.get("length") and not rendition.get("filler") for rendition in event["renditions"])) / 1e9
+
+    if wait_until(lambda: measure_duration() >= expected_seconds, 40):
+        return []
+    return [f"channel {channel} has only {measure_duration():g} of {expected_seconds} s"]
