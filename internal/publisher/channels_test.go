@@ -80,6 +80,7 @@ func submitSegment(t *testing.T, p *Publisher, channel string) error {
 }
 
 func TestRefusedChannelHarmsNoOther(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		// The spool holds 20 records with their headers, and half of it holds 10.
 		p, origin := startPublisher(t, t.TempDir(), 2_020_000, "refused")
@@ -99,6 +100,7 @@ func TestRefusedChannelHarmsNoOther(t *testing.T) {
 }
 
 func TestIdleChannelYieldsItsQueue(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p, origin := startPublisher(t, t.TempDir(), 0, "refused")
 		testutil.RequireSuccess(t, submitSegment(t, p, "refused"))
@@ -119,6 +121,7 @@ func TestIdleChannelYieldsItsQueue(t *testing.T) {
 }
 
 func TestTracksAreUploadedInTheOrderOfTheManifest(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p, origin := startPublisher(t, t.TempDir(), 0, "")
 		submission := newSubmission("low")
@@ -137,6 +140,7 @@ func TestTracksAreUploadedInTheOrderOfTheManifest(t *testing.T) {
 
 // Commit 088b3df wrote the spool while the origin was down. Never regenerate it. Package ingest reads the rest of it.
 func TestSpoolOfVersion1IsUploadedWhole(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	testutil.RequireSuccess(t, os.CopyFS(directory, os.DirFS("testdata/088b3df/spool")))
 	p, origin := startPublisher(t, directory, 0, "")

@@ -17,6 +17,7 @@ import (
 
 // Each commit wrote its backlog while the origin was down: an entry, its late rendition, an entry with a tag in Windows-1251, and an end. Never regenerate them.
 func TestSpoolsOfVersions2And3AreUploadedWhole(t *testing.T) {
+	t.Parallel()
 	for _, commit := range []string{"4d16799", "69f8337"} {
 		synctest.Test(t, func(t *testing.T) {
 			origin, directory := newSimulatedOrigin(t), t.TempDir()
@@ -44,6 +45,7 @@ func TestSpoolsOfVersions2And3AreUploadedWhole(t *testing.T) {
 
 // Commit 9d3e4b67 wrote the spool in the first 10 s of simulated time. It had saved a0 and a gap, and held a2 to a4 under the numbers 3 to 5. Never regenerate it.
 func TestNumberedRecordsOfAReleasedSpoolAreSavedOnce(t *testing.T) {
+	t.Parallel()
 	const whole = "a0 gap a2 a3 a4 a1 a5"
 	for name, testCase := range map[string]struct {
 		// saved has the entries of the earlier release. Those of a second publisher begin with 'b'.

@@ -22,6 +22,7 @@ func (p *simulatedPublisher) spoolBacklog() {
 }
 
 func TestRecordWithDamagedHeaderBecomesGap(t *testing.T) {
+	t.Parallel()
 	for expected, serials := range map[string][]uint64{
 		"a0 gap a2 a3 a4": {2}, "a0 a1 gap a3 a4": {3}, "a0 a1 gap gap a4": {3, 4}, "a0 gap gap gap a4": {2, 3, 4}, "a0 a1 a2 a3 a4": {1},
 	} {
@@ -42,6 +43,7 @@ func TestRecordWithDamagedHeaderBecomesGap(t *testing.T) {
 var windows1251Tag = "#EXT-X-TEXT:" + strings.Repeat("\xf4", 3000) + "\n"
 
 func TestInvalidRecordDoesNotBlockItsChannel(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		changeEntry func(*upload.Entry)
 		expected    string
@@ -70,6 +72,7 @@ func TestInvalidRecordDoesNotBlockItsChannel(t *testing.T) {
 }
 
 func TestSubmissionWithInvalidTextIsRepaired(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		submission := newLiveSubmission("a0")
 		submission.Tags = windows1251Tag
@@ -79,6 +82,7 @@ func TestSubmissionWithInvalidTextIsRepaired(t *testing.T) {
 }
 
 func TestSubmissionThatIsNotSpooledBecomesGap(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			origin := newSimulatedOrigin(t)
@@ -100,6 +104,7 @@ func TestSubmissionThatIsNotSpooledBecomesGap(t *testing.T) {
 }
 
 func TestSegmentAfterRestartDoesNotFillAnUnspooledGap(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		origin := newSimulatedOrigin(t)
 		p := origin.startPublisher(t.TempDir(), paddedLength)
@@ -120,6 +125,7 @@ func TestSegmentAfterRestartDoesNotFillAnUnspooledGap(t *testing.T) {
 }
 
 func TestStreamEndsWhileSpoolDiskFails(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		testutil.RequireSuccess(origin, os.Remove(a.spool.GetPath("tmp")))
@@ -132,6 +138,7 @@ func TestStreamEndsWhileSpoolDiskFails(t *testing.T) {
 }
 
 func TestPrimaryWithFailedDiskLosesNoSegment(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1", "b2", "b3", "b4", "end") })
 		a.submitLabels("a0")
@@ -142,6 +149,7 @@ func TestPrimaryWithFailedDiskLosesNoSegment(t *testing.T) {
 }
 
 func TestSegmentsBeyondTheMemoryLimitBecomeGaps(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		testutil.RequireSuccess(origin, a.unsyncedBytes.Acquire(origin.Context(), maxUnsyncedLength-2*paddedLength))
@@ -170,6 +178,7 @@ func (p *simulatedPublisher) submitWithError(expected error, labels ...string) {
 }
 
 func TestGapsOfAFullSpoolSurviveARestart(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		origin := newSimulatedOrigin(t)
 		p := origin.startPublisher(t.TempDir(), 2*paddedLength)
@@ -186,6 +195,7 @@ func TestGapsOfAFullSpoolSurviveARestart(t *testing.T) {
 }
 
 func TestDeletedRecordBecomesGap(t *testing.T) {
+	t.Parallel()
 	for expected, path := range map[string]string{
 		"a0 gap a2 a3": "channels/match/00000000000000000002", "a0 a1 gap a3": "channels/match/00000000000000000003", "a0 a1 a2 a3": "known/match",
 	} {
@@ -199,6 +209,7 @@ func TestDeletedRecordBecomesGap(t *testing.T) {
 }
 
 func TestSpoolLimitCountsHeaders(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		submission := newLiveSubmission("a0")
 		submission.Tags = "#" + strings.Repeat("x", 5000) + "\n"
@@ -209,6 +220,7 @@ func TestSpoolLimitCountsHeaders(t *testing.T) {
 }
 
 func TestSyntheticSourceWaitsWhileSpoolIsFull(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		origin := newSimulatedOrigin(t)
 		p := origin.startPublisher(t.TempDir(), 6000)
@@ -234,6 +246,7 @@ func (p *simulatedPublisher) setDiskFull(isFull bool) {
 }
 
 func TestRestartAfterFullDiskAddsNoGap(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		a.setDiskFull(true)
@@ -248,6 +261,7 @@ func TestRestartAfterFullDiskAddsNoGap(t *testing.T) {
 }
 
 func TestRestartMarksOrSavesTheSegmentsInMemory(t *testing.T) {
+	t.Parallel()
 	for isSpaceFreed, expected := range map[bool]string{false: "a0 a1 gap gap a4", true: "a0 a1 a2 a3 a4"} {
 		for _, hasBacklog := range []bool{false, true} {
 			runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
@@ -268,6 +282,7 @@ func TestRestartMarksOrSavesTheSegmentsInMemory(t *testing.T) {
 }
 
 func TestLateSegmentIsSavedWhileDiskIsFull(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		index := testutil.RequireValue(a.Submit(origin.Context(), newLiveSubmission("")))
 		time.Sleep(segmentDuration)
@@ -281,6 +296,7 @@ func TestLateSegmentIsSavedWhileDiskIsFull(t *testing.T) {
 }
 
 func TestDamagedChannelDirectoryLeavesGaps(t *testing.T) {
+	t.Parallel()
 	for hasBacklog, expected := range map[bool]string{false: "a0 a4", true: "a0 gap gap gap a4"} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 			if hasBacklog {
@@ -300,6 +316,7 @@ func TestDamagedChannelDirectoryLeavesGaps(t *testing.T) {
 }
 
 func TestDamagedChannelDirectoryLeavesGapsAfterACrash(t *testing.T) {
+	t.Parallel()
 	for waitingCount, expected := range []string{"a0 a4", "a0 gap a4", "a0 gap gap a4"} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 			a.submitLabels("a0")

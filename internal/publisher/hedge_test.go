@@ -2,12 +2,22 @@ package publisher
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
+func runWithThreeReplicas(t *testing.T, test func(origin *simulatedOrigin, p *simulatedPublisher)) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newSimulatedOrigin(t)
+		origin.addresses = []string{"a", "b", "c"}
+		test(origin, origin.startPublisher(t.TempDir(), 0))
+	})
+}
+
 func TestUploadsLeaveASlowReplica(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{1500 * time.Millisecond, time.Minute} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 			a.submitLabels("a0")
 			origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": delay, "b": 50 * time.Millisecond} })
 			a.startPlan(1, 0, "x", "y", "z")
@@ -18,7 +28,8 @@ func TestUploadsLeaveASlowReplica(t *testing.T) {
 }
 
 func TestHedgeWinsIfItCompletesTheFirstAttempt(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+	t.Parallel()
+	runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 		a.submitLabels("a0")
 		origin.runLocked(func() {
 			a.link.replicaDelays = map[string]time.Duration{"a": 1100 * time.Millisecond, "b": 110 * time.Millisecond}
@@ -29,7 +40,8 @@ func TestHedgeWinsIfItCompletesTheFirstAttempt(t *testing.T) {
 }
 
 func TestAllChannelsMoveWhileTheHedgeWaitsForItsCommit(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+	t.Parallel()
+	runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 		a.submitLabels("a0")
 		origin.runLocked(func() {
 			a.link.confirmsReceipts, a.link.replicaDelays = true, map[string]time.Duration{"a": time.Minute, "b": 700 * time.Millisecond}
@@ -40,7 +52,8 @@ func TestAllChannelsMoveWhileTheHedgeWaitsForItsCommit(t *testing.T) {
 }
 
 func TestLateReceiptOfAHedgeMovesNoUpload(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+	t.Parallel()
+	runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 		a.submitLabels("a0")
 		origin.runLocked(func() {
 			a.link.confirmsReceipts, a.link.byteDuration = true, 1500*time.Millisecond/paddedLength
@@ -55,7 +68,8 @@ func TestLateReceiptOfAHedgeMovesNoUpload(t *testing.T) {
 }
 
 func TestSteadyUploadsAreHedgedOnlyOnceAMinute(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+	t.Parallel()
+	runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": 1400 * time.Millisecond} })
 		for expectedIndex := range int64(2) {
 			a.submitLabels(listSegmentLabels("a", 0, 20)...)
@@ -67,7 +81,8 @@ func TestSteadyUploadsAreHedgedOnlyOnceAMinute(t *testing.T) {
 }
 
 func TestFirstUploadIsHedgedAfterItsMediaDuration(t *testing.T) {
-	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+	t.Parallel()
+	runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 		origin.runLocked(func() { a.link.replicaDelays = map[string]time.Duration{"a": time.Minute} })
 		a.submitBurst("a0")
 		a.requireFlushWithin(segmentDuration + probeInterval)
@@ -76,9 +91,10 @@ func TestFirstUploadIsHedgedAfterItsMediaDuration(t *testing.T) {
 }
 
 func TestHedgesLeaveANarrowUplinkInRealTime(t *testing.T) {
+	t.Parallel()
 	const segmentCount = 100
 	for _, uploadDuration := range []time.Duration{1200 * time.Millisecond, 1700 * time.Millisecond} {
-		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
+		runWithThreeReplicas(t, func(origin *simulatedOrigin, a *simulatedPublisher) {
 			origin.runLocked(func() { a.link.byteDuration = uploadDuration / paddedLength })
 			a.submitLabels(append(listSegmentLabels("a", 0, segmentCount), "end")...)
 			origin.requireWholeStream(segmentCount)

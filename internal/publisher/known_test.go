@@ -8,6 +8,7 @@ import (
 )
 
 func TestLateSegmentFillsItsGapAfterARestartWithAnEmptySpool(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		index := testutil.RequireValue(a.Submit(origin.Context(), newLiveSubmission("")))
 		time.Sleep(segmentDuration)
@@ -19,6 +20,7 @@ func TestLateSegmentFillsItsGapAfterARestartWithAnEmptySpool(t *testing.T) {
 }
 
 func TestSourceStateOutlastsItsRecord(t *testing.T) {
+	t.Parallel()
 	for _, isCut := range []bool{false, true} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 			a.setLinkCut(isCut)

@@ -54,6 +54,7 @@ func requireSharedTimestamps(t *testing.T, count int, takeover func(a, b *simula
 }
 
 func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
+	t.Parallel()
 	requireSharedTimestamps(t, 20, func(a, b *simulatedPublisher) {
 		go a.submitLabels(listSegmentLabels("a", 0, 10)...)
 		time.Sleep(800 * time.Millisecond)
@@ -62,6 +63,7 @@ func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
 }
 
 func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
+	t.Parallel()
 	const standbyIndex = 8
 	requireSharedTimestamps(t, 20, func(a, b *simulatedPublisher) {
 		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, getStallDelay)
@@ -71,6 +73,7 @@ func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
 }
 
 func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
+	t.Parallel()
 	requireSharedTimestamps(t, 10, func(a, b *simulatedPublisher) {
 		a.submitLabels(listSegmentLabels("a", 0, 10)...)
 		b.submitBurst(listSegmentLabels("b", 0, 10)...)
@@ -79,6 +82,7 @@ func TestStandbyThatReceivesAWholeStreamInABurst(t *testing.T) {
 
 // No record of the segments survives, so their errors are all that a publisher can give. See journal/bug-unwritable-spool-leaves-no-gaps.md.
 func TestSpoolDiskThatRefusesEveryWriteReportsEachSegment(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		directory := a.options.SpoolDirectory
 		a.submitLabels("a0")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOlderCopyOfTheSpoolAddsNoGapsForSavedTime(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		directory := origin.TempDir()
@@ -29,6 +30,7 @@ func TestOlderCopyOfTheSpoolAddsNoGapsForSavedTime(t *testing.T) {
 }
 
 func TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment(t *testing.T) {
+	t.Parallel()
 	for _, isCopy := range []bool{false, true} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 			a.submitLabels("a0")
@@ -56,6 +58,7 @@ func TestOlderCopyOfTheSpoolRepeatsNoWaitingSegment(t *testing.T) {
 }
 
 func TestOlderCopyOfTheSpoolLosesNoSegmentWithTheSourceTimeOfASavedOne(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		directory := origin.TempDir()
@@ -71,6 +74,7 @@ func TestOlderCopyOfTheSpoolLosesNoSegmentWithTheSourceTimeOfASavedOne(t *testin
 }
 
 func TestOlderCopyOfTheSpoolLosesNoSegmentOfABurst(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		directory := a.copySpool()
@@ -88,6 +92,7 @@ func TestOlderCopyOfTheSpoolLosesNoSegmentOfABurst(t *testing.T) {
 }
 
 func TestOlderCopyOfTheSpoolLosesNoSegmentAfterTheClockIsSetBack(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		directory := a.copySpool()

@@ -25,6 +25,7 @@ import (
 )
 
 func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
+	t.Parallel()
 	options := Options{SpoolDirectory: t.TempDir(), MaxSpoolSize: 100_000, Logger: slog.New(slog.DiscardHandler)}
 	var lastIndex uint64
 	for restartCount, expected := range []error{nil, nil, ErrSpoolFull} {
@@ -43,6 +44,7 @@ func TestSpoolLimitHoldsAcrossRestart(t *testing.T) {
 
 // Package origin describes the fixture, and uploads its records.
 func TestReleasedSpoolKeepsItsPublisherID(t *testing.T) {
+	t.Parallel()
 	options := Options{SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	testutil.RequireSuccess(t, os.CopyFS(options.SpoolDirectory, os.DirFS("../origin/testdata/382ad1a/spool")))
 	p := testutil.RequireValue(Open(options))
@@ -53,6 +55,7 @@ func TestReleasedSpoolKeepsItsPublisherID(t *testing.T) {
 }
 
 func TestSyntheticSourceOutlastsDiskError(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p, err := Open(Options{SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
@@ -73,6 +76,7 @@ func TestSyntheticSourceOutlastsDiskError(t *testing.T) {
 }
 
 func TestContinuedChannelIsNeverAheadOfItsCadence(t *testing.T) {
+	t.Parallel()
 	schedule := &synthetic.Schedule{Stream: synthetic.Stream{SegmentDuration: 2 * time.Second}, Phase: 300 * time.Millisecond}
 	for next, expected := range map[uint64]time.Duration{1: 300 * time.Millisecond, 2: 2300 * time.Millisecond, 705: 2300 * time.Millisecond} {
 		if actual := computeStartOffset(schedule, next, 0) + schedule.GetDueOffset(next); actual != expected {
@@ -87,6 +91,7 @@ func TestContinuedChannelIsNeverAheadOfItsCadence(t *testing.T) {
 }
 
 func TestInvalidSubmissionIsRefused(t *testing.T) {
+	t.Parallel()
 	submission := &Submission{Channel: "../match", Renditions: []media.Rendition{{Bitrate: 1}}}
 	for _, expected := range []string{"one segment per rendition", `"../match"`} {
 		if _, err := submission.newRecord(1); err == nil || !strings.Contains(err.Error(), expected) {
@@ -113,6 +118,7 @@ func (f fakeReplicas) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestFailover(t *testing.T) {
+	t.Parallel()
 	fast, paused := fakeReplica{}, fakeReplica{uploadDelay: time.Hour, probeDelay: time.Hour}
 	dead := fakeReplica{probeErr: errors.New("connection refused")}
 	for name, testCase := range map[string]struct {
@@ -161,6 +167,7 @@ func TestFailover(t *testing.T) {
 
 // A power loss leaves the connection of an upload open.
 func TestUploadIsRepeatedWhenReplicaReturns(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		client := newOriginClient(Options{OriginAddresses: []string{"a"}, Logger: slog.New(slog.DiscardHandler)})
 		time.AfterFunc(time.Second, func() { client.reportHealth(0, failed, nil) })

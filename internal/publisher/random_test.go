@@ -156,6 +156,7 @@ func listDisconnected(labels []string, schedules [2]publisherSchedule) []string 
 }
 
 func TestRandomTakeovers(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

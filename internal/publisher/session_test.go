@@ -33,6 +33,7 @@ func (p *simulatedPublisher) submitRounds(rounds ...string) {
 }
 
 func TestStandbySessionOfOnePublisherTakesOver(t *testing.T) {
+	t.Parallel()
 	// In an outage, the origin appends the held b0 when the lease ends.
 	for isCut, expected := range map[bool]string{false: "a0 a1 b1 b2 b3 b4 b5 b6", true: "a0 b0 b1 b2 b3 b4 b5 b6"} {
 		runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
@@ -46,6 +47,7 @@ func TestStandbySessionOfOnePublisherTakesOver(t *testing.T) {
 }
 
 func TestSessionOfAnEarlierProcessBecomesIdle(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitToSession("a0")
 		a.restartAfter(0)
@@ -57,6 +59,7 @@ func TestSessionOfAnEarlierProcessBecomesIdle(t *testing.T) {
 }
 
 func TestEachSessionKeepsItsLastSubmission(t *testing.T) {
+	t.Parallel()
 	for _, isCut := range []bool{false, true} {
 		runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
 			p.setLinkCut(isCut)
@@ -74,6 +77,7 @@ func TestEachSessionKeepsItsLastSubmission(t *testing.T) {
 }
 
 func TestSessionsBeyondTheLimitAreStillUploaded(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
 		p.setLinkCut(true)
 		var labels []string
@@ -90,6 +94,7 @@ func TestSessionsBeyondTheLimitAreStillUploaded(t *testing.T) {
 }
 
 func TestDamagedRecordBecomesAGapOfItsOwnSession(t *testing.T) {
+	t.Parallel()
 	// The files 3 and 4 hold a1 and b1.
 	for serial, expected := range map[uint64]string{3: "a0 b0 b1 b2", 4: "a0 a1 a2 b2"} {
 		runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
@@ -103,6 +108,7 @@ func TestDamagedRecordBecomesAGapOfItsOwnSession(t *testing.T) {
 }
 
 func TestLateSegmentFillsTheGapOfItsOwnSession(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
 		gap, late := newLiveSubmission(""), newLiveSubmission("a0")
 		gap.Session, late.Session = 'a', 'a'
@@ -114,6 +120,7 @@ func TestLateSegmentFillsTheGapOfItsOwnSession(t *testing.T) {
 }
 
 func TestOnlyAContinuedOrResumedSessionIsNoDiscontinuity(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
 		for index, step := range []Submission{{Session: 1}, {Session: 2, ContinuedSession: 1}, {Session: 2, ResumesSource: true}, {Session: 2}, {Session: 3}} {
 			submission := newLiveSubmission(fmt.Sprint("a", index))
@@ -127,6 +134,7 @@ func TestOnlyAContinuedOrResumedSessionIsNoDiscontinuity(t *testing.T) {
 }
 
 func TestCandidatesWaitInTheSpoolUntilTheOriginIsUpgraded(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		origin.runLocked(func() { origin.refusesCandidates = true })
 		a.submitLabels("a0", "a1")
@@ -137,6 +145,7 @@ func TestCandidatesWaitInTheSpoolUntilTheOriginIsUpgraded(t *testing.T) {
 }
 
 func TestEventsReportEachStateOfACandidate(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		a.setLinkCut(true)
@@ -169,6 +178,7 @@ func TestEventsReportEachStateOfACandidate(t *testing.T) {
 }
 
 func TestRemainderDoesNotDelayATakeover(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, p, _ *simulatedPublisher) {
 		remainder := newLiveSubmission("")
 		remainder.Session, remainder.Duration, remainder.Segments = 'a', media.RemainderDuration, [][]byte{nil, []byte("audio")}
@@ -183,6 +193,7 @@ func TestRemainderDoesNotDelayATakeover(t *testing.T) {
 
 // Simulated time does not advance while a goroutine waits for a mutex, so this test takes real time.
 func TestStallOfTheSpoolMakesNoSessionIdle(t *testing.T) {
+	t.Parallel()
 	p := testutil.RequireValue(Open(Options{SpoolDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	defer p.Close()
 	queue := testutil.RequireValue(p.acquireChannel("match"))

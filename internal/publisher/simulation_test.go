@@ -38,6 +38,8 @@ type simulatedOrigin struct {
 	state     *timeline.State
 	startTime time.Time
 	retention time.Duration
+	// addresses has one replica unless a test needs more, because their probes take most of its time.
+	addresses []string
 	// refusesCandidates makes it an origin that is not yet upgraded.
 	refusesCandidates bool
 	// sharesTimestamps gives each segment the timestamp of the number in its label.
@@ -48,7 +50,7 @@ type simulatedOrigin struct {
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
-	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, contents: map[media.Digest]string{}}
+	return &simulatedOrigin{T: t, state: testutil.RequireValue(timeline.Decode(nil)), startTime: time.Now(), retention: time.Hour, addresses: []string{"a"}, contents: map[media.Digest]string{}}
 }
 
 func (o *simulatedOrigin) applyCommand(command timeline.Command) upload.Result {
@@ -158,7 +160,7 @@ func (o *simulatedOrigin) requireDiscontinuities(expected ...uint32) {
 	}
 }
 
-// simulatedLink connects one publisher to the replicas "a", "b" and "c" of a simulatedOrigin.
+// simulatedLink connects one publisher to the replicas of a simulatedOrigin.
 type simulatedLink struct {
 	*simulatedOrigin
 	isCut, dropsResults bool
@@ -233,7 +235,7 @@ type simulatedPublisher struct {
 func (o *simulatedOrigin) startPublisher(directory string, maxSpoolSize units.Size) *simulatedPublisher {
 	link := &simulatedLink{simulatedOrigin: o}
 	p := testutil.RequireValue(Open(Options{
-		SpoolDirectory: directory, MaxSpoolSize: maxSpoolSize, OriginAddresses: []string{"a", "b", "c"},
+		SpoolDirectory: directory, MaxSpoolSize: maxSpoolSize, OriginAddresses: o.addresses,
 		HTTPClient: &http.Client{Transport: link}, Logger: slog.New(slog.DiscardHandler),
 		OnEvent: func(event Event) { o.runLocked(func() { link.events = append(link.events, event) }) },
 	}))

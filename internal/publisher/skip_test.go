@@ -9,6 +9,7 @@ import (
 )
 
 func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
+	t.Parallel()
 	for _, gapCount := range []int{1, 3} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			labels := listSegmentLabels("a", 0, 12)
@@ -25,6 +26,7 @@ func TestStandbySavesItsSegmentsInPlaceOfGaps(t *testing.T) {
 }
 
 func TestSkipLeavesRoomForAnotherPublisher(t *testing.T) {
+	t.Parallel()
 	const second, delay = time.Second, 300 * time.Millisecond
 	for name, testCase := range map[string]struct {
 		primary, standby publisherSchedule
@@ -45,6 +47,7 @@ func TestSkipLeavesRoomForAnotherPublisher(t *testing.T) {
 }
 
 func TestGapWithoutAStandbyIsSavedAtOnce(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		time.AfterFunc(time.Millisecond, func() { a.submitBurst("", "a2") })
@@ -53,6 +56,7 @@ func TestGapWithoutAStandbyIsSavedAtOnce(t *testing.T) {
 }
 
 func TestBacklogWithShortSegmentsIsSavedWhole(t *testing.T) {
+	t.Parallel()
 	for _, durations := range [][]time.Duration{{1400 * time.Millisecond, segmentDuration}, {time.Second, time.Second}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			a.submitLabels("a0", "a1")
@@ -73,6 +77,7 @@ func TestBacklogWithShortSegmentsIsSavedWhole(t *testing.T) {
 
 // Some stock players freeze at a gap, but pass a discontinuity.
 func TestReplacementOfADeadPublisherLeavesNoGaps(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0", "a1")
 		a.stop()

@@ -56,6 +56,7 @@ func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, prima
 }
 
 func TestEncoderThatFallsBehindAfterADiscontinuityKeepsItsLag(t *testing.T) {
+	t.Parallel()
 	getDelay := newDelaySchedule(2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800)
 	for _, primaryCount := range []int{11, 14} {
 		runWithDelayedEncoder(t, getDelay, primaryCount, 3, false, primaryCount == 14)
@@ -64,6 +65,7 @@ func TestEncoderThatFallsBehindAfterADiscontinuityKeepsItsLag(t *testing.T) {
 }
 
 func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
+	t.Parallel()
 	getDelay := newDelaySchedule(14000, 1000, 2000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000)
 	runWithDelayedEncoder(t, getDelay, 12, -1, false, false)
 	// The standby is disconnected while the primary saves a part of its backlog.
@@ -78,6 +80,7 @@ func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 
 // The standby's segments arrive at the same times in both runs. In the second, its encoder has dropped 5 segments during the stall.
 func TestStandbyWhoseEncoderCatchesUpSlowly(t *testing.T) {
+	t.Parallel()
 	getDelay := newDelaySchedule(14000, 1700, 1700, 1700, 1700, 1700, 1700)
 	for _, droppedCount := range []int{0, 5} {
 		takeover := func(a, b *simulatedPublisher) {
@@ -110,6 +113,7 @@ func (o *simulatedOrigin) checkNoLoss(count int) error {
 
 // The common source pauses for 8 s, and the standby's encoder resumes 3 s late.
 func TestTakeoverKeepsAnUnevenBurstAfterASourceOutage(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		go a.submitWithDelays(listSegmentLabels("a", 0, 6), -1, newDelaySchedule(10000))
 		time.Sleep(500 * time.Millisecond)
@@ -119,6 +123,7 @@ func TestTakeoverKeepsAnUnevenBurstAfterASourceOutage(t *testing.T) {
 }
 
 func TestTakeoverByAStandbyWithInputDropouts(t *testing.T) {
+	t.Parallel()
 	newTakeover := func(spliceIndex int) func(a, b *simulatedPublisher) {
 		return func(a, b *simulatedPublisher) {
 			go a.submitLabels(listSegmentLabels("a", 0, 14)...)
@@ -137,6 +142,7 @@ func TestTakeoverByAStandbyWithInputDropouts(t *testing.T) {
 
 // The stalls of the common source count as lag of the first encoder, but not of the second, which starts after them.
 func TestStallsOfTheSourceLoseNothingWhenTheFirstEncoderTakesOverAgain(t *testing.T) {
+	t.Parallel()
 	const standbyIndex = 8
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		time.AfterFunc(standbyIndex*segmentDuration+getStallDelay(standbyIndex)+800*time.Millisecond, func() { b.submitLabels(listSegmentLabels("b", standbyIndex, 25)...) })

@@ -34,6 +34,7 @@ func (o *simulatedOrigin) checkOpenStream(count int) error {
 }
 
 func TestStoppedStandbyDoesNotEndARunningStream(t *testing.T) {
+	t.Parallel()
 	for _, standbyOutage := range []time.Duration{0, 4 * time.Second, 70 * time.Second} {
 		segmentCount := 12 + int(standbyOutage/segmentDuration)
 		runWithStoppedStandby(t, segmentCount, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
@@ -49,6 +50,7 @@ func TestStoppedStandbyDoesNotEndARunningStream(t *testing.T) {
 }
 
 func TestRestartedStandbyContinuesTheStreamInPlaceOfItsEnd(t *testing.T) {
+	t.Parallel()
 	for _, restartIndex := range []int{20, 40} {
 		runWithStoppedStandby(t, restartIndex+2, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			b.submitBurst("end")
@@ -61,6 +63,7 @@ func TestRestartedStandbyContinuesTheStreamInPlaceOfItsEnd(t *testing.T) {
 }
 
 func TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ isPrimaryCut, usesNewSpool bool }{
 		"primary is connected and has no segment": {}, "primary never returns": {true, false}, "operator uses a new spool": {true, true},
 	} {
@@ -81,6 +84,7 @@ func TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary(t *testing.T) {
 }
 
 func TestStandbySavesAGapOnlyForUnsavedTime(t *testing.T) {
+	t.Parallel()
 	for expected, labels := range map[string][]string{"a0 a1 a2 b3": {"b0", "b1", "", "b3"}, "a0 a1 a2 gap b4": {"b0", "b1", "", "", "b4"}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			go a.submitLabels("a0", "a1", "a2")
@@ -92,6 +96,7 @@ func TestStandbySavesAGapOnlyForUnsavedTime(t *testing.T) {
 }
 
 func TestStandbysEndDoesNotDelayItsLiveSegments(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1") })
 		a.submitLabels(listSegmentLabels("a", 0, 7)...)
@@ -103,6 +108,7 @@ func TestStandbysEndDoesNotDelayItsLiveSegments(t *testing.T) {
 }
 
 func TestOperatorsEndIsKeptThroughAnOutage(t *testing.T) {
+	t.Parallel()
 	runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, _, b *simulatedPublisher) {
 		b.setLinkCut(true)
 		b.submitBurst("end", "operator")
@@ -114,6 +120,7 @@ func TestOperatorsEndIsKeptThroughAnOutage(t *testing.T) {
 }
 
 func TestEndOfAStreamWhoseSuccessorStartsWithoutThePrimary(t *testing.T) {
+	t.Parallel()
 	for expected, stopPrimary := range map[string]func(a, b *simulatedPublisher){
 		// The origin cannot know of an end in a disconnected spool. See journal/bug-standby-ends-running-stream.md.
 		"a0 a1 a2 a3 c0 c1 c2 c3": func(a, _ *simulatedPublisher) { a.submitBurst("end") },
@@ -136,6 +143,7 @@ func TestEndOfAStreamWhoseSuccessorStartsWithoutThePrimary(t *testing.T) {
 }
 
 func TestPrimaryThatReturnsWithinTheReconnectTimeoutEndsItsStream(t *testing.T) {
+	t.Parallel()
 	runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitBurst("end")
 		b.submitBurst("end")
@@ -157,6 +165,7 @@ func requireObsoleteEnd(t *testing.T, count int, schedule func(a, b *simulatedPu
 }
 
 func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {
+	t.Parallel()
 	requireObsoleteEnd(t, 23, func(a, b *simulatedPublisher, endLabels []string) {
 		time.AfterFunc(300*time.Millisecond, func() { b.runEncoder("b", strings.Repeat("o", 23)) })
 		time.AfterFunc(13*time.Second, func() { b.setLinkCut(true) })
@@ -167,6 +176,7 @@ func TestEndOfAFormerPrimaryWhileItsSuccessorIsDisconnected(t *testing.T) {
 }
 
 func TestEndOfAStandbyWhileThePrimaryRestarts(t *testing.T) {
+	t.Parallel()
 	requireObsoleteEnd(t, 9, func(a, b *simulatedPublisher, endLabels []string) {
 		time.AfterFunc(300*time.Millisecond, func() { b.submitLabels("b0", "b1", "b2") })
 		time.AfterFunc(15*time.Second, func() { b.submitBurst(endLabels...) })

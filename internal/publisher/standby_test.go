@@ -54,6 +54,7 @@ func (o *simulatedOrigin) checkWholeStream(count int) error {
 }
 
 func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
+	t.Parallel()
 	const segmentCount = 20
 	cutPrimary := func(duration time.Duration) func(a, b *simulatedPublisher) {
 		return func(a, _ *simulatedPublisher) {
@@ -95,6 +96,7 @@ func TestTakeoverRepeatsAtMostOneSegmentAndLosesNone(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", offset ", offset), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					origin := newSimulatedOrigin(t)
+					origin.addresses = []string{"a", "b", "c"}
 					a, b := origin.startPublisher(t.TempDir(), 0), origin.startPublisher(t.TempDir(), 0)
 					var encoders sync.WaitGroup
 					startEncoder := func(p *simulatedPublisher, name string, first int) {
@@ -126,6 +128,7 @@ func runWithPublishers(t *testing.T, test func(origin *simulatedOrigin, a, b *si
 }
 
 func TestStandbyUploadsEachSegmentOnce(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		go a.submitLabels("a0", "a1", "a2")
 		time.Sleep(300 * time.Millisecond)
@@ -141,6 +144,7 @@ func TestStandbyUploadsEachSegmentOnce(t *testing.T) {
 }
 
 func TestTakeoverOnANarrowUplinkWaitsForOneUpload(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		origin.runLocked(func() { b.link.byteDuration = 900 * time.Millisecond / paddedLength })
 		a.submitBurst("a0")
@@ -152,6 +156,7 @@ func TestTakeoverOnANarrowUplinkWaitsForOneUpload(t *testing.T) {
 }
 
 func TestStoppedStandbyDoesNotRestartAnEndedStream(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		origin.runLocked(func() { origin.retention = 10 * time.Second })
 		go a.submitLabels("a0", "a1", "a2", "a3", "end")
@@ -170,6 +175,7 @@ func (p *simulatedPublisher) submitBurst(labels ...string) {
 }
 
 func TestBurstAfterAPauseIsCovered(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		b.submitLabels("b1", "b2", "b3", "b4")
@@ -187,6 +193,7 @@ func TestBurstAfterAPauseIsCovered(t *testing.T) {
 }
 
 func TestSourceThatSkipsTimeIsNotCovered(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		b.submitLabels("b1", "b2", "b3")
@@ -196,6 +203,7 @@ func TestSourceThatSkipsTimeIsNotCovered(t *testing.T) {
 }
 
 func TestUnevenSourceThatSkipsTimeLosesNothingInATakeover(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	steady, alternating, sawtooth := []time.Duration{0}, []time.Duration{0, 500 * millisecond}, []time.Duration{800 * millisecond, 400 * millisecond, 0}
 	submitUnevenly := func(p *simulatedPublisher, labels []string, delays []time.Duration) {
@@ -221,6 +229,7 @@ func TestUnevenSourceThatSkipsTimeLosesNothingInATakeover(t *testing.T) {
 }
 
 func TestSourceThatIsFasterThanRealTimeIsNotCovered(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		b.submitBurst("b1", "b2", "b3", "b4", "b5")
@@ -229,6 +238,7 @@ func TestSourceThatIsFasterThanRealTimeIsNotCovered(t *testing.T) {
 }
 
 func TestLateSourceCoversOnlyItsOwnContent(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		time.AfterFunc(time.Second, func() { b.submitLabels("b0", "b1", "b2", "b3", "b4", "b5", "b6", "b7") })
 		for _, label := range []string{"a0", "a1", "a2", "a3", "a4"} {
@@ -240,6 +250,7 @@ func TestLateSourceCoversOnlyItsOwnContent(t *testing.T) {
 }
 
 func TestRestartSavesNoRecordTwice(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		losesKnownState bool
 		downtime        time.Duration
@@ -290,6 +301,7 @@ func (o *simulatedOrigin) requireSavesWithin(duration time.Duration, minCount, m
 }
 
 func TestSyntheticStandbyThatStartsBehindTakesOver(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		origin.runLocked(func() { a.link.byteDuration = 10 * time.Microsecond })
 		stopPrimary := a.startPlan(1, 3*time.Minute, "match")
@@ -303,6 +315,7 @@ func TestSyntheticStandbyThatStartsBehindTakesOver(t *testing.T) {
 }
 
 func TestSyntheticChannelContinuesAboveFreedNames(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		origin.runLocked(func() { a.link.byteDuration = time.Microsecond })
 		a.startPlan(1, 0, "match")
@@ -328,6 +341,7 @@ func (p *simulatedPublisher) submitWithDelays(labels []string, restartIndex int,
 }
 
 func TestTakeoverBetweenEncodersThatDriftApart(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	newRamp := func(step time.Duration, count int) func(int) time.Duration {
 		return func(index int) time.Duration {
@@ -367,6 +381,7 @@ func TestTakeoverBetweenEncodersThatDriftApart(t *testing.T) {
 }
 
 func TestSlowSourceClockIsNoLag(t *testing.T) {
+	t.Parallel()
 	var previous *record
 	for index := range 43_200 {
 		next := &record{SubmitTime: time.UnixMilli(int64(index*2002 + index*index%7*10))}
@@ -379,6 +394,7 @@ func TestSlowSourceClockIsNoLag(t *testing.T) {
 }
 
 func TestBacklogThatAnEncoderRetriesAfterARestartIsCovered(t *testing.T) {
+	t.Parallel()
 	for _, backlog := range [][]string{{"a1", "a2", "a3"}, {"a1"}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			a.submitLabels("a0")
@@ -397,6 +413,7 @@ func TestBacklogThatAnEncoderRetriesAfterARestartIsCovered(t *testing.T) {
 }
 
 func TestShortLastSegmentIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	submitStream := func(p *simulatedPublisher, name string) {
 		p.submitLabels(name+"0", name+"1")
 		p.submitBurst(name + "2")
@@ -421,6 +438,7 @@ func TestShortLastSegmentIsNotRepeated(t *testing.T) {
 }
 
 func TestOlderCopyOfTheSpoolLosesNoNewSegment(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		a.submitLabels("a0")
 		a.setLinkCut(true)
@@ -436,6 +454,7 @@ func TestOlderCopyOfTheSpoolLosesNoNewSegment(t *testing.T) {
 }
 
 func TestStandbyIgnoresASaveTimeThatAdvances(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		b.submitBurst("b1")
@@ -453,6 +472,7 @@ func TestStandbyIgnoresASaveTimeThatAdvances(t *testing.T) {
 }
 
 func TestLateSegmentFillsItsGapAfterATakeover(t *testing.T) {
+	t.Parallel()
 	for _, backlog := range [][]string{nil, {"a1"}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			index := testutil.RequireValue(a.Submit(origin.Context(), newLiveSubmission("")))
@@ -468,6 +488,7 @@ func TestLateSegmentFillsItsGapAfterATakeover(t *testing.T) {
 }
 
 func TestRepeatedEndIsSavedOnlyIfTheStreamContinues(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		a.submitLabels("a0")
 		time.AfterFunc(7*time.Second, func() { a.submitLabels("end") })
@@ -484,6 +505,7 @@ func TestRepeatedEndIsSavedOnlyIfTheStreamContinues(t *testing.T) {
 }
 
 func TestTakeoverBeforeAShortSegmentKeepsIt(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		b.setLinkCut(true)
 		b.submitBurst("b0")
@@ -500,6 +522,7 @@ func TestTakeoverBeforeAShortSegmentKeepsIt(t *testing.T) {
 }
 
 func TestStandbyReplacesTheEndOrTheGapsOfABacklog(t *testing.T) {
+	t.Parallel()
 	for _, isEnd := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			origin := newSimulatedOrigin(t)
@@ -531,6 +554,7 @@ func getStallDelay(index int) time.Duration {
 }
 
 func TestNewEncoderOfARestartedPublisherHasNoLag(t *testing.T) {
+	t.Parallel()
 	for _, hasBacklog := range []bool{false, true} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			time.AfterFunc(800*time.Millisecond, func() { b.submitLabels(listSegmentLabels("b", 0, 25)...) })
@@ -546,6 +570,7 @@ func TestNewEncoderOfARestartedPublisherHasNoLag(t *testing.T) {
 }
 
 func TestStandbyKeepsTheLagOfItsEncoderThroughACrash(t *testing.T) {
+	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 		go a.submitLabels(listSegmentLabels("a", 0, 20)...)
 		time.Sleep(800 * time.Millisecond)

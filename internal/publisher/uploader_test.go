@@ -43,6 +43,7 @@ func newAppendedResult(entries []upload.Entry) upload.Result {
 }
 
 func TestUploadsContinueWhenSpoolDiskFails(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		// breakSpool gets the path of the first record.
 		breakSpool func(t *testing.T, p *Publisher, path string)
