@@ -96,3 +96,17 @@ func TestSpoolDiskThatRefusesEveryWriteReportsEachSegment(t *testing.T) {
 		origin.requireDiscontinuities(0, 1)
 	})
 }
+
+func TestWholeSegmentAfterItsAppendedBeginningIsMissedMedia(t *testing.T) {
+	t.Parallel()
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		origin.sharesTimestamps = true
+		a.submitLabels("a0")
+		short := newLiveSubmission("a1")
+		short.Duration = 1280 * time.Millisecond
+		testutil.RequireValue(a.Submit(origin.Context(), short))
+		time.Sleep(time.Second)
+		b.submitLabels("b1", "b2", "b3")
+		origin.requireLabels("a0 a1 b2 b3 missed b1")
+	})
+}

@@ -39,6 +39,7 @@ audience: [{viewers: {0s: 1}}]
 type member struct {
 	name          string
 	listArguments func() []string
+	connectPipes  func(*exec.Cmd)
 	process       *process.Process
 	// faultMutex is held during a fault.
 	faultMutex sync.Mutex
@@ -59,6 +60,7 @@ type deployment struct {
 	executablePath                 string
 	isLocked                       bool
 	replicas, publishers, encoders []*member
+	feed                           feedSplitter
 	// cutNames has a key for each member that is partitioned from all others.
 	cutNames sync.Map
 
@@ -66,8 +68,8 @@ type deployment struct {
 	sentSegments map[media.Digest][]sentSegment
 	// frameNumbers caches decodeFrameNumbers.
 	frameNumbers map[media.Digest][]int
-	// movedCount counts the events whose frames describeSegments does not know.
-	movedCount int
+	// unknownCount counts the events whose frames describeSegments does not know.
+	unknownCount int
 }
 
 func startDeployment(t *testing.T, executablePath string, isLocked bool) *deployment {
@@ -79,15 +81,13 @@ func startDeployment(t *testing.T, executablePath string, isLocked bool) *deploy
 	for _, origin := range d.Config.Origins {
 		d.replicas = append(d.replicas, d.startNode(origin.Name, "origin", "--name", origin.Name))
 	}
-	var feedAddresses []string
 	for index := range uint16(2) {
-		// The publisher has the TCP port, and its encoder the UDP port.
 		name, address := fmt.Sprint("publisher-", index+1), d.GetSpareAddress(index).String()
 		d.publishers = append(d.publishers, d.startNode(name, "publish", "--listen", address, "--token-file", "ingest.token",
 			"--spool", name+".spool", "--events", name+".events", "--end-delay", "2s", fmt.Sprint("--shared-timestamps=", isLocked)))
-		d.encoders, feedAddresses = append(d.encoders, d.startEncoder(fmt.Sprint("encoder-", index+1), address)), append(feedAddresses, address)
+		d.encoders = append(d.encoders, d.startEncoder(fmt.Sprint("encoder-", index+1), address))
 	}
-	d.startProcess(&member{name: "feed", listArguments: func() []string { return listFeedArguments(feedAddresses) }})
+	d.startProcess(&member{name: "feed", listArguments: listFeedArguments, connectPipes: func(command *exec.Cmd) { command.Stdout = &d.feed }})
 	return d
 }
 
@@ -119,8 +119,9 @@ func (d *deployment) startEncoder(name, address string) *member {
 	relay := &link{t: d.t, serverAddress: address, isCut: func() bool { return d.isCut(name) }, recordExchange: d.recordSegment}
 	url := fmt.Sprintf("http://%s/token/%s/ingest/%s", relay.listen(), ingestToken, channel)
 	encoder := &member{name: name, listArguments: func() []string {
-		return listEncoderArguments(address, fmt.Sprint(url, "/@", time.Now().UnixNano()), d.isLocked)
+		return listEncoderArguments(fmt.Sprint(url, "/@", time.Now().UnixNano()), d.isLocked)
 	}}
+	encoder.connectPipes = func(command *exec.Cmd) { go d.feed.copyFeed(d.t.Context(), testutil.RequireValue(command.StdinPipe())) }
 	d.startProcess(encoder)
 	return encoder
 }
@@ -144,6 +145,9 @@ func (d *deployment) startProcess(m *member) {
 	arguments := m.listArguments()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr = d.GetDirectory(), logFile, logFile
+	if m.connectPipes != nil {
+		m.connectPipes(command)
+	}
 	m.process = testutil.RequireValue(process.Start(command))
 	d.t.Cleanup(m.process.Kill)
 }

@@ -106,16 +106,21 @@ func (d *deployment) getFrameNumbers(segment []byte) []int {
 	return d.frameNumbers[digest]
 }
 
-// findSources returns the files that can have become rendition, whose bytes are data or unknown.
-func (d *deployment) findSources(rendition media.Rendition, data []byte) (sources []sentSegment) {
+// findSources returns the files that can have become rendition, whose frames may be unknown.
+func (d *deployment) findSources(rendition media.Rendition, frames []int) (sources []sentSegment) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if sources = slices.Clone(d.sentSegments[rendition.Digest]); len(sources) > 0 || d.isLocked || data == nil {
+	if sources = slices.Clone(d.sentSegments[rendition.Digest]); len(sources) > 0 || frames == nil {
 		return sources
 	}
-	// A publisher moves the timestamps of a restarted encoder onto those of its predecessor.
+	// A publisher moves the timestamps of a restarted encoder onto those of its predecessor, and splits long files.
 	for _, copies := range d.sentSegments {
-		if len(copies[0].data) == len(data) && slices.Equal(d.getFrameNumbers(copies[0].data), d.getFrameNumbers(data)) {
+		if len(copies[0].data) < rendition.Length {
+			continue
+		}
+		sentFrames := d.getFrameNumbers(copies[0].data)
+		isMoved := !d.isLocked && len(copies[0].data) == rendition.Length
+		if (isMoved || len(sentFrames) > len(frames)) && !slices.ContainsFunc(frames, func(frame int) bool { return !slices.Contains(sentFrames, frame) }) {
 			sources = append(sources, copies...)
 		}
 	}
@@ -123,20 +128,21 @@ func (d *deployment) findSources(rendition media.Rendition, data []byte) (source
 }
 
 // describeSegments decodes the renditions of one entry or candidate, and requires that one encoder process has sent them.
-// Without fetchSegment, it has no frames of a candidate whose timestamps the publisher has moved.
+// Without fetchSegment, it has no frames of a covered candidate whose bytes the publisher has changed.
 func (d *deployment) describeSegments(name string, renditions []media.Rendition, fetchSegment func(index int) []byte) clip {
 	described := clip{name: name}
 	var runPaths []string
 	for index, rendition := range renditions {
-		var data []byte
 		if rendition.IsGap() || rendition.IsFiller {
 			continue
-		} else if fetchSegment != nil {
-			data = fetchSegment(index)
 		}
-		sources := d.findSources(rendition, data)
-		if len(sources) == 0 && data == nil && !d.isLocked {
-			d.movedCount++
+		frames := d.frameNumbers[rendition.Digest]
+		if fetchSegment != nil {
+			frames = d.getFrameNumbers(fetchSegment(index))
+		}
+		sources := d.findSources(rendition, frames)
+		if len(sources) == 0 && fetchSegment == nil {
+			d.unknownCount++
 			break
 		}
 		if sources = slices.DeleteFunc(sources, func(sent sentSegment) bool { return runPaths != nil && !slices.Contains(runPaths, sent.runPath) }); len(sources) == 0 {
@@ -146,7 +152,9 @@ func (d *deployment) describeSegments(name string, renditions []media.Rendition,
 		for _, sent := range sources {
 			runPaths = append(runPaths, sent.runPath)
 		}
-		frames := d.getFrameNumbers(sources[0].data)
+		if frames == nil {
+			frames = d.getFrameNumbers(sources[0].data)
+		}
 		if described.frames != nil && !slices.Equal(frames, described.frames) {
 			d.t.Errorf("%s: the renditions have the frames %v and %v", name, described.frames, frames)
 		}
@@ -226,7 +234,7 @@ func TestEveryAcknowledgedFrameIsSaved(t *testing.T) {
 			}
 			d.waitForUploads(stopTime, true)
 			result := d.collectRecording()
-			t.Logf("%s; %d events have moved timestamps", result.formatSummary(), d.movedCount)
+			t.Logf("%s; %d events have unknown frames", result.formatSummary(), d.unknownCount)
 			for _, err := range result.listViolations() {
 				t.Error(err)
 			}

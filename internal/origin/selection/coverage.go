@@ -133,6 +133,10 @@ func (s *Selector) dropRepeats(decisions []Decision, session *Session, clock tim
 			}
 			decisions = append(decisions, decision)
 		}
+		// The timeline has the first frames of this segment, from an encoder that has stopped within it.
+		if len(session.Held) > 0 && session.Held[0].hasPictures() && (session.Held[0].getStart()-newest.getStart()).Abs() <= maxTimestampError {
+			decisions = append(decisions, dropCandidate(session.takeOldest(), true, newest.CandidateKey))
+		}
 	case session.IsLive(clock):
 	case s.isEqualEnding(last):
 		// A remainder can follow.

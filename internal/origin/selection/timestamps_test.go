@@ -54,9 +54,7 @@ func (b *broadcast) checkFrames() error {
 		if next.decision, next.decisionTime = &decision, times[index]; decision.State != upload.StateAppended {
 			continue
 		}
-		// A short last segment cannot wait for an encoder whose first segment has not arrived.
-		first := b.records[next.Session-1]
-		if count := len(entries); count > 0 && next.content.Start < entries[count-1].content.End && first.saveTime < entries[count-1].decisionTime {
+		if count := len(entries); count > 0 && next.content.Start < entries[count-1].content.End {
 			return fmt.Errorf("repetition: %+v follows %v", next.Candidate, entries[count-1].content)
 		}
 		entries = append(entries, next)
