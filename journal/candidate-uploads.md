@@ -32,7 +32,30 @@ All takeover tests were ported, and ran against the first version of the origin'
 One attempt failed. If two sessions share an outage, the origin appends the standby's held segment when the lease ends, which costs a needless discontinuity.
 Waiting instead broke the bound on how long saved media may wait, in over 25 of 2,000 seeds of the selection's random test, so the takeover stays. Sessions of one publisher now [wait up to that bound](origin-selection.md).
 
+## What the end-to-end tests found
+
+`TestRandomEncoders` drives real ingest, spools and the origin's timeline in simulated time. Its first 300 seeds passed, and the next 8,000 or so found five faults, which `TestRareBroadcasts` keeps:
+
+| Fault | Fix |
+|---|---|
+| Ingest waited up to 12 s for a file, and the segments behind it were dated by their submission. They were lost as covered, or repeated. | `Submission.AssemblyDelay` dates a segment by its first rendition. |
+| A source skipped 2 s while its publisher was down, and that counted as lag. | Delay after a gap counts as a possible pause. |
+| A backlog's first segment kept its old cadence, and won against earlier media. | Its successor also raises its earliest time. |
+| The same, before that successor had arrived. | The origin waits for it if another session could be earlier. |
+| A held end was appended between two uploads of a backlog, the second of which began another session. | An end waits for the backlog. |
+
+The oracle itself was corrected for what no publisher can know: how late the first file is that it receives after its downtime, and the age of a short segment whose successor an outage withholds.
+
+`TestEveryAcknowledgedFrameIsSaved` found two repetitions between locked ffmpegs:
+
+- One ffmpeg gave every picture a timestamp one frame later. `-fps_mode passthrough` was a wrong guess. The process had seen its feed begin at 0, and shifted it to avoid a negative decode time. `-output_ts_offset 10` prevents that.
+- A stopped encoder's short last segment was appended, and the whole one arrived 0.5 s later, so 32 frames appeared twice. The origin cannot cut a segment. It now saves the whole one as missed media, and the channel skips the rest of it.
+
+Its feed first came over UDP. An overloaded machine dropped packets, and the encoders' own pictures were then corrupt, so it is a pipe.
+
 ## Costs
 
+- `BenchmarkEncoderUpload` ran three times alternately on 6 cores of a busy machine, with 150 saves each. The p50 was 35, 31 and 68 ms on 0.5.1, and 31, 30 and 68 ms now.
+  The p99 was 50, 51 and 130 ms, against 65, 51 and 106 ms, which is within the noise. With a standby for every channel, it was 54, 43 and 148 ms.
 - Without shared timestamps, the origin keeps a segment as missed media when its arrival time lies outside the stream, although the channel may have its pictures. Three ported tests show that.
 - The tests that expected a stopped standby to end a dead primary's stream now expect an operator to.

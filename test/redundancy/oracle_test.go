@@ -99,8 +99,8 @@ func (b *broadcast) checkOrder() error {
 			limit = next.content.end - next.content.start + b.getUnknownSkew()
 		}
 		if !b.isLocked && b.hasOutage() {
-			// An outage can withhold the part of a burst that shows how old the segment is.
-			limit += next.sendTime - next.content.end - next.run.skew
+			// An outage can withhold the successor that shows how old a delayed or short segment is.
+			limit += next.sendTime - next.content.end - next.run.skew + segmentDuration - (next.content.end - next.content.start)
 		}
 		if end-next.content.start > limit {
 			return fmt.Errorf("repetition: %v follows content up to %v", next, end)
