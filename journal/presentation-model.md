@@ -62,6 +62,7 @@ Default hls.js continues where it froze, unless its position has left the playli
 | **Begin a script player's playlist at the backlog's last two entries** | After a pause of 8 s, hls.js played 3.9 s behind the playlist's end, instead of over 6.5 s. After one of 10 s, hls.js, Shaka Player and video.js were 3.1, 0.1 and 1.7 s nearer to live than before it. |
 
 On an overloaded machine, one of three runs still ended 6.9 s behind. We infer that its held reload had ended in the middle of the backlog, so a hold now lasts until no entry has followed for a quarter of a target duration.
+One of five more runs, at a load average above 200, ended 8.0 s behind, and nine traced runs did not repeat that. By reading, one slow save ended the backlog, so it can now have several bursts.
 
 Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they keep the backlog and stay behind.
 

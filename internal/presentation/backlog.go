@@ -23,18 +23,19 @@ func (p *Presentation) SkipBacklog() {
 	}
 }
 
-// isBacklog reports whether the entry at index and its predecessor can be played, and were saved in a burst that has followed a pause of their stream.
+// isBacklog reports whether the entry at index and its predecessor can be played, and were saved in a burst soon after a pause of their stream.
+// A backlog can arrive in several bursts.
 func (p *Presentation) isBacklog(index int) bool {
-	if !HasPicture(p.Entries[index]) || !HasPicture(p.Entries[index-1]) {
+	entry, previous := p.Entries[index], p.Entries[index-1]
+	if entry.SavedAt.Sub(previous.SavedAt) > entry.Duration/minBacklogSpeed || !HasPicture(entry) || !HasPicture(previous) {
 		return false
 	}
-	for length := 1; length <= maxBacklogLength; length++ {
-		entry, previous := p.GetEntry(index+1-length), p.GetEntry(index-length)
-		if previous == nil || previous.IsEnd {
+	for length := 2; length <= maxBacklogLength; length++ {
+		if entry, previous = previous, p.GetEntry(index-length); previous == nil || previous.IsEnd {
 			return false
 		}
-		if interval := entry.SavedAt.Sub(previous.SavedAt); interval > entry.TargetDuration/minBacklogSpeed {
-			return length > 1 && interval > minPauseTargetCount*entry.TargetDuration
+		if entry.SavedAt.Sub(previous.SavedAt) > minPauseTargetCount*entry.TargetDuration {
+			return true
 		}
 	}
 	return false

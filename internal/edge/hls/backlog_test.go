@@ -18,7 +18,8 @@ func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
 		edge := startEdgeWithCDN(t, source)
 		ticket, pullPath := edge.issueTicket(), edge.findLivePullPath()
 		time.Sleep(4 * feedtest.SegmentDuration)
-		for range 4 {
+		for _, interval := range []time.Duration{0, 0, 1500 * time.Millisecond, 0} {
+			time.Sleep(interval)
 			appendEntry(source, media.ContainerMPEGTS, 0)
 		}
 		for newest := 24; newest < 34; newest++ {
