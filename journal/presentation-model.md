@@ -64,6 +64,17 @@ Default hls.js continues where it froze, unless its position has left the playli
 On an overloaded machine, one of three runs still ended 6.9 s behind. We infer that its held reload had ended in the middle of the backlog, so a hold now lasts until no entry has followed for a quarter of a target duration.
 One of five more runs, at a load average above 200, ended 8.0 s behind, and nine traced runs did not repeat that. By reading, one slow save ended the backlog, so it can now have several bursts.
 
+Two filler entries and the restarted encoder's first one also arrive in a burst. With subtitles, a discontinuity separates them, at which the dates jump.
+The table has default Shaka Player in the 16 s of media after an outage of 20 s, in one run each unless stated.
+
+| Variant | Freezes after the first new picture | Without subtitles |
+|---|---|---|
+| 0.5.1 | Six of 1 s | 7.9 s |
+| A jump to the last filler (two runs) | 18 s, after which it skipped 18 s | Not comparable |
+| The same with the shortest filler | 8.7 s | None |
+| The same without the discontinuity | None | All |
+| **No jump to filler alone, or to just before a discontinuity** (three runs) | None, after 4 s of filler instead of 2 s | 4 s |
+
 Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they keep the backlog and stay behind.
 
 ## What an edge infers of a replay

@@ -32,6 +32,8 @@ type Presentation struct {
 	earlier, following []*media.Entry
 	// isComplete is set if the entry after Entries belongs to another stream.
 	isComplete bool
+	// laterEnds holds the ends of streams that ClipEnd has removed, and that another stream of the selection follows.
+	laterEnds []*media.Entry
 }
 
 // New returns the presentation of all of entries.
@@ -105,9 +107,19 @@ func (p *Presentation) ClipEnd(position time.Duration, entryCount int) {
 		}
 		if entryCount--; entryCount == 0 {
 			following := p.Entries[index+1:]
+			p.laterEnds = append(listInnerEnds(following), p.laterEnds...)
 			p.Entries, p.following, p.isComplete = p.Entries[:index+1], following[:min(len(following), maxFollowingCount)], false
 		}
 	}
+}
+
+// CountLaterEnds returns how many segments of track with ContentEnd lie between the streams that ClipEnd has removed from p.
+func (p *Presentation) CountLaterEnds(track Track) (count uint64) {
+	for _, end := range p.laterEnds {
+		first, next := track.GetNumbers(end)
+		count += next - first
+	}
+	return count
 }
 
 // RestoreFiller returns p as live viewers have got it: with the filler that late media has replaced since.
@@ -124,12 +136,13 @@ func (p *Presentation) RestoreFiller() Presentation {
 type Version struct {
 	// An entry's revision only increases, so a sum identifies the revisions of a range.
 	firstSequence, lastSequence, revisionSum uint64
+	laterEndCount                            int
 	hasPrevious, hasEnded                    bool
 }
 
 // ComputeVersion returns the Version of p.
 func (p *Presentation) ComputeVersion() Version {
-	version := Version{firstSequence: p.Entries[0].Sequence, lastSequence: p.GetLastEntry().Sequence, hasPrevious: len(p.earlier) > 0, hasEnded: p.HasEnded()}
+	version := Version{firstSequence: p.Entries[0].Sequence, lastSequence: p.GetLastEntry().Sequence, laterEndCount: len(p.laterEnds), hasPrevious: len(p.earlier) > 0, hasEnded: p.HasEnded()}
 	for _, entry := range p.Entries {
 		version.revisionSum += uint64(entry.Revision)
 	}

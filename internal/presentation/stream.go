@@ -63,6 +63,16 @@ func findPeriodEnd(timeline []*media.Entry, entryIndex int) int {
 	return entryIndex + sort.Search(len(rest), func(index int) bool { return rest[index].Discontinuity != rest[0].Discontinuity })
 }
 
+// listInnerEnds returns the entries of timeline that end a stream, apart from its last entry.
+func listInnerEnds(timeline []*media.Entry) (ends []*media.Entry) {
+	for index := findPeriodEnd(timeline, 0); index < len(timeline); index = findPeriodEnd(timeline, index) {
+		if timeline[index-1].IsEnd {
+			ends = append(ends, timeline[index-1])
+		}
+	}
+	return ends
+}
+
 // beginsStream reports whether the entry at index, which is not 0, is the first of a stream.
 func beginsStream(timeline []*media.Entry, index int) bool {
 	return timeline[index-1].IsEnd || dropsInitSection(timeline, index)

@@ -72,3 +72,21 @@ func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 		})
 	})
 }
+
+func TestScriptPlayerDoesNotJumpToJustBeforeADiscontinuity(t *testing.T) {
+	// Each element holds, for each entry between the pause and the discontinuity, the renditions that are filler.
+	for _, burst := range [][][]int{{nil, nil}, {nil, {0, 1, 2}, {0, 1, 2}}} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(6, media.ContainerMPEGTS)
+			time.Sleep(10 * feedtest.SegmentDuration)
+			for _, fillerIndices := range burst {
+				appendFiller(source, fillerIndices...)
+			}
+			expected := int(appendEntry(source, media.ContainerMPEGTS, 1).Sequence) - 5
+			edge := startTestEdge(t, source, ampleCapacity)
+			if actual := parsePlaylist(edge.getText(edge.issueTicket(), "0/live.m3u8")).firstNumber; actual != expected {
+				t.Errorf("the playlist begins at %d after the burst %v, expected %d", actual, burst, expected)
+			}
+		})
+	}
+}

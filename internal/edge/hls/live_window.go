@@ -21,12 +21,12 @@ const (
 func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) hlsformat.MediaPlaylist {
 	entries := h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow)
 	playlist := hlsformat.NewLivePlaylist(entries, r.file.Track, r.file.Profile)
-	if len(entries) < feed.WindowLength || playlist.GetEntry(-1) != nil {
+	if len(entries) < feed.WindowLength || !playlist.NeedsEarlierEntry {
 		return playlist
 	}
 	ctx, cancel := context.WithTimeout(ctx, liveLookupTimeout)
 	defer cancel()
-	for playlist.GetEntry(-1) == nil && len(playlist.Entries) < maxLiveWindowLength {
+	for playlist.NeedsEarlierEntry && len(playlist.Entries) < maxLiveWindowLength {
 		earlier := h.store.findPreviousEntry(ctx, entries[0])
 		if earlier == nil {
 			break

@@ -154,10 +154,10 @@ func canPrependInit(segment *presentation.Segment) bool {
 	return segment.Format.InitLength > 0 && segment.Offset == segment.Format.InitLength && segment.HasData() && segment.Keys == "" && segment.Format.InitKeys == ""
 }
 
-// MayFollowDiscontinuity is false if previous, the entry before entry, has media of track with the same discontinuity number, or is nil.
+// MayFollowDiscontinuity is false if previous, the entry before entry, was saved with media or filler of track and the same discontinuity number, or is nil.
 func MayFollowDiscontinuity(track presentation.Track, previous, entry *media.Entry) bool {
 	return previous != nil && (previous.Discontinuity != entry.Discontinuity ||
-		!slices.ContainsFunc(track.ListStoredSegments(previous), func(segment presentation.Segment) bool { return segment.HasData() && !segment.Format.Late }))
+		!slices.ContainsFunc(track.ListStoredSegments(previous.RestoreFiller()), func(segment presentation.Segment) bool { return segment.HasData() && !segment.Format.Late }))
 }
 
 // IsGap reports whether the file has no bytes. WriteGap answers a request for it.

@@ -30,16 +30,19 @@ type MediaPlaylist struct {
 	Inline InlineSegment
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry
+	// NeedsEarlierEntry is set if the start of a live playlist can depend on an entry before those that NewLivePlaylist has got.
+	NeedsEarlierEntry bool
 }
 
 // NewLivePlaylist returns the live playlist of track. recent holds the channel's newest entries.
 func NewLivePlaylist(recent []*media.Entry, track presentation.Track, profile Profile) MediaPlaylist {
 	window := presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist))
+	needsEarlierEntry := window.GetEntry(-1) == nil
 	// Media3 would fail with BehindLiveWindowException, and ffmpeg would leave the backlog out of its recording.
 	if profile == ProfileScript {
-		window.SkipBacklog()
+		needsEarlierEntry = window.SkipBacklog() || needsEarlierEntry
 	}
-	return MediaPlaylist{Presentation: window, Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}}
+	return MediaPlaylist{Presentation: window, Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}, NeedsEarlierEntry: needsEarlierEntry}
 }
 
 // Render returns the playlist.
@@ -59,7 +62,7 @@ func (p *MediaPlaylist) Render() []byte {
 func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 	firstNumber, segments := p.ListSegments(p.Track)
 	playlist := &hlsplaylist.Playlist{
-		TargetDuration: p.ComputeTargetDuration(segments), FirstNumber: firstNumber, FirstPeriod: p.Entries[0].Discontinuity,
+		TargetDuration: p.ComputeTargetDuration(segments), FirstNumber: firstNumber + p.CountLaterEnds(p.Track), FirstPeriod: p.Entries[0].Discontinuity,
 		HasEnded: p.HasEnded(), OmitsDates: p.Profile == ProfileChromium && !p.needsDates(),
 	}
 	items := make([]hlsplaylist.Item, 0, len(segments))

@@ -26,9 +26,9 @@ func ChooseSubstitute(entry *media.Entry, renditionIndex, maxIndex int) int {
 }
 
 // ChooseGapSubstitute is ChooseSubstitute for the last of entries, but also replaces a gap or filler of renditionIndex.
-// A gap has no layout or keys, so an earlier entry with a segment of that rendition shows what the player can decode.
+// A gap has no layout or keys, so an earlier entry with a segment of that rendition shows what the player can decode. Late media does not change the result.
 func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) int {
-	entry := entries[len(entries)-1]
+	entry := entries[len(entries)-1].RestoreFiller()
 	ownIndex := presentation.ClampRenditionIndex(entry, renditionIndex)
 	if own := &entry.Renditions[ownIndex]; own.HasMedia() && !own.Late {
 		return ChooseSubstitute(entry, renditionIndex, maxIndex)
@@ -36,6 +36,7 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 	chosenIndex := renditionIndex
 	for index := range ownIndex {
 		isDecodable := slices.ContainsFunc(entries, func(earlier *media.Entry) bool {
+			earlier = earlier.RestoreFiller()
 			return earlier.Discontinuity == entry.Discontinuity && ownIndex < len(earlier.Renditions) &&
 				!earlier.Renditions[ownIndex].IsGap() && !earlier.Renditions[ownIndex].Late && canSubstitute(&earlier.Renditions[index], &earlier.Renditions[ownIndex])
 		})

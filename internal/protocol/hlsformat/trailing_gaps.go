@@ -25,7 +25,7 @@ func clipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry 
 		if entry.IsEnd || len(entries)-1-index > maxDeferredGapCount {
 			break
 		}
-		if slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool {
+		if slices.ContainsFunc(entry.RestoreFiller().Renditions, func(rendition media.Rendition) bool {
 			return !rendition.IsGap() && (!rendition.Late || kind != LivePlaylist)
 		}) {
 			return entries[:index+1]
