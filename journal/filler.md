@@ -44,7 +44,8 @@ The pause also aligns the audio: silence lasts until the new audio begins, which
 Without any alignment, ffmpeg and Shaka Player were 110 ms off after ten restarts. With it, the error is at most 11 ms.
 
 A restart is told from a backup by a silence of one segment and 100 ms, which an immediate restart only just exceeds. A primary that was 0.7 s late at a backup's first segment therefore lost the channel to it, without a loss of media.
-Waiting for 1.5 segments would settle that, but ingest holds the channel's lock during a submission, so the primary could not answer.
+The publisher cannot wait for 1.5 segments, because ingest holds the channel's lock during a submission. Nor do names decide, because every run has a new ID.
+So the candidate says that it may be a standby's, and the origin holds it until the primary is idle. That delays a restart within 0.9 s of a crashed encoder's last segment by up to 0.9 s.
 
 ## Where silence ends
 

@@ -34,7 +34,7 @@ func newCandidate(stored, next *record, kind upload.CandidateKind, now time.Time
 		return candidate
 	}
 	if stored.ContinuedSession != 0 {
-		candidate.ContinuedSession = stored.getOriginSession(stored.ContinuedSession)
+		candidate.ContinuedSession, candidate.MayBeStandby = stored.getOriginSession(stored.ContinuedSession), stored.mayBeStandby
 	}
 	latestTime := stored.SourceTime
 	if kind != upload.KindEnd && !stored.Entry.IsLate && !stored.isRemainder() {

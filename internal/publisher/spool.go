@@ -83,6 +83,8 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
+	// mayBeStandby is not spooled, because the idle record that resolves it is not either.
+	mayBeStandby bool
 	// session is nil if the record is pinned.
 	session *session
 	// isIdle marks an upload.KindIdle, which has no file.

@@ -25,6 +25,8 @@ type Submission struct {
 	SessionName string
 	// ContinuedSession, unless 0, is the earlier session whose clock and encoding this one continues.
 	ContinuedSession uint64
+	// MayBeStandby means that the encoder of ContinuedSession may only be late. It then keeps the channel until it is idle.
+	MayBeStandby bool `json:"-"`
 	// AudioLag is how long before the last frame the separate audio ends.
 	AudioLag time.Duration
 	// HasSharedTimestamps means that all encoders of the channel give one frame the same timestamp.
@@ -76,6 +78,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	stored := &record{
 		Version: spoolVersion, Session: s.Session, ContinuedSession: s.ContinuedSession, AudioLag: s.AudioLag, HasSharedTimestamps: s.HasSharedTimestamps,
 		Entry: entry, SubmitTime: time.Now().Add(-delay), HoldDuration: delay, SourceState: s.SourceState, resumesSource: s.ResumesSource,
+		mayBeStandby: s.MayBeStandby,
 	}
 	// The origin would refuse the segments along with an invalid name.
 	if named := (upload.Entry{Channel: s.Channel, Candidate: upload.Candidate{Session: 1, Index: 1, Kind: upload.KindIdle, Name: s.SessionName}}); named.Validate() == nil {

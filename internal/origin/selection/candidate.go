@@ -14,7 +14,7 @@ type Candidate struct {
 	PublisherID, ContinuedSession       uint64
 	Duration, TargetDuration            time.Duration
 	Lag, AudioLag, SpoolDelay, EndDelay time.Duration
-	IsOperatorEnd                       bool
+	IsOperatorEnd, MayBeStandby         bool
 	// Length is the size of its segments in bytes. HasEncoderSegment is false if all of them are filler.
 	Length            int
 	HasEncoderSegment bool

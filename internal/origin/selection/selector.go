@@ -112,7 +112,7 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Sess
 	if last.Index > 0 {
 		candidate.Predecessor = last.CandidateKey
 	} else if continued := s.FindSession(candidate.ContinuedSession); continued != nil && candidate.ContinuedSession != 0 {
-		continued.IsIdle, candidate.Predecessor = true, continued.Last.CandidateKey
+		continued.IsIdle, candidate.Predecessor = continued.IsIdle || !candidate.MayBeStandby, continued.Last.CandidateKey
 		if continued.Last.Kind == upload.KindEnd {
 			candidate.Predecessor = continued.Last.Predecessor
 		}

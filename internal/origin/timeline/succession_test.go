@@ -62,3 +62,18 @@ func TestBacklogWithRestartsIsNotPaced(t *testing.T) {
 		t.Errorf("expected %d entries 8 s after the outage, got %d", segmentCount+1, actual)
 	}
 }
+
+func TestPossibleStandbyWaitsUntilItsPredecessorIsIdle(t *testing.T) {
+	for _, isIdle := range []bool{false, true} {
+		log := newTestLog(t)
+		log.uploadAt(2*second, log.newCandidate("a1"))
+		log.uploadAt(4200*millisecond, log.newCandidate("b1", continueSessionA, func(entry *upload.Entry) { entry.Candidate.MayBeStandby = true }))
+		if isIdle {
+			log.uploadAt(5*second, log.newCandidate("a1", makeIdle))
+			log.requireLabels("match", "a1 b1")
+		} else {
+			log.uploadAt(4700*millisecond, log.newCandidate("a2"))
+			log.requireLabels("match", "a1 a2")
+		}
+	}
+}

@@ -47,6 +47,8 @@ type Candidate struct {
 	Name string `json:"name,omitempty"`
 	// ContinuedSession, unless 0, is the session after whose last candidate this session's first is no discontinuity.
 	ContinuedSession uint64 `json:"continued_session,omitempty,string"`
+	// MayBeStandby means that the encoder of ContinuedSession may only be late. Otherwise that session counts as idle.
+	MayBeStandby bool `json:"may_be_standby,omitempty"`
 	// MinEndAge and MaxEndAge bound the time from the production of the last frame until the upload began.
 	// MinEndAge is at most MaxEndAge. A negative age counts as 0.
 	MinEndAge time.Duration `json:"min_end_age"`

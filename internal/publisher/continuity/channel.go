@@ -38,13 +38,15 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 	var entries []*entry
 	current, hasMedia := c.findSession(submission.Session), newEntry(submission).findRendition() != nil
 	if predecessor := c.findPredecessor(now, submission, stoppedID); current == nil && predecessor != nil && hasMedia && !submission.ResumesSource {
+		hasStopped := predecessor.ID == stoppedID || now.Sub(predecessor.SubmitTime) > submission.TargetDuration*3/2
 		if current, entries, err = predecessor.continueWith(now, submission); err != nil {
 			current, entries, err = nil, nil, fmt.Errorf("the encoder's restart is a discontinuity: %w", err)
-			hasStopped := predecessor.ID == stoppedID || now.Sub(predecessor.SubmitTime) > submission.TargetDuration*3/2
 			if hasStopped && !submission.HasSharedTimestamps {
 				// The origin would otherwise order both sessions by their estimated times, and discard what seems to overlap.
 				submission.ContinuedSession, submission.Discontinuity = predecessor.ID, true
 			}
+		} else {
+			entries[0].MayBeStandby = !hasStopped
 		}
 		predecessor.releaseStreams()
 		c.isOffsetChanged = true
