@@ -38,7 +38,13 @@ A successor that was itself paused or cut off waits 400 ms, so that a fault of t
 The first version passed 30 seeds, and gave two holders in 11 of the first 1,051, all with a change of the group. A late renewal taught a voter the former group again, and an owner
 inherited a former group from its successor. The joint step now lasts 5 s, and an owner never goes back. 3,000 seeds with 35,822 acquisitions then passed. The checker finds each of five deliberately broken rules.
 
-One case remains: an owner that restarts with another group during a partition has forgotten the quorum that it must intersect. Closing it needs durable state on every edge.
+The random faults last at most 4 s, and so missed that an owner returned to its configured group after a minute without a holder. Two voters added during a partition
+then gave two holders after 62 s. The owner now keeps its group. The cost is that voters that never return must be removed with a restart instead of a reload.
+
+An owner that restarts with another group during a partition has still forgotten the quorum that it must intersect. Closing that needs durable state on every edge.
+Requiring every voter at a start would fence a region that starts with one dead machine, and would not cover a group that has shrunk.
+
+A restarted voter refuses every successor until it has seen a renewal, because the successor's group may be outdated. If the owner is dead and the holder needed that vote, no renewal follows.
 
 ## Fencing
 
@@ -59,6 +65,7 @@ That is also the way by which a repaired socket could reach it.
 
 A hash can overfill one successor, above all with a carrier's NAT, so one that is nearly full redirects. When two of five edges died and left 162 viewers for 180 slots,
 one run without the redirect and one with it each had 4 violations of `failover`, and 87 and 100 refusals. The likely cause is that departed HLS viewers keep their slots for several seconds.
+With the same numbers, viewers that only reload one playlist had no refusal in three runs.
 
 ## The return
 

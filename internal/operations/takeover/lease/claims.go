@@ -9,7 +9,7 @@ import (
 
 // Advance acts on the time and on earlier calls. It returns the time at which it must be called again.
 func (p *Participant) Advance(now time.Duration) time.Duration {
-	if now > p.voter.holder.expiry+memoryDuration {
+	if p.id != p.owner && now > p.voter.holder.expiry+memoryDuration {
 		p.voter.claim = Claim{}
 	}
 	expectsReplies := p.id == p.owner || p.phase == KindProbe && now >= p.firstRound+RenewalInterval
@@ -112,9 +112,6 @@ func (p *Participant) getPeer(id ID) peer {
 // inheritClaim never takes the owner back to an earlier membership, which a successor may still have used.
 func (p *Participant) inheritClaim() Claim {
 	claim := p.voter.claim
-	if claim.Membership.Current.isEmpty() {
-		p.publishedMembership = Membership{}
-	}
 	claim.Membership = cmp.Or(p.publishedMembership, claim.Membership, Membership{Current: p.configuredGroup})
 	return claim
 }

@@ -29,7 +29,7 @@ const (
 	gracePeriod = 2 * time.Second
 	// maxMessageDelay matters only in a change of the group, where a later message could restore a voter's former membership.
 	maxMessageDelay = 5 * time.Second
-	// memoryDuration without a holder ends the successors' attempts, and lets the owner start again from its configuration.
+	// memoryDuration without a holder ends the successors' attempts. The owner keeps its membership, because a partition can last longer.
 	memoryDuration = time.Minute
 
 	never = time.Duration(math.MinInt64 / 2)
