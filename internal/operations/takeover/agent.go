@@ -42,7 +42,7 @@ type Agent struct {
 	transport *transport
 	plan      atomic.Pointer[plan]
 	startTime time.Time
-	commands  commandRunner
+	commands  *commandRunner
 	// requests and handshakes hold the connections of the machines whose addresses this one may take.
 	requests, handshakes connectionTable
 
@@ -60,7 +60,7 @@ func StartAgent(deployment *config.Config, entry config.Node, node Node, logger 
 		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel,
 		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), membersByOwner: map[lease.ID]*member{},
 	}
-	a.commands = commandRunner{getCommand: func() []string { return a.plan.Load().command }, logger: logger, isHeld: map[netip.Addr]bool{}}
+	a.commands = newCommandRunner(func() []string { return a.plan.Load().command }, logger)
 	err := a.Reload(deployment)
 	if err == nil {
 		a.transport, err = openTransport(ctx, entry.ListenAddress, func() secrets.Keys { return a.plan.Load().keys })

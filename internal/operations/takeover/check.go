@@ -75,6 +75,9 @@ func selectLink(links []dataplane.Link, interfaceName string, addresses []netip.
 			if slices.ContainsFunc(link.Subnets, func(subnet netip.Prefix) bool { return subnet.Addr() == address && !subnet.IsSingleIP() }) {
 				return nil, fmt.Errorf("service address %s is a permanent address of %s; it must be one that no machine is configured with", address, link.Name)
 			}
+			if slices.ContainsFunc(link.Subnets, func(subnet netip.Prefix) bool { return isNetworkOrBroadcast(subnet, address) }) {
+				return nil, fmt.Errorf("service address %s is the network or broadcast address of a subnet of %s", address, link.Name)
+			}
 		}
 		candidates = slices.DeleteFunc(candidates, func(link dataplane.Link) bool {
 			return interfaceName == "" && !slices.ContainsFunc(link.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) && !subnet.IsSingleIP() })
@@ -84,4 +87,9 @@ func selectLink(links []dataplane.Link, interfaceName string, addresses []netip.
 		}
 	}
 	return &candidates[0], nil
+}
+
+// isNetworkOrBroadcast is false for IPv6, and for the prefix lengths 31 and 32, which have neither.
+func isNetworkOrBroadcast(subnet netip.Prefix, address netip.Addr) bool {
+	return address.Is4() && subnet.Bits() < address.BitLen()-1 && subnet.Contains(address) && (!subnet.Contains(address.Prev()) || !subnet.Contains(address.Next()))
 }

@@ -2,11 +2,13 @@ package takeover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os/exec"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -26,11 +28,21 @@ type commandRunner struct {
 	mutex sync.Mutex
 	// isHeld has the latest state of each address for which a worker runs.
 	isHeld map[netip.Addr]bool
+	// cancelFunctions has an entry for each acquisition in progress.
+	cancelFunctions map[netip.Addr]context.CancelFunc
 }
 
+func newCommandRunner(getCommand func() []string, logger *slog.Logger) *commandRunner {
+	return &commandRunner{getCommand: getCommand, logger: logger, isHeld: map[netip.Addr]bool{}, cancelFunctions: map[netip.Addr]context.CancelFunc{}}
+}
+
+// setHolding kills an obsolete acquisition, which would take the route from the address's next holder.
 func (r *commandRunner) setHolding(address netip.Addr, isHeld bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if cancel := r.cancelFunctions[address]; cancel != nil && !isHeld {
+		cancel()
+	}
 	_, hasWorker := r.isHeld[address]
 	if r.isHeld[address] = isHeld; !hasWorker {
 		r.workers.Go(func() { r.followChanges(address, isHeld) })
@@ -45,6 +57,7 @@ func (r *commandRunner) followChanges(address netip.Addr, isHeld bool) {
 			time.Sleep(commandRetryInterval)
 		}
 		r.mutex.Lock()
+		delete(r.cancelFunctions, address)
 		if r.isHeld[address] != isHeld {
 			isHeld, isDone, attemptCount = !isHeld, false, 0
 		} else if isDone {
@@ -67,11 +80,25 @@ func (r *commandRunner) runCommand(address netip.Addr, isHeld bool) (hasSucceede
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
+	if isHeld && !r.registerAcquisition(address, cancel) {
+		return false
+	}
 	command := exec.CommandContext(ctx, words[0], slices.Concat(words[1:], []string{event, address.String()})...)
+	// A script's children must end with it.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = commandRetryInterval
 	output, err := command.CombinedOutput()
-	if err != nil {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		r.logger.Error("takeover.command failed", "event", event, "address", address, "error", err, "output", string(output))
 	}
 	return err == nil
+}
+
+// registerAcquisition returns false if the machine has already lost address.
+func (r *commandRunner) registerAcquisition(address netip.Addr, cancel context.CancelFunc) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancelFunctions[address] = cancel
+	return r.isHeld[address]
 }

@@ -2,12 +2,14 @@ package takeover
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,9 +82,9 @@ func TestConnectionTableKeepsTheNewestNumbersForALimitedTime(t *testing.T) {
 
 func TestCommandIsRepeatedAfterAFailureAndEndsWithTheLatestState(t *testing.T) {
 	logPath, address := filepath.Join(t.TempDir(), "log"), netip.MustParseAddr("192.0.2.101")
-	runner := commandRunner{logger: slog.New(slog.DiscardHandler), isHeld: map[netip.Addr]bool{}, getCommand: func() []string {
+	runner := newCommandRunner(func() []string {
 		return []string{"sh", "-c", `test -e "$0"; status=$?; echo "$@" >>"$0"; exit $status`, logPath}
-	}}
+	}, slog.New(slog.DiscardHandler))
 	runner.setHolding(address, true)
 	runner.workers.Wait()
 	runner.setHolding(address, false)
@@ -91,5 +93,35 @@ func TestCommandIsRepeatedAfterAFailureAndEndsWithTheLatestState(t *testing.T) {
 	expected := strings.ReplaceAll("acquire A\nacquire A\nrelease A\nacquire A\n", "A", address.String())
 	if actual := string(testutil.RequireValue(os.ReadFile(logPath))); actual != expected {
 		t.Errorf("got the calls %q, expected %q", actual, expected)
+	}
+}
+
+func TestReleaseKillsAnAcquisitionInProgressWithItsChildren(t *testing.T) {
+	pipePath, address := filepath.Join(t.TempDir(), "pipe"), netip.MustParseAddr("192.0.2.101")
+	testutil.RequireSuccess(t, syscall.Mkfifo(pipePath, 0o600))
+	runner := newCommandRunner(func() []string {
+		return []string{"sh", "-c", `test "$1" = release || (sleep 8; echo moved the route) >"$0" & wait`, pipePath}
+	}, slog.New(slog.DiscardHandler))
+	defer runner.workers.Wait()
+	runner.setHolding(address, true)
+	pipe := testutil.RequireValue(os.Open(pipePath))
+	defer pipe.Close()
+	runner.setHolding(address, false)
+	if output := testutil.RequireValue(io.ReadAll(pipe)); len(output) > 0 {
+		t.Errorf("after the release, the acquisition wrote %q", output)
+	}
+}
+
+func TestServiceAddressMustBeAnUnusedHostAddressOfTheSubnet(t *testing.T) {
+	links := []dataplane.Link{{Name: "eth0", Subnets: []netip.Prefix{
+		netip.MustParsePrefix("198.18.0.1/23"), netip.MustParsePrefix("192.0.2.0/31"), netip.MustParsePrefix("2001:db8::1/64"),
+	}}}
+	for address, isValid := range map[string]bool{
+		"198.18.0.255": true, "198.18.1.0": true, "192.0.2.1": true, "2001:db8::101": true,
+		"198.18.0.0": false, "198.18.1.255": false, "198.18.0.1": false, "198.18.2.1": false,
+	} {
+		if _, err := selectLink(links, "", []netip.Addr{netip.MustParseAddr(address)}); (err == nil) != isValid {
+			t.Errorf("%s: got the error %v, but isValid is %t", address, err, isValid)
+		}
 	}
 }
