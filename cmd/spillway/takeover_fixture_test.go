@@ -114,12 +114,12 @@ func startLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploy
 			t.Errorf("the machines' log:\n%s", log)
 		}
 	})
-	go d.watchScheduler()
 	d.startInside(d.router, "cluster")
 	for number := 1; number <= machineCount; number++ {
 		d.startMachine(number)
 	}
 	d.waitUntilReady()
+	go d.watchScheduler()
 	d.startInside(d.router, "publish", "--channel", testChannel, "--renditions", "100kbps", "--history", "6s")
 	return d
 }

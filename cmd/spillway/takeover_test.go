@@ -58,7 +58,11 @@ func checkReturn(d *linkDeployment, viewers, bystanders []*pinnedViewer) error {
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	err := errors.Join(d.waitForViewerCount(len(newcomers)+len(viewers)/2, "edge-1"), findRefusal(d.waitForReloads(slices.Concat(viewers, bystanders))))
+	err := d.waitForViewerCount(len(newcomers)+len(viewers)/2, "edge-1")
+	errs := d.waitForReloads(slices.Concat(viewers, bystanders))
+	if err = errors.Join(err, findRefusal(errs)); *isMachineIdle && len(errs) > 0 {
+		err = errors.Join(err, fmt.Errorf("%d requests failed in the return or on another edge, first: %w", len(errs), errs[0]))
+	}
 	if count := d.resetCount.Load(); count > 0 {
 		err = errors.Join(err, fmt.Errorf("the return reset %d connections", count))
 	}
