@@ -71,7 +71,7 @@ func (s *server) updateDeparture(now time.Time) {
 	s.shared.IsTimelineStale.Store(timeline.IsStale(now))
 	confirmedTime := timeline.ConfirmedTime
 	decision := s.departure.policy.Update(now, departure.Health{
-		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), HasShieldChange: s.relay.HasUpstreamChange(now),
+		HeartbeatAge: now.Sub(confirmedTime), HasSlowFetches: s.hasSlowFetches(now), Transfers: s.relay.ListTransfers(now),
 	})
 	isLeaving := decision.Cause != departure.CauseNone
 	s.env.SetReadinessCheck(func() error { return readinessErrorsByCause[decision.Cause] })

@@ -100,12 +100,12 @@ func (s *server) buildReport() loadreport.Report {
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
 		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
-		HasSlowFetches: s.hasSlowFetches(time.Now()), IsStarved: s.shared.Clock.IsStarved(time.Since(s.shared.Epoch)), HasShieldChange: s.relay.HasUpstreamChange(time.Now()),
+		HasSlowFetches: s.hasSlowFetches(time.Now()), IsStarved: s.shared.Clock.IsStarved(time.Since(s.shared.Epoch)),
 		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),
 	}
 	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
 	report.ServiceAddress, report.Draining = s.env.GetAddressStatus(), report.Draining || s.env.CheckServiceAddress() != nil
-	report.HasStalledFetches = s.relay.HasStalledFetches(time.Now())
+	report.Transfers = s.relay.ListTransfers(time.Now())
 	report.ResumeCount = s.shared.Audience.ResumeCount.Load()
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {

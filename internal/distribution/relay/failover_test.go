@@ -155,9 +155,6 @@ func TestTimelineStaysCurrentWhileTheOnlyShieldHangs(t *testing.T) {
 				t.Fatalf("heartbeat age is %v, expected at most %v", age, feed.StaleAge)
 			}
 		}
-		if !edge.HasUpstreamChange(time.Now()) || edge.HasUpstreamChange(time.Now().Add(time.Minute)) {
-			t.Error("expected HasUpstreamChange now, and not after a minute")
-		}
 	})
 }
 

@@ -89,10 +89,16 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 	})
 	defer slowTimer.Stop()
 	upstream.cancelProbe(f.request)
+	var transferID uint64
+	if f.request.Priority == Live {
+		transferID = upstream.transferTimes.startTransfer()
+		defer upstream.transferTimes.endTransfer(transferID)
+	}
 	startTime := time.Now()
 	segment, err := upstream.fetchSegment(ctx, f.request, func(progress feed.Progress) {
 		if progress.IsWaiting {
 			slowTimer.Reset(slowTransferTime)
+			upstream.transferTimes.restartTransfer(transferID)
 		}
 		if f.transfer != nil {
 			f.transfer.extendPrefix(progress.Prefix)

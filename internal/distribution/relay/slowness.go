@@ -7,21 +7,16 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
 // See journal/lossy-edge.md for these values.
 const (
-	// slowTransferTime is how long an upstream may take to deliver a live segment, without
-	// the time in which it waits for its own upstream. It is more than half of a viewer's margin.
-	slowTransferTime = 900 * time.Millisecond
+	slowTransferTime, slowTransferMemory = loadreport.SlowTransferDuration, loadreport.SlowTransferMemory
 	// stalledFetchTime lets a hedge reach slowTransferTime too, and leaves viewers the time to move.
 	stalledFetchTime = 1300 * time.Millisecond
-	// slowTransferMemory spans several segments, because on a lossy link only some transfers are slow.
-	slowTransferMemory = 10 * time.Second
 	// minSlowUpstreamCount keeps one faulty upstream from counting against this node.
 	minSlowUpstreamCount = 2
-	// upstreamChangeMemory outlasts the slow transfers that a change causes, and their slowTransferMemory.
-	upstreamChangeMemory = slowTransferMemory + 5*time.Second
 	// unavailabilityMemory covers an outage's end after its last health check, a transfer that spans it, and the shields' unequal recovery.
 	unavailabilityMemory = maxOutageSearchInterval + slowTransferTime + time.Second
 )
@@ -68,16 +63,6 @@ func (r *Relay) recordStalledFetch() {
 	if nearCount >= minSlowUpstreamCount && slowCount > 0 && hasHeartbeat {
 		r.stallTime.Store(&now)
 	}
-}
-
-// HasUpstreamChange reports whether a near upstream has recently failed or recovered.
-// Its fetches then move to cold connections and caches, which slows them on every node.
-func (r *Relay) HasUpstreamChange(now time.Time) bool {
-	return slices.ContainsFunc(r.getUpstreams(), func(u *upstream) bool {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		return u.Tier == TierNear && now.Sub(u.changeTime) < upstreamChangeMemory
-	})
 }
 
 // recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer

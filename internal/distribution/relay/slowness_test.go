@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
 // slowLink passes heartbeats in time, and takes over 1 s for each of the two highest renditions.
@@ -150,4 +151,32 @@ func TestReturnOfOriginDuringFetchesIsNotDetectedAsSlowFetches(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTransfersAreReportedWithTheirDurationsAndAges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, edge := startRegion(t)
+		findLongest := func(maxAge time.Duration) time.Duration {
+			return loadreport.FindLongestTransfer(edge.ListTransfers(time.Now()), "", maxAge)
+		}
+		f.setLinks(allShields, replicaNames, slowLink)
+		if f.deliverEntry(edge); findLongest(time.Minute) >= loadreport.SlowTransferDuration/loadreport.MinSpeedup {
+			t.Errorf("got %+v behind a slow origin, expected durations without the wait for it", edge.ListTransfers(time.Now()))
+		}
+		f.setLinks(allShields, replicaNames, feedtest.Link{})
+		f.setLinks([]string{"edge"}, allShields, slowLink)
+		edge.PrefetchSegment(f.appendEntries(1)[0], len(bitrates)-1)
+		if time.Sleep(800 * time.Millisecond); findLongest(0) < 500*time.Millisecond {
+			t.Errorf("got %+v, expected a transfer that has been in progress for over 500 ms", edge.ListTransfers(time.Now()))
+		}
+		time.Sleep(time.Second)
+		f.setLinks([]string{"edge"}, allShields, feedtest.Link{})
+		time.Sleep(8 * time.Second)
+		if f.deliverEntry(edge); findLongest(5*time.Second) > 100*time.Millisecond || findLongest(15*time.Second) < loadreport.SlowTransferDuration {
+			t.Errorf("got %+v, expected a slow transfer with an age of 5 to 15 s, and only fast ones since", edge.ListTransfers(time.Now()))
+		}
+		if time.Sleep(time.Minute); len(edge.ListTransfers(time.Now())) > 0 {
+			t.Errorf("got %+v after an idle minute, expected none", edge.ListTransfers(time.Now()))
+		}
+	})
 }

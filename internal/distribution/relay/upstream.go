@@ -73,13 +73,12 @@ type upstream struct {
 	prefersRanges atomic.Bool
 	rangeSlots    rangeSlots
 	upcoming      upcomingFetches
+	transferTimes transferTimes
 	// isReplica means that the other upstreams hold the same segments, so avoiding this one costs no cache miss.
 	isReplica bool
 
-	mutex   sync.Mutex
-	suspect bool
-	// changeTime is when suspect last changed.
-	changeTime    time.Time
+	mutex         sync.Mutex
+	suspect       bool
 	lastCheckTime time.Time
 	// roundTrip is the duration of the last health check that succeeded.
 	roundTrip time.Duration
@@ -218,13 +217,12 @@ func (u *upstream) markSuspect(cause error) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if !u.suspect {
-		u.changeTime = time.Now()
 		u.logger.Warn("upstream is suspect", "error", cause)
 		if errors.Is(cause, errOvertaken) {
 			if u.isReplica && time.Since(u.overtakeTime) < overtakeMemory {
-				u.minRecoveryTime = u.changeTime.Add(slowReplicaTimeout)
+				u.minRecoveryTime = time.Now().Add(slowReplicaTimeout)
 			}
-			u.overtakeTime = u.changeTime
+			u.overtakeTime = time.Now()
 		}
 	}
 	u.suspect, u.expectedDuration = true, 0
@@ -256,7 +254,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		}
 		if err == nil {
 			if u.suspect && !startTime.Before(u.minRecoveryTime) {
-				u.suspect, u.changeTime = false, time.Now()
+				u.suspect = false
 				u.logger.Info("upstream is healthy")
 			}
 			u.roundTrip = time.Since(startTime)

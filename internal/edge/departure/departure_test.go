@@ -134,3 +134,17 @@ func TestOnlyAReturnOutlastsTheOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARiseInTransferDurationsCausesAnExtraReport(t *testing.T) {
+	var policy departure.Policy
+	for index, step := range []struct {
+		duration     time.Duration
+		shouldReport bool
+	}{{200 * time.Millisecond, false}, {500 * time.Millisecond, true}, {550 * time.Millisecond, false}, {500 * time.Millisecond, false}, {800 * time.Millisecond, true}} {
+		now, transfers := startTime.Add(time.Duration(index)*loadreport.Interval), []loadreport.Transfer{{Shield: "shield-1", Duration: step.duration}}
+		if decision := policy.Update(now, departure.Health{Transfers: transfers}); index > 0 && decision.ShouldReport != step.shouldReport {
+			t.Errorf("step %d: got %+v, expected ShouldReport %t", index, decision, step.shouldReport)
+		}
+		policy.HandleReply(now, &loadreport.Report{Transfers: transfers}, loadreport.Reply{})
+	}
+}

@@ -6,6 +6,7 @@
 package departure
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -33,8 +34,9 @@ const (
 
 // Health is what the edge measures of its own upstream path.
 type Health struct {
-	HeartbeatAge                    time.Duration
-	HasSlowFetches, HasShieldChange bool
+	HeartbeatAge   time.Duration
+	HasSlowFetches bool
+	Transfers      []loadreport.Transfer
 }
 
 // Decision is the result of Policy.Update.
@@ -57,8 +59,10 @@ type Policy struct {
 	replyTime, behindTime, slowerTime time.Time
 
 	cause           Cause
-	hadShieldChange bool
 	extraReportTime time.Time
+	// reportedTransfers is from the latest report, which was requested or answered at reportTime.
+	reportedTransfers []loadreport.Transfer
+	reportTime        time.Time
 
 	// overloadStartTime is zero unless the demand calls for moves. nextMoveTime is when the next offer is used.
 	overloadStartTime, nextMoveTime time.Time
@@ -74,6 +78,7 @@ func (p *Policy) IsDraining() bool { return !p.drainDeadline.IsZero() }
 
 // HandleReply records one steering node's reply to report.
 func (p *Policy) HandleReply(now time.Time, report *loadreport.Report, reply loadreport.Reply) {
+	p.reportTime, p.reportedTransfers = now, report.Transfers
 	if report.HeartbeatAge >= loadreport.OverdueAge {
 		p.replyTime = now
 		if reply.PeersAhead {
@@ -89,14 +94,22 @@ func (p *Policy) HandleReply(now time.Time, report *loadreport.Report, reply loa
 func (p *Policy) Update(now time.Time, health Health) Decision {
 	decision := Decision{Cause: p.findCause(now, health), ShouldEvict: p.IsDraining() && now.After(p.drainDeadline)}
 	decision.HasChanged = decision.Cause != p.cause
-	isImpaired := health.HeartbeatAge >= loadreport.OverdueAge || health.HasSlowFetches
-	decision.ShouldReport = decision.HasChanged || health.HasShieldChange && !p.hadShieldChange ||
-		isImpaired && now.Sub(p.extraReportTime) >= extraReportInterval
+	isImpaired := health.HeartbeatAge >= loadreport.OverdueAge || health.HasSlowFetches || p.hasUnreportedDelay(now, health.Transfers)
+	decision.ShouldReport = decision.HasChanged || isImpaired && now.Sub(p.extraReportTime) >= extraReportInterval
 	if decision.ShouldReport {
-		p.extraReportTime = now
+		p.extraReportTime, p.reportTime, p.reportedTransfers = now, now, health.Transfers
 	}
-	p.cause, p.hadShieldChange = decision.Cause, health.HasShieldChange
+	p.cause = decision.Cause
 	return decision
+}
+
+// hasUnreportedDelay reports whether steering could take this edge for faster than a slow one only because it lacks one of transfers.
+func (p *Policy) hasUnreportedDelay(now time.Time, transfers []loadreport.Transfer) bool {
+	elapsed := now.Sub(p.reportTime)
+	return slices.ContainsFunc(transfers, func(transfer loadreport.Transfer) bool {
+		return transfer.Age < loadreport.Interval && transfer.Duration >= loadreport.SlowTransferDuration/loadreport.MinSpeedup &&
+			transfer.Duration > extraReportInterval+loadreport.FindLongestTransfer(p.reportedTransfers, transfer.Shield, loadreport.ComparisonWindow-elapsed)
+	})
 }
 
 func (p *Policy) findCause(now time.Time, health Health) Cause {

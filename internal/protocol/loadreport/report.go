@@ -101,14 +101,12 @@ type Report struct {
 	TimelinePosition uint64 `json:"timeline_position"`
 	// HeartbeatAge is the time since the last quorum-confirmed timeline heartbeat.
 	HeartbeatAge time.Duration `json:"heartbeat_age"`
-	// HasSlowFetches is set while live segments from several shields arrive slowly.
+	// HasSlowFetches asks steering to compare Transfers with those of the other edges, because several shields or all working ones have been slow.
 	HasSlowFetches bool `json:"has_slow_fetches,omitempty"`
-	// HasStalledFetches says that no shield of the region has delivered a live segment in time. It implies HasSlowFetches.
-	HasStalledFetches bool `json:"has_stalled_fetches,omitempty"`
+	// Transfers holds, for each shield, the recent live transfers that no later one has equalled in duration.
+	Transfers []Transfer `json:"transfers,omitempty"`
 	// IsStarved says that the edge waits for a core. It implies HasSlowFetches, whatever the shields do.
 	IsStarved bool `json:"starved,omitempty"`
-	// HasShieldChange is set for some seconds after a shield of the region has failed or recovered.
-	HasShieldChange bool `json:"has_shield_change,omitempty"`
 	// HasInvalidCertificate is set while clients that verify viewer.crt cannot connect.
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
 	// TicketKeyIDs names the keys whose tickets the edge accepts. It is empty if unknown.
@@ -184,6 +182,8 @@ func (r *Report) Validate() error {
 			r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, r.ViewerCount)
 	case len(r.HomeRegions) > MaxHomeRegionCount:
 		return fmt.Errorf("home_regions must have at most %d entries, got %d", MaxHomeRegionCount, len(r.HomeRegions))
+	case len(r.Transfers) > MaxTransferCount:
+		return fmt.Errorf("transfers must have at most %d entries, got %d", MaxTransferCount, len(r.Transfers))
 	case len(r.Networks) > MaxNetworkCount:
 		return fmt.Errorf("networks must have at most %d entries, got %d", MaxNetworkCount, len(r.Networks))
 	}

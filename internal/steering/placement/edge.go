@@ -85,7 +85,7 @@ func (e *edge) isSameIncarnation(report *loadreport.Report) bool {
 // setReport replaces the report and returns the own placements that it newly reflects.
 func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Report) placements {
 	e.stream.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
-	e.observeFetches(sampleTime, report.HasSlowFetches)
+	e.observeFetches(sampleTime, report)
 	e.health.isUnreachable, e.health.aliveTime = false, max(e.health.aliveTime, sampleTime)
 	earliestSampleTime := sampleTime
 	if report.RoundTrip > maxReportDelay { // sampleTime cannot show a delay that all reports have.

@@ -72,6 +72,8 @@ type edgeHealth struct {
 	// slowStartTime is when the edge's current run of reports with slow fetches began.
 	slowStartTime     time.Duration
 	isSlowerThanPeers bool
+	// usualTransferDuration follows the longest recent transfer: at once if that falls, and slowly if it rises.
+	usualTransferDuration time.Duration
 }
 
 func (h *edgeHealth) observeArrivals(placedCount, arrivedCount float64) {

@@ -43,7 +43,7 @@ func (p *Placer) Summarize(now time.Duration) Summary {
 	for _, e := range p.local.edges {
 		if e.hasReport && e.state.isUsable() {
 			report := e.report
-			report.HomeRegions, report.TicketKeyIDs, report.Playback, report.HasPlayback = nil, nil, nil, false
+			report.HomeRegions, report.TicketKeyIDs, report.Transfers, report.Playback, report.HasPlayback = nil, nil, nil, nil, false
 			summary.Edges = append(summary.Edges, EdgeSummary{
 				Report:        report,
 				Age:           now - e.sampleTime,
