@@ -1,6 +1,10 @@
 package admission
 
-import "testing"
+import (
+	"math"
+	"testing"
+	"time"
+)
 
 const configuredCapacity = 1e9
 
@@ -13,6 +17,56 @@ func feedObservations(estimator *CapacityEstimator, count, viewerCount, congeste
 	}
 }
 
+// feedBackloggedObservations is feedObservations for 100 viewers that take up to demand of the estimate.
+func feedBackloggedObservations(estimator *CapacityEstimator, count, congestedCount int, demand float64) {
+	for range count {
+		feedObservations(estimator, 1, 100, congestedCount, min(demand, estimator.GetCapacity()))
+	}
+}
+
+func TestEstimateRisesOnlyWithDeliveredBytesUntilItExpires(t *testing.T) {
+	for _, deliveredRate := range []float64{0, 5e6, 14e6} {
+		estimator := NewCapacityEstimator(configuredCapacity)
+		feedObservations(estimator, sustainedLength, 16, 16, 14e6)
+		expected := max(estimator.GetCapacity(), 1.5*deliveredRate)
+		if feedObservations(estimator, rateMemoryLength, 16, 0, deliveredRate); math.Abs(estimator.GetCapacity()-expected) > 1 {
+			t.Errorf("got capacity %v after 20 s at %v bit/s, expected %v", estimator.GetCapacity(), deliveredRate, expected)
+		}
+		if feedObservations(estimator, 1, 16, 0, deliveredRate); estimator.GetCapacity() != configuredCapacity {
+			t.Errorf("got capacity %v after over 20 s at %v bit/s, expected the configured one", estimator.GetCapacity(), deliveredRate)
+		}
+	}
+}
+
+func TestDeepQueueThatDrainsNeitherDeepensNorUndoesACut(t *testing.T) {
+	const rate = 16e6
+	estimator := NewCapacityEstimator(configuredCapacity)
+	feedObservations(estimator, sustainedLength+2*maxCutCount*settlingLength, 20, 20, rate)
+	if capacity := estimator.GetCapacity(); capacity < 0.8*rate || capacity >= rate || estimator.IsProvisional() {
+		t.Errorf("got capacity %v, provisional %t; expected a settled value of 80 to 100%% of %v", capacity, estimator.IsProvisional(), rate)
+	}
+}
+
+func TestViewersThatAreCongestedInTurnCountOnceEach(t *testing.T) {
+	for _, viewerCount := range []int{minObservedViewers - 1, minObservedViewers} {
+		ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+		var sessions []*Session
+		for range viewerCount {
+			sessions = append(sessions, openInPrefixes(ledger, 1)...)
+		}
+		for index := range 2 * peakLength {
+			for offset := range minObservedViewers / 2 {
+				sample := PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true, IsCongested: true}
+				ledger.RecordPath(time.Duration(index)*ObservationInterval, sessions[(index+offset)%viewerCount], sample)
+			}
+			estimator.Update(ledger.TakeObservation(), ObservationInterval)
+		}
+		if capacity := estimator.GetCapacity(); (capacity < configuredCapacity) != (viewerCount == minObservedViewers) {
+			t.Errorf("got capacity %v with %d congested viewers", capacity, viewerCount)
+		}
+	}
+}
+
 func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	estimator := NewCapacityEstimator(configuredCapacity)
 	feedObservations(estimator, sustainedLength, 100, 90, 700e6)
@@ -20,7 +74,7 @@ func TestCommonCongestionCutsToTheDeliveredRateUntilItEnds(t *testing.T) {
 	if capacity := estimator.GetCapacity(); capacity < 600e6 || capacity >= 700e6 || estimator.IsProvisional() {
 		t.Errorf("got capacity %v, provisional %t; expected a settled value just under 700e6", capacity, estimator.IsProvisional())
 	}
-	feedObservations(estimator, 75, 100, 5, 600e6)
+	feedBackloggedObservations(estimator, 75, 5, configuredCapacity)
 	if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
 		t.Errorf("got capacity %v after 15 s without congestion", capacity)
 	}
@@ -48,7 +102,7 @@ func TestOnlyARepeatedCutHoldsTheCapacityDown(t *testing.T) {
 		low, high       float64
 	}{{sustainedLength, configuredCapacity, configuredCapacity}, {briefLength, 470e6, 550e6}} {
 		feedObservations(estimator, expected.congestedLength, 100, 90, 500e6)
-		feedObservations(estimator, 25, 100, 5, 400e6)
+		feedBackloggedObservations(estimator, 25, 5, 700e6)
 		if capacity := estimator.GetCapacity(); capacity < expected.low || capacity > expected.high {
 			t.Errorf("got capacity %v 5 s after a cut, expected %+v", capacity, expected)
 		}
@@ -86,7 +140,9 @@ func TestSignalsThatAreNotTheUplinkLeaveTheCapacity(t *testing.T) {
 		"delay that no cut can lower": {sustainedLength + maxCutCount*settlingLength, 100, 100},
 	} {
 		estimator := NewCapacityEstimator(configuredCapacity)
-		feedObservations(estimator, test.count, test.viewerCount, test.congestedCount, 300e6)
+		for range test.count {
+			feedObservations(estimator, 1, test.viewerCount, test.congestedCount, min(300e6, estimator.GetCapacity()))
+		}
 		if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
 			t.Errorf("%s lowered the capacity to %v", name, capacity)
 		}

@@ -2,8 +2,29 @@ package admission
 
 import "time"
 
+// ObservationInterval is the period that one Observation covers.
+const ObservationInterval = 200 * time.Millisecond
+
 // maxOutlierFraction of the observed viewers can have heavy loss, an overflow or a queue without that loss counting for the uplink.
 const maxOutlierFraction = 0.25
+
+// Observation sums the feedback of one interval. Each viewer counts once.
+type Observation struct {
+	ViewerCount int
+	// CongestedCount viewers saw an overflow or a recent rise in delay.
+	// QueuedCount viewers saw a standing queue, which a route change also resembles.
+	CongestedCount, QueuedCount int
+	// SentBytes is what the feedback covers. DeliveredBytes passed the uplink: what viewers received, plus their random loss.
+	SentBytes, DeliveredBytes float64
+
+	// newlyCongestedCount of the CongestedCount viewers had reported no congestion for a segment interval.
+	newlyCongestedCount int
+	// isDisputed is set if the viewers' address prefixes do not agree on congestion.
+	// hasFewPrefixes is set if one more prefix could dispute it alone.
+	isDisputed, hasFewPrefixes bool
+	// undoneCutCount grows with each viewer from a new prefix that has undone a cut in the Ledger.
+	undoneCutCount int
+}
 
 // sessionLoss is one session's part of an Observation. isHeavy says that a sample has lost over maxUnexplainedLoss.
 type sessionLoss struct {
@@ -28,6 +49,12 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	interval := uint32(now/ObservationInterval) + 1
 	if sample.HasVerdict = sample.HasVerdict && interval != s.observedInterval; sample.HasVerdict {
 		s.observedInterval = interval
+	}
+	if sample.HasVerdict && sample.IsCongested {
+		if interval >= s.congestionEndInterval {
+			l.observation.newlyCongestedCount++
+		}
+		s.congestionEndInterval = interval + peakLength
 	}
 	l.observation.addSample(sample)
 	s.prefixState.observation.addSample(sample)

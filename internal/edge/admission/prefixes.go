@@ -13,6 +13,8 @@ const (
 	// With more, minAgreeingCount prefixes suffice, so that a cut need not wait for every transfer. One then dissents
 	// once dissentLength observations have been congested as a whole since it last was.
 	minAgreeingCount, dissentLength = 4, 15
+	// If representativeCount prefixes became congested together, the others need not have had a transfer: a dissentFraction would be among them.
+	representativeCount = 1 / dissentFraction
 	// prefixMemoryLength is how long a prefix counts after its last verdict. It covers the longest segment.
 	prefixMemoryLength = 150
 )
@@ -35,6 +37,8 @@ type prefixTable struct {
 	observationCount, undoneCutCount int
 	// The edge as a whole has been congested in each segment interval from congestionStartTime, and counts so until congestionEndTime.
 	congestionStartTime, congestionEndTime int
+	// newlyCongestedCount prefixes have become congested since congestionStartTime.
+	newlyCongestedCount int
 }
 
 // getAddressPrefix does not use the client network, which a viewer names itself.
@@ -103,7 +107,7 @@ func (t *prefixTable) hasSharedCongestion(state *prefixState) bool {
 func (t *prefixTable) mayBeSpared(state *prefixState) bool {
 	verdictTime := state.expiryTime - prefixMemoryLength
 	return state.activationTime < t.congestionStartTime && !t.hasSharedCongestion(state) &&
-		(verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength)
+		(verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength && t.newlyCongestedCount < representativeCount)
 }
 
 // comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.
@@ -112,13 +116,18 @@ func (t *prefixTable) comparePrefixes(total *Observation) {
 	now, activeCount, agreeingCount, dissentingCount := t.observationCount, 0, 0, 0
 	isCongested := total.ViewerCount >= minObservedViewers/2 && total.showsCongestion()
 	if now >= t.congestionEndTime {
-		t.congestionStartTime = now
+		t.congestionStartTime, t.newlyCongestedCount = now, 0
 	}
 	if isCongested {
 		t.congestionEndTime = now + peakLength
 	}
+	for _, state := range t.states {
+		wasCongested := now < state.congestionEndTime
+		if state.endInterval(now, isCongested); !wasCongested && now < state.congestionEndTime {
+			t.newlyCongestedCount++
+		}
+	}
 	for prefix, state := range t.states {
-		state.endInterval(now, isCongested)
 		switch {
 		case state.sessionCount == 0 && (now >= state.expiryTime || len(t.states) > manyPrefixCount):
 			delete(t.states, prefix)
@@ -139,6 +148,18 @@ func (t *prefixTable) comparePrefixes(total *Observation) {
 		dissentingCount = activeCount - agreeingCount
 	}
 	total.isDisputed = agreeingCount < min(activeCount, minAgreeingCount) || float64(dissentingCount) > dissentFraction*float64(activeCount)
+	if !total.isDisputed && t.newlyCongestedCount >= representativeCount {
+		t.shareCongestion()
+	}
+}
+
+// shareCongestion counts the prefixes without a transfer since congestionStartTime as congested. A cut would hide that from their next one.
+func (t *prefixTable) shareCongestion() {
+	for _, state := range t.states {
+		if state.expiryTime-prefixMemoryLength < t.congestionStartTime {
+			state.sharedCongestionEndTime = t.observationCount + prefixMemoryLength
+		}
+	}
 }
 
 func (p *prefixState) endInterval(now int, isEdgeCongested bool) {

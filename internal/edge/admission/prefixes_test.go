@@ -70,3 +70,17 @@ func TestPrefixesOfASurgeDoNotDisputeLastingCongestion(t *testing.T) {
 		t.Error("three prefixes that joined during the congestion disputed it")
 	}
 }
+
+func TestManyPrefixesThatBecomeCongestedTogetherNeedNotWaitForTheOthers(t *testing.T) {
+	for _, wereCongested := range []bool{false, true} {
+		ledger := NewLedger(configuredCapacity, 100)
+		sessions := openInPrefixes(ledger, 80)
+		for index, s := range sessions {
+			ledger.RecordPath(0, s, PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true, IsCongested: wereCongested && index < 20})
+		}
+		ledger.TakeObservation()
+		if isDisputed := observeCongestion(ledger, ObservationInterval, sessions[:20]).isDisputed; isDisputed != wereCongested {
+			t.Errorf("isDisputed is %t, expected it only for prefixes that were congested while the others were not", isDisputed)
+		}
+	}
+}

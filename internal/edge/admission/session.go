@@ -99,8 +99,10 @@ type Session struct {
 
 	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it and prefixState.
 	observedInterval uint32
-	prefixState      *prefixState
-	eviction         atomic.Uint32
+	// congestionEndInterval is a segment interval after the latest one in which the session was congested.
+	congestionEndInterval uint32
+	prefixState           *prefixState
+	eviction              atomic.Uint32
 	// moveCondition is the wouldGain of a pending request of RequestMoves, or nil.
 	moveCondition atomic.Pointer[func(*Session) bool]
 }

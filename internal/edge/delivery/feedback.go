@@ -144,7 +144,7 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 		HasVerdict: s.phase == phasePlaying, IsCongested: sample.IsCongested, IsQueued: sample.IsQueued,
 	}
 	if sample.HasSlowed && float64(s.controller.GetLinkRate()) < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
-		path.DeliveredBytes, path.IsCongested, path.IsQueued = path.SentBytes, false, false
+		path.SentBytes, path.IsCongested, path.IsQueued = path.DeliveredBytes, false, false
 	}
 	e.shared.Ledger.RecordPath(now, s.admission, path)
 }

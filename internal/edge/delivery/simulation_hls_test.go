@@ -25,7 +25,8 @@ type hlsViewer struct {
 	session *admission.Session
 	path    hls.PathEstimator
 	// pacer is shared by all HLS viewers.
-	pacer *pacing.Pacer
+	pacer              *pacing.Pacer
+	configuredCapacity float64
 }
 
 // addHLSViewers starts count viewers at random times of the next segment interval.
@@ -33,6 +34,7 @@ func (s *simulation) addHLSViewers(count int, class *netem.LinkClass) {
 	pacer := pacing.NewPacer(s.estimator.GetCapacity())
 	for range count {
 		v := &hlsViewer{tcpConnection: tcpConnection{simulation: s, link: netem.NewLink(class, s.random.Uint64(), s.now)}, pacer: pacer}
+		v.configuredCapacity = s.estimator.GetCapacity()
 		v.session = s.shared.Ledger.Open(admission.Request{
 			Viewer: admission.Viewer{Transport: admission.TransportHLS}, Floor: tcpOverheadFactor * float64(s.channel.bitrates[0]),
 		})
@@ -76,8 +78,10 @@ func (v *hlsViewer) writePackets(packetCount int, nextDueTime time.Duration) {
 
 func (v *hlsViewer) reportPath() {
 	if measurement := &v.measurement; measurement.AcknowledgedLength+measurement.RetransmittedLength > 0 {
-		v.pacer.Charge(v.now, measurement.RetransmittedLength)
-		v.shared.Pacer.Charge(v.now, measurement.RetransmittedLength)
+		// As in viewerhttp.Meter, a retransmission takes its time at the configured capacity.
+		chargedLength := int(float64(measurement.RetransmittedLength) * v.shared.Pacer.GetCapacity() / v.configuredCapacity)
+		v.pacer.Charge(v.now, chargedLength)
+		v.shared.Pacer.Charge(v.now, chargedLength)
 		v.shared.Ledger.RecordPath(v.now, v.session, v.path.AddMeasurement(measurement))
 		measurement.AcknowledgedLength, measurement.RetransmittedLength = 0, 0
 	}

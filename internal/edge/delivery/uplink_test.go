@@ -241,3 +241,21 @@ func TestEdgeWithManyPrefixesFindsASlightlyNarrowUplink(t *testing.T) {
 		requireAtMost(t, "overhead ratio", result.overheadRatio, 0.15)
 	}, 1, 2, 3)
 }
+
+func TestEstimateStaysNearANarrowedUplinkWithADeepQueue(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		const bandwidth = 16e6
+		s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
+		s.random = random
+		viewers, uplink := s.addViewers(20, 2*time.Second, fiberLinks), newDropTailQueue(bandwidth, time.Second)
+		s.runUntil(8 * time.Second)
+		for _, viewer := range viewers {
+			viewer.sharedLink = uplink
+		}
+		for offset := 13 * time.Second; offset < 30*time.Second && !t.Failed(); offset += admission.ObservationInterval {
+			s.runUntil(offset)
+			requireAtMost(t, "capacity", s.estimator.GetCapacity(), 2*bandwidth)
+		}
+	}, 1, 2)
+}
