@@ -148,3 +148,14 @@ func TestOnlyARiseInTransferDurationsCausesAnExtraReport(t *testing.T) {
 		policy.HandleReply(now, &loadreport.Report{Transfers: transfers}, loadreport.Reply{})
 	}
 }
+
+func TestReplyAboutMissedHeartbeatsDoesNotMakeAnEdgeSlow(t *testing.T) {
+	report := &loadreport.Report{HasSlowFetches: true, HeartbeatAge: loadreport.IsolationAge}
+	for arePeersFaster, expected := range map[bool]departure.Cause{false: departure.CauseNone, true: departure.CauseSlow} {
+		var policy departure.Policy
+		policy.HandleReply(startTime, report, loadreport.Reply{PeersAhead: true, ArePeersFaster: &arePeersFaster})
+		if decision := policy.Update(startTime, departure.Health{HasSlowFetches: true}); decision.Cause != expected {
+			t.Errorf("got cause %s with ArePeersFaster %t, expected %s", decision.Cause, arePeersFaster, expected)
+		}
+	}
+}
