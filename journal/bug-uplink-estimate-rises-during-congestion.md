@@ -7,6 +7,6 @@ Viewers without loss then got no segment for the 16 to 19 s observed. Waits exce
 
 **Probable cause,** from reading. `recordSample` erases the signal of a viewer whose link has slowed to under a tenth of all grants, and `CapacityEstimator.Update` raises the estimate without a signal.
 
-**Open; no fix was tried.** That rule also keeps one network's full link from cutting the estimate for all.
+**Partly open.** The estimate [now stays near the uplink](uplink-states.md), but viewers still wait over 5 s after the first cut.
 
 **Test.** `uplink_estimate_rises_during_congestion`, expected to fail, and intermittent.

@@ -25,15 +25,19 @@ The last column is `congested_shields_empty_healthy_edge`, with real processes o
 | The flag alone | 46 | 207 | 5 | 3 of 3 |
 | Most peers took under a third of the time from that shield | 10 | 0 | 0 | 2 of 6 |
 | And under 450 ms, or twice their usual time | 1 | 0 | 0 | 5 of 15 |
-| **For the first 2.3 s, from every shield** | @LAST@ |
+| For the first 2.3 s, from every shield | 0 | 0 | 0 | 4 of 12 |
+| **The reply says whether the fetches are its reason** | | | | 1 of 12 |
 
 An edge with a lossy link of its own left after a median of 1.45 s with each rule.
 
 **Wrong guess: a ratio is enough.** Behind one full queue, TCP's backoff left one edge at 2.5 s while the others needed 0.7 and 0.8 s. That is a third, but no better path.
 In another trace, the peers had so far needed 0.2 s from one congested shield, and 0.6 and 0.9 s from the other.
 
+**Wrong guess: the other departures came from a lack of CPU time.** No comparison had favoured them, and no edge was starved. One reply covered both missed heartbeats and slow fetches,
+so by the code, an edge that missed heartbeats for a moment stayed unavailable as slow for 4 s.
+
 ## Limits
 
-- Of three traced failures of the third row, two had no comparison in favour of a move. The only other cause of `slow` is a lack of CPU time, and the load average was 250 on 32 cores. The script cannot tell the two apart.
+- In the one remaining failure, the edge had waited 2.9 and 1.5 s for the two congested shields, while its peers needed at most 0.43 s from the second. They were faster, but the script allows no move, so it stays a known issue.
 - An edge without viewers fetches nothing. If no peer has viewers, the slow edge leaves without a measurement.
 - If one shield is slow for all and an edge's own link fails too, that edge leaves 2 s later than before.

@@ -45,4 +45,4 @@ The worst wait on 60 prefixes rose from 6.1 to 6.5 s. Neither version cut a heal
 Each flow backs off from the queue before the loss becomes heavy. So the majority of reports remains the signal of saturation, with its thresholds.
 
 **Wrong guess: the rising estimate causes all the waits of `uplink_estimate_rises_during_congestion`.** It now stays at or under 21 Mbit/s, but eight of nine runs on an overloaded machine still had a wait of 5.3 to 13 s.
-Three runs before had 5.5, 6.4 and 17.5 s. @WAIT@
+Three runs before had 5.5, 6.4 and 17.5 s. In two traces the estimate was right, but the edge sent little for up to 2.4 s after the cut, and the grants stayed at twice the capacity for 4 s. The cause was not found.
