@@ -1,4 +1,6 @@
-# Attach requests have a queue and a share of their own
+# A separate queue and share for attach requests (rejected for now)
+
+The commit "Give attach requests their own queue and share" has the code and its tests.
 
 ## Problem
 
@@ -24,7 +26,19 @@ kept it there after the core had become free. The test now also takes the curren
 
 The kernel separates the queues, by the routing program of the socket group. A queue in the process would still pay for reading each request. The cost is one more `recvmmsg` per step.
 
-@REAL@
+## With real processes
+
+`spillway bench peer overload --roles edge --throttles stop --scale 0.6` ran both versions at once, each on 10 cores that other work also used. A third of its viewers use HLS, and its steering refuses most of the excess.
+
+| Useful work | One queue | Separate queues |
+|---|---|---|
+| At 3 times the limit | 1.45, 1.45 | 1.03, 0.97 |
+| At 10 times | 1.83, 1.53, 1.19, 1.48 | 1.05, 0.99, 1.34, 1.51 |
+
+**So the change was reverted.** The cause was not traced. That edge has 0.07 cores and mostly short steps, so the extra system calls of each step and wait are one suspect, and the correction is the other.
+Measure them separately before another attempt.
+
+The evidence is weak. Three later runs with one queue gave 1.05, 1.50 and 0.73 at 3 times the limit. Six runs after the revert, beside those, gave 0.72 to 1.32. A decision needs more runs on an idle machine.
 
 ## What failed for the pause
 
@@ -38,7 +52,3 @@ After a pause, the excess is the probes of *admitted* viewers, which are encrypt
 | That, with overdue viewers served last, and no media in answer to a probe | 0.76 |
 
 None reaches the 0.99 of `TestSaturatedEdgeRecoversFromAPause`, so none was kept. The last deserves a trial with real processes.
-
-## Tests
-
-`TestEdgeRecoversFromTenTimesItsAudience`, `TestEdgeRecoversAfterSharingItsCore`, `TestFloodOfTheSecondaryQueueDisplacesNoOtherDatagram`.

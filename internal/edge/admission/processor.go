@@ -155,7 +155,7 @@ func (e *ProcessorEstimator) GetUtilization() float64 { return min(e.utilization
 // IsBehind reports whether work has recently queued for the CPU, and shedding viewers
 // would end that. Those of an edge with almost no CPU time must leave by themselves.
 func (e *ProcessorEstimator) IsBehind() bool {
-	return e.timeSinceBehind == 0 && max(e.workCapacity, e.measuredCapacity) > minWorkCapacity
+	return e.timeSinceBehind == 0 && e.workCapacity > minWorkCapacity
 }
 
 // Limits is what an edge may serve.

@@ -52,3 +52,43 @@ func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
 		return nil
 	})
 }
+
+func TestEdgeRecoversAfterSharingItsCore(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	// checkRecovery divides the core of an edge that uses 60% of it among processCount processes for 10 s.
+	checkRecovery := func(processCount int) error {
+		const viewerCount = 1000
+		s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.6, 900*time.Microsecond)
+		s.worker.messageCost *= time.Duration(processCount)
+		s.runUntil(21 * time.Second)
+		s.worker.messageCost /= time.Duration(processCount)
+		s.runUntil(41 * time.Second)
+		if count := s.measurePlayback(47*time.Second, viewers...).segmentCount; count < 3*viewerCount*9/10 {
+			return fmt.Errorf("viewers got %d segments from 20 to 26 s after the core became free, expected %d", count, 3*viewerCount)
+		}
+		return nil
+	}
+	testutil.RequireSuccess(t, checkRecovery(1))
+	testutil.ExpectFailure(t, "edge-stays-overloaded-after-sharing-core", `segments from 20 to 26 s`, func() error { return checkRecovery(4) })
+}
+
+// The simulated steering refuses nobody, as if it had no load report.
+func TestEdgeRecoversFromTenTimesItsAudience(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount = 1000
+	s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.8, 1200*time.Microsecond)
+	excess := s.addViewers(9*viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+	s.runUntil(17 * time.Second)
+	for _, viewer := range excess {
+		viewer.filterUpstream = func([]byte) bool { return false }
+	}
+	s.runUntil(27 * time.Second)
+	testutil.ExpectFailure(t, "edge-collapses-at-ten-times-capacity", `segments from 10 to 16 s`, func() error {
+		if count := s.measurePlayback(33*time.Second, viewers...).segmentCount; count < 3*viewerCount*9/10 {
+			return fmt.Errorf("viewers got %d segments from 10 to 16 s after the overload, expected %d", count, 3*viewerCount)
+		}
+		return nil
+	})
+}

@@ -23,21 +23,7 @@ const (
 	answerRate = 8 * 100 * float64(time.Second/overdueProbeInterval)
 	// The answers to waiting viewers may take maxAnswerFraction of the capacity, which is a part of what the grants leave free.
 	maxAnswerFraction = 0.05
-	// Attach requests wait in a queue of their own. Beside maxBurstsPerAdvance bursts, busyAttachQuota of them take about a tenth of the time.
-	busyAttachQuota = maxBurstsPerAdvance / 8
-	// AttachQueueDivisor makes that queue shorter than the one for feedback. The answer to an outdated request only causes more requests.
-	AttachQueueDivisor = 4
-	// MaxAttachQuota is the highest result of GetAttachQuota.
-	MaxAttachQuota = 64
 )
-
-// GetAttachQuota returns how many attach requests the caller may pass before the next Advance. hasInput says that datagrams of sessions are waiting.
-func (e *Engine) GetAttachQuota(now time.Duration, hasInput bool) int {
-	if hasInput || e.GetDeadline() <= now {
-		return busyAttachQuota
-	}
-	return MaxAttachQuota
-}
 
 // getExpiryTime returns when s ends for silence. Neither a pause nor a socket that drops feedback is the viewer's silence.
 func (e *Engine) getExpiryTime(now time.Duration, s *session) time.Duration {

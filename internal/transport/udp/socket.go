@@ -39,10 +39,6 @@ type Options struct {
 	// DontFragment sets the IPv4 DF flag on segmented messages too, which saves the kernel from drawing their IP IDs.
 	// A Sender still fragments datagrams that exceed a path MTU of which the kernel knows.
 	DontFragment bool
-	// SecondaryFirstByte, if not 0, gives each socket of ListenGroup a secondary receive queue of SecondaryBufferSize bytes for the datagrams
-	// that start with it. A flood of those then displaces no other datagram, and the kernel drops what the owner does not read.
-	SecondaryFirstByte  byte
-	SecondaryBufferSize int
 	// Logger receives warnings about clamped buffers and lost GSO support; nil discards them.
 	Logger *slog.Logger
 }
@@ -74,11 +70,6 @@ type Socket struct {
 	waiter        *waiter
 	hasErrorQueue bool
 	dontFragment  bool
-	// secondary is nil without Options.SecondaryFirstByte.
-	secondary *Socket
-	// groupSize sockets share localAddress, including secondary ones. routingProgram selects one of them.
-	groupSize      int
-	routingProgram []unix.SockFilter
 
 	gsoEnabled        atomic.Bool
 	sendDrops         atomic.Uint64
@@ -105,7 +96,6 @@ func createSocket(address netip.AddrPort, options Options, reusePort bool) (*Soc
 		return nil, fmt.Errorf("listen udp %s: %w", address, err)
 	}
 	socket := &Socket{descriptor: descriptor, logger: options.Logger, hasErrorQueue: options.SendErrors, dontFragment: options.DontFragment}
-	socket.groupSize, socket.routingProgram = 1, buildRoutingProgram(1, 0)
 	if socket.logger == nil {
 		socket.logger = slog.New(slog.DiscardHandler)
 	}
@@ -211,16 +201,11 @@ func (s *Socket) GetStats() Stats {
 	defer s.closeMutex.RUnlock()
 	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&length)), 0)
-	receiveDrops, truncatedMessages := uint64(memory[unix.SK_MEMINFO_DROPS]), s.truncatedMessages.Load()
-	if s.secondary != nil {
-		secondary := s.secondary.GetStats()
-		receiveDrops, truncatedMessages = receiveDrops+secondary.ReceiveDrops, truncatedMessages+secondary.TruncatedMessages
-	}
 	return Stats{
 		ReceiveBufferSize: int(memory[unix.SK_MEMINFO_RCVBUF]) / kernelBufferFactor,
 		SendBufferSize:    int(memory[unix.SK_MEMINFO_SNDBUF]) / kernelBufferFactor,
-		ReceiveDrops:      receiveDrops,
-		TruncatedMessages: truncatedMessages,
+		ReceiveDrops:      uint64(memory[unix.SK_MEMINFO_DROPS]),
+		TruncatedMessages: s.truncatedMessages.Load(),
 		SendDrops:         s.sendDrops.Load(),
 		GSO:               s.gsoEnabled.Load(),
 	}
@@ -235,11 +220,7 @@ func (s *Socket) Close() error {
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
-	err := errors.Join(s.waiter.close(), unix.Close(descriptor))
-	if s.secondary != nil {
-		err = errors.Join(err, s.secondary.Close())
-	}
-	return err
+	return errors.Join(s.waiter.close(), unix.Close(descriptor))
 }
 
 // messageHeader is the kernel's struct mmsghdr.
