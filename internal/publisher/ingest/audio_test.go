@@ -65,6 +65,7 @@ func TestSeparateAudioThatDriftsFromVideoIsComplete(t *testing.T) {
 }
 
 func TestAudioOnlyVariantIsOmittedBesideVideo(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	const streams = "-map 1:a -map 1:a -map 1:a -var_stream_map v:0,a:0~v:1,a:1~a:2"
 	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerMPEGTS], streams, "-g 60 -t 12").Run(); err != nil {
@@ -80,6 +81,7 @@ func TestAudioOnlyVariantIsOmittedBesideVideo(t *testing.T) {
 }
 
 func TestTimestampWrapIsNoDiscontinuity(t *testing.T) {
+	t.Parallel()
 	// ffmpeg adds 1.4 s, so the 33-bit timestamps wrap 10 ms before the third video segment, and after the start of its audio.
 	offset := time.Duration(1<<33)*time.Second/90_000 - 5390*time.Millisecond
 	directory := t.TempDir()
@@ -116,6 +118,7 @@ func TestLastEntryWaitsForItsAudio(t *testing.T) {
 }
 
 func TestEachAdvertisementKeepsItsOwnAudio(t *testing.T) {
+	t.Parallel()
 	for container, extension := range map[media.Container]string{media.ContainerMPEGTS: "ts", media.ContainerFMP4: "m4s"} {
 		clips := []string{t.TempDir(), t.TempDir()}
 		for index, directory := range clips {

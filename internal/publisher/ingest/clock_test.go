@@ -124,6 +124,7 @@ func simulateFFmpeg(target *encoder, random *rand.Rand) (intactStarts [2][]time.
 }
 
 func TestOpaqueSegmentsKeepTheirPositionsThroughFailedUploads(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -143,6 +144,7 @@ func TestOpaqueSegmentsKeepTheirPositionsThroughFailedUploads(t *testing.T) {
 
 // After a pause, a publisher reads the files in its queue of connections at once and in any order.
 func TestReorderedBacklogLosesNoSegment(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

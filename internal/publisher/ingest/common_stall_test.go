@@ -118,6 +118,7 @@ func listStallLosses(t *testing.T, encoders ...stalledEncoder) (losses []string)
 }
 
 func TestStallOfBothEncodersLosesNothing(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	for _, delay := range []time.Duration{300 * millisecond, 1300 * millisecond} {
 		for _, start := range []time.Duration{8025 * millisecond, 8075 * millisecond, 8200 * millisecond, 8325 * millisecond, 8375 * millisecond, 9500 * millisecond} {
@@ -139,6 +140,7 @@ func TestStallOfBothEncodersLosesNothing(t *testing.T) {
 }
 
 func TestEncodersThatStartTogetherKeepTheirAudio(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{3 * time.Millisecond, 23 * time.Millisecond, 73 * time.Millisecond, 303 * time.Millisecond} {
 		for offset := range 2 {
 			t.Run(fmt.Sprint(delay, " ", offset), func(t *testing.T) {

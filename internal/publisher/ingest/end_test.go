@@ -84,6 +84,7 @@ func TestShutdownWaitsForTheOtherRenditionsOfASegment(t *testing.T) {
 }
 
 func TestRetryAfterEndListIsDiscarded(t *testing.T) {
+	t.Parallel()
 	for _, segmentCount := range []int{5, 8} {
 		for index := 1; index < segmentCount; index++ {
 			for _, delay := range []time.Duration{4 * tick, 2 * DefaultEndDelay} {

@@ -126,6 +126,7 @@ func checkLastDate(t *testing.T, encoders ...stalledEncoder) error {
 }
 
 func TestRedundantEncodersWithCloseTimestamps(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	primary := stalledEncoder{delay: 73 * millisecond, sendsVideoFirst: true}
 	for name, testCase := range map[string]struct {

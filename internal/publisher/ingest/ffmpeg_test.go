@@ -192,6 +192,7 @@ func TestTargetDurationFollowsTheEncoder(t *testing.T) {
 }
 
 func TestLongFirstSegmentAfterRestartKeepsTheTargetDuration(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerMPEGTS], muxedAudio, "-t 8 -hls_time 8").Run(); err != nil {
 		t.Fatal(err)
@@ -209,6 +210,7 @@ func TestLongFirstSegmentAfterRestartKeepsTheTargetDuration(t *testing.T) {
 }
 
 func TestServerRestartKeepsHeadersThatFFmpegSendsOnce(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], separateAudio, "-t 4").Run(); err != nil {
 		t.Fatal(err)
@@ -290,6 +292,7 @@ func TestFFmpegRestartIsOneDiscontinuity(t *testing.T) {
 }
 
 func TestVideoThatPausesLosesNoFrame(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	const pause = "-vf select=not(between(t\\,4\\,9.99)) -fps_mode passthrough -t 14"
 	if err := newFFmpeg(t, directory, "", containerFlags[media.ContainerMPEGTS], muxedAudio, pause).Run(); err != nil {
@@ -309,6 +312,7 @@ func TestVideoThatPausesLosesNoFrame(t *testing.T) {
 }
 
 func TestFMP4WithUnknownBoxesOrCodecsIsCarriedUnchanged(t *testing.T) {
+	t.Parallel()
 	for _, flags := range []string{"-metadata:s:a:0 title=Commentary -metadata:s:v:0 title=Main", "-tag:v avc3", "-profile:a aac_main", "-c:a alac", "-c:a mp3 -ar 22050"} {
 		t.Run(flags, func(t *testing.T) {
 			directory := t.TempDir()
@@ -325,6 +329,7 @@ func TestFMP4WithUnknownBoxesOrCodecsIsCarriedUnchanged(t *testing.T) {
 
 // Each process starts its fragments at time 0, and has the source's time in its edit list.
 func TestChangedEditListIsADiscontinuity(t *testing.T) {
+	t.Parallel()
 	prefix, sink, stop := startPushServer(t)
 	for _, offset := range []string{"10", "14"} {
 		directory := t.TempDir()

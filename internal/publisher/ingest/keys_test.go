@@ -67,6 +67,7 @@ func (o opaqueTrack) pushFiles(target *encoder, elapsed, end time.Duration) {
 }
 
 func TestFilesEncryptedAsAWholeKeepTheirKeysAndIVs(t *testing.T) {
+	t.Parallel()
 	const millisecond = time.Millisecond
 	for name, testCase := range map[string]struct {
 		videoDuration, elapsed time.Duration

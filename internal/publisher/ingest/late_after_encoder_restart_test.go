@@ -30,6 +30,7 @@ func delayLowRendition(uploads []timedUpload, isControl bool) []timedUpload {
 }
 
 func TestLateRenditionNearEncoderRestart(t *testing.T) {
+	t.Parallel()
 	// Between these offsets, the second process sends its first playlists and goes on air.
 	const beforeRestart, afterTakeover = 9*roundDuration - tick, 9*roundDuration + 12*tick
 	addCrash := func(uploads []timedUpload) []timedUpload {

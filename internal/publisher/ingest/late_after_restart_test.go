@@ -7,6 +7,7 @@ import (
 )
 
 func TestOvertakenFilesAreSavedAfterARestart(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		hasSplice    bool
 		skippedCount int

@@ -137,6 +137,7 @@ func TestRestoredSegmentStatesItsAge(t *testing.T) {
 }
 
 func TestAudioFilesThatOutlastSeveralEntriesAreCarried(t *testing.T) {
+	t.Parallel()
 	const totalTicks = 480
 	for _, fileTicks := range []int{24, 32, 40, 48, 80} {
 		for _, delay := range []time.Duration{0, time.Second} {
@@ -237,6 +238,7 @@ func (e *encoder) checkAudioFiles(segments []testSegment) {
 }
 
 func TestLateAudioFileIsSavedAtAnyPosition(t *testing.T) {
+	t.Parallel()
 	segments := splicePeriods(cutPeriod("p", 8000, 70), cutPeriod("x", 0, 48), cutPeriod("q", 8400, 70))
 	for index := range segments {
 		for _, delay := range []time.Duration{time.Second, 3500 * time.Millisecond, 7 * time.Second} {

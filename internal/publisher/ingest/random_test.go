@@ -158,6 +158,7 @@ func (b *randomBroadcast) checkEntries(t *testing.T, source *encoder) {
 }
 
 func TestRandomBroadcasts(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount {
 		for _, hasSeveralFaults := range []bool{false, true} {
 			runScheduled(t, fmt.Sprint(seed, map[bool]string{true: " with several faults"}[hasSeveralFaults]), func(t *testing.T, source *encoder) {

@@ -104,6 +104,7 @@ func (e redundantEncoder) pushSegments(target *encoder) {
 }
 
 func TestBackupEncoderTakesOver(t *testing.T) {
+	t.Parallel()
 	const tenth = 100 * time.Millisecond
 	for index, directory := range []string{"", "", "backup/", "backup/"} {
 		hasSeparateAudio := index%2 == 1
@@ -150,6 +151,7 @@ func TestEndOfStream(t *testing.T) {
 }
 
 func TestBackupThatRepeatsTheSameBytesTakesOver(t *testing.T) {
+	t.Parallel()
 	for delay := 300 * time.Millisecond; delay < 6*time.Second; delay += 500 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

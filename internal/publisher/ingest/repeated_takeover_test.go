@@ -15,6 +15,7 @@ func (e *encoder) listNames(track string) []string {
 
 // A restarted encoder that reads the same input repeats the names, numbers and bytes of its subtitle files.
 func TestCuesSurviveRepeatedTakeovers(t *testing.T) {
+	t.Parallel()
 	for _, textDelay := range []time.Duration{-tick, 0, tick} {
 		for _, isEnded := range []bool{false, true} {
 			runScheduled(t, fmt.Sprint(textDelay, " ", isEnded), func(t *testing.T, source *encoder) {

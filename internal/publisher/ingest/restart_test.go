@@ -154,6 +154,7 @@ func TestCueWhosePlaylistPrecedesACrashIsOneEntryLate(t *testing.T) {
 }
 
 func TestShutdownBetweenTwoLateAudioFilesOfAnEntryLosesNeither(t *testing.T) {
+	t.Parallel()
 	const restartOffset = 80 * tick
 	uploads := scheduleBroadcast(t, splicePeriods(cutPeriod("p", 8000, 56), cutPeriod("x", 0, 32)), testTrack{name: "v"}, testTrack{name: "a"})
 	delayUpload(uploads, "a/2.seg", 5*time.Second)

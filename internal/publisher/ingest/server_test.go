@@ -72,6 +72,7 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 }
 
 func TestIncompleteOrOversizedUploadIsNotSubmitted(t *testing.T) {
+	t.Parallel()
 	segment := encodeVideo(t, 0, 2, 2)
 	for expectedError, body := range map[string]io.Reader{
 		"upload is incomplete":        io.MultiReader(bytes.NewReader(segment), iotest.ErrReader(errors.New("encoder killed"))),
