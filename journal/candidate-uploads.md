@@ -45,6 +45,7 @@ Waiting instead broke the bound on how long saved media may wait, in over 25 of 
 | A held end was appended between two uploads of a backlog, the second of which began another session. | An end waits for the backlog. |
 
 The oracle itself was corrected for what no publisher can know: how late the first file is that it receives after its downtime, and the age of a short segment whose successor an outage withholds.
+A sweep of 10,000 seeds then failed only seed 5656, which led to that last correction.
 
 `TestEveryAcknowledgedFrameIsSaved` found two repetitions between locked ffmpegs:
 
@@ -52,6 +53,8 @@ The oracle itself was corrected for what no publisher can know: how late the fir
 - A stopped encoder's short last segment was appended, and the whole one arrived 0.5 s later, so 32 frames appeared twice. The origin cannot cut a segment. It now saves the whole one as missed media, and the channel skips the rest of it.
 
 Its feed first came over UDP. An overloaded machine dropped packets, and the encoders' own pictures were then corrupt, so it is a pipe.
+With `-faults 100 -seed 4`, locked encoders then changed 17 times, and each of 6,496 acknowledged frames was saved, none twice in the channel and 327 only as missed media.
+Unlocked ones changed 21 times, lost none of 6,641 frames, and repeated 570.
 
 ## Costs
 

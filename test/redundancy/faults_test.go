@@ -136,11 +136,17 @@ func (d *deployment) describeSegments(name string, renditions []media.Rendition,
 		if rendition.IsGap() || rendition.IsFiller {
 			continue
 		}
+		var data []byte
 		frames := d.frameNumbers[rendition.Digest]
 		if fetchSegment != nil {
-			frames = d.getFrameNumbers(fetchSegment(index))
+			data = fetchSegment(index)
+			frames = d.getFrameNumbers(data)
 		}
 		sources := d.findSources(rendition, frames)
+		// Only a split removes the name of the encoder process from a file.
+		if named := slices.IndexFunc(sources, func(sent sentSegment) bool { return bytes.Contains(data, []byte(filepath.Base(sent.runPath))) }); named >= 0 {
+			sources = sources[named : named+1]
+		}
 		if len(sources) == 0 && fetchSegment == nil {
 			d.unknownCount++
 			break
