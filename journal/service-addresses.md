@@ -65,7 +65,7 @@ That is also the way by which a repaired socket could reach it.
 
 A hash can overfill one successor, above all with a carrier's NAT, so one that is nearly full redirects. When two of five edges died and left 162 viewers for 180 slots,
 one run without the redirect and one with it each had 4 violations of `failover`, and 87 and 100 refusals. The likely cause is that departed HLS viewers keep their slots for several seconds.
-With the same numbers, viewers that only reload one playlist had no refusal in three runs.
+At a low bitrate, one run with sessions of 20 s refused 70 viewers, and one in which nobody left refused none and had no violation.
 
 ## The return
 
