@@ -75,6 +75,9 @@ The table has default Shaka Player in the 16 s of media after an outage of 20 s,
 | The same without the discontinuity | None | All |
 | **No jump to filler alone, or to just before a discontinuity** (three runs) | None, after 4 s of filler instead of 2 s | 4 s |
 
+Without subtitles, the dates jump without a discontinuity. After an outage of 22 s, a jump to the last filler froze hls.js for 30 s in all, and it skipped 5 s of media.
+Without the jump it froze for 24 s, and Shaka Player and video.js for up to 2 s longer than with it (one run for each container). With 0.5.1, which has no filler, hls.js froze for 19 s.
+
 Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they keep the backlog and stay behind.
 
 ## What an edge infers of a replay

@@ -49,9 +49,10 @@ func (p *Presentation) isBacklog(index int) (isBacklog, isKnown bool) {
 	return false, true
 }
 
-// canJumpTo reports whether a live window can consist of first and second. After a jump to just before a discontinuity,
-// Shaka Player freezes for as long as the dates advance there. Such a discontinuity can follow any filler.
+// canJumpTo reports whether a live window can consist of first and second. After a jump to just before a step in the dates,
+// hls.js freezes again, and so does Shaka Player if that step is a discontinuity. Such a step can follow any filler.
 func canJumpTo(first, second *media.Entry) bool {
 	return HasPicture(first) && first.Discontinuity == second.Discontinuity &&
+		second.GetProgramTime().Sub(first.GetProgramTime()) < first.Duration+first.TargetDuration/2 &&
 		slices.ContainsFunc(second.Renditions, func(rendition media.Rendition) bool { return rendition.HasMedia() })
 }

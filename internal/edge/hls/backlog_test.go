@@ -90,3 +90,19 @@ func TestScriptPlayerDoesNotJumpToJustBeforeADiscontinuity(t *testing.T) {
 		})
 	}
 }
+
+func TestScriptPlayerDoesNotJumpToJustBeforeAStepInTheDates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		entry, pauseStart := *source.GetWindow().ListRecent(testChannel)[0], time.Now()
+		time.Sleep(22 * time.Second)
+		for _, offset := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
+			entry.SavedAt, entry.ProgramTime = time.Now(), pauseStart.Add(offset)
+			source.Append(entry)
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		if actual := parsePlaylist(edge.getText(edge.issueTicket(), "0/live.m3u8")).firstNumber; actual != 4 {
+			t.Errorf("the playlist begins at %d, expected 4", actual)
+		}
+	})
+}
