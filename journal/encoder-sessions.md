@@ -32,6 +32,21 @@ because only it has numbers. A segment waits until a session lists it and lacks 
 | A process has all tracks. | With one ffmpeg for each rendition, a restarted one became a standby, and its rendition stayed a gap. | A silent track is replaced within its session if the others continue and the timestamps agree. |
 | Uploads with different IDs need no order. | Five runs that followed each other during a pause all seemed to end with it, and the origin kept 14 of 20 s. | The order covers the channel, and each such run is dated before its successors. |
 
+## Comparison with 0.5.1
+
+The same schedules ran against both versions, on a simulated clock.
+
+| Input | 0.5.1 | Sessions at first | Change |
+|---|---|---|---|
+| One track's process restarts and misses no segment | Carried | Lost its first segment | The decision moved from the playlist's arrival to the entry's deadline, and the track takes its recent segments along. |
+| A subtitle process restarts | Carried | Stayed a standby | It moves too, once a standby would have sent its video. |
+| One AES-128 rendition restarts | Placed 3 or 4 segments early, or lost | Lost | Open. Without dates, only arrival times could place it. |
+| The playlists of a 100 s pause arrive in any order | Carried | 4 of 4 seeds lost segments | The order of connections does not cover pools of addresses or of persistent connections. In a backlog, a version now waits for its predecessor. |
+| The same for 8 s, beside a standby | Carried | 29 of 100 seeds failed | That wait left 12. None fails since the primary is kept through the backlog, and a session gets no segment that it cannot have completed yet. |
+| A late rendition across a restart, without sequence numbers | Carried | Joined the next session | The predicted name is evidence. |
+| A primary's audio stops beside a standby | Took the standby's audio | No audio | Open. An entry must not mix two sessions, and candidates do not tell the origin which tracks they lack. |
+| A full tie between two fMP4 encodings | Wrong initialization section | The same, after a conflict | Open. Nothing shows which of the two has stopped. |
+
 ## Limits that no receiver can remove
 
 Each of these now ends in an error, and the file is kept, or else is stated in the guide.

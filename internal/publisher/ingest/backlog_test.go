@@ -13,15 +13,14 @@ import (
 
 const backlogPauseOffset, backlogResumeOffset = 120 * tick, 220 * tick
 
-// addPause postpones the uploads during a pause of the publisher to its end. They keep their order, as with uploadOrder,
-// except that the body of a segment takes the result of drawDelay, which can be nil.
+// addPause postpones the uploads during a pause of the publisher to its end, plus the result of drawDelay. If that is nil, they keep their order.
 func addPause(uploads []timedUpload, pauseOffset, resumeOffset time.Duration, drawDelay func() time.Duration) []timedUpload {
 	slices.SortStableFunc(uploads, func(a, b timedUpload) int { return cmp.Compare(a.offset, b.offset) })
 	for index, next := range uploads {
 		if next.offset <= pauseOffset || next.offset >= resumeOffset {
 			continue
 		}
-		if uploads[index].offset = resumeOffset; drawDelay != nil && strings.HasSuffix(next.path, ".seg") {
+		if uploads[index].offset = resumeOffset; drawDelay != nil {
 			uploads[index].offset += drawDelay()
 		}
 	}
@@ -35,6 +34,12 @@ func newDelaySource(seed uint64, limit time.Duration) func() time.Duration {
 
 func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
 	const expected = "|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6"
+	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
+		uploads := scheduleRestartInPause(t)
+		slices.Reverse(uploads)
+		source.pushUploads(uploads)
+		source.checkLabels(expected, "v")
+	})
 	for name, tracks := range map[string][]testTrack{
 		"MPEG-TS": {{name: "v"}}, "fMP4": {{name: "v", width: 160}}, "AES-128": {{name: "v", isEncrypted: true}}, "all kinds": {{name: "low"}, {name: "high"}, {name: "a"}, {name: "s"}},
 	} {
@@ -113,7 +118,27 @@ func TestAudioWaitsForItsVideoThroughAPauseOfTheEncoder(t *testing.T) {
 	}
 }
 
-func TestSegmentsOfALongPauseCompleteInAnyOrder(t *testing.T) {
+func TestBacklogOfALongPauseKeepsOvertakenFiles(t *testing.T) {
+	const pauseOffset, resumeOffset = 56 * tick, 56*tick + 100*time.Second
+	for seed := range *broadcastCount / 100 {
+		runScheduled(t, seed, func(t *testing.T, source *encoder) {
+			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 896)
+			uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"})
+			for index, next := range uploads {
+				if next.offset > pauseOffset && next.offset < resumeOffset {
+					uploads[index].offset = resumeOffset + next.offset/100
+					if random.IntN(8) == 0 {
+						uploads[index].offset += time.Duration(random.Int64N(int64(resumeOffset-next.offset) / 100))
+					}
+				}
+			}
+			source.pushUploads(uploads, []timedUpload{{offset: pauseOffset, path: "pause"}})
+			source.checkLabels(joinNames(segments), "low", "high")
+		})
+	}
+}
+
+func TestBacklogOfALongPauseIsReadInAnyOrder(t *testing.T) {
 	for seed := range *broadcastCount / 50 {
 		runScheduled(t, seed, func(t *testing.T, source *encoder) {
 			segments := cutPeriod("p", 0, 896)
@@ -143,11 +168,15 @@ func TestEncoderThatRestartsDuringAPauseIsDatedFromItsStart(t *testing.T) {
 	})
 }
 
-// The last segment of the first process, p7, follows four segments of the second.
+// scheduleRestartInPause returns a backlog in which an encoder's last segment, p7, follows four segments of its next process.
+func scheduleRestartInPause(t *testing.T) []timedUpload {
+	second, first := scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", delay: 150 * tick}), scheduleBroadcast(t, cutPeriod("p", 0, 128), testTrack{name: "v"})
+	return append(addPause(second, backlogPauseOffset, backlogResumeOffset, nil), addPause(first, backlogPauseOffset, backlogResumeOffset, nil)...)
+}
+
 func TestEncoderThatRestartsDuringAPauseKeepsItsBacklog(t *testing.T) {
-	runScheduled(t, "second process first", func(t *testing.T, source *encoder) {
-		second, first := scheduleBroadcast(t, cutPeriod("q", 0, 112), testTrack{name: "v", delay: 150 * tick}), scheduleBroadcast(t, cutPeriod("p", 0, 128), testTrack{name: "v"})
-		source.pushUploads(addPause(second, backlogPauseOffset, backlogResumeOffset, nil), addPause(first, backlogPauseOffset, backlogResumeOffset, nil))
+	runScheduled(t, "in order", func(t *testing.T, source *encoder) {
+		source.pushUploads(scheduleRestartInPause(t))
 		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6", "v")
 	})
 }

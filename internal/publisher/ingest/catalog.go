@@ -36,7 +36,7 @@ type upload struct {
 	sender uint32
 	// id is the @ID that withSessionID has removed from path.
 	id string
-	// digest is set for a segment. firstArrivalTime is zero unless the previous process has received it.
+	// digest is set for a segment. firstArrivalTime is zero unless the previous process or another session has received it.
 	digest           media.Digest
 	firstArrivalTime time.Time
 }

@@ -38,7 +38,9 @@ type channel struct {
 	headers      headerStore
 	// unlisted holds the segments that no session has taken yet, in order of arrival.
 	unlisted []upload
-	timer    *time.Timer
+	// earlyVersions holds the playlists for which isEarlyVersion is true, until the backlog ends.
+	earlyVersions []*playlistVersion
+	timer         *time.Timer
 	// lastRunTime is that of the last call of submitDue, and timerDeadline that of the next, or zero.
 	lastRunTime, timerDeadline time.Time
 	lastPause                  pause
@@ -133,9 +135,12 @@ func (c *channel) addPlaylist(file upload) error {
 	}
 	version, err := parseVersion(c.name, file)
 	c.reporter.reportOmissions(c.name, version.omissions)
-	if len(version.segments) > 0 {
+	switch {
+	case len(version.segments) > 0 && c.isEarlyVersion(version):
+		c.earlyVersions = append(c.earlyVersions, version)
+	case len(version.segments) > 0:
 		err = c.routePlaylist(version)
-	} else if version.isEnded {
+	case version.isEnded:
 		err = c.requestEnd(file)
 	}
 	c.unlisted = slices.DeleteFunc(c.unlisted, func(part upload) bool {
@@ -151,6 +156,7 @@ func (c *channel) submitDue(now time.Time) {
 	}
 	defer c.recoverFromPanic()
 	c.detectPause(now)
+	c.routeEarlyVersions(!now.Before(c.lastPause.getBacklogEnd()))
 	if c.hasUnsavedState {
 		// The checkpoint of a submission needs its session in the state.
 		c.saveChanges()
@@ -212,6 +218,7 @@ func (c *channel) measureSuccessors(s *session) (duration time.Duration) {
 func (c *channel) passSegments(now time.Time) {
 	maxLength := c.heldMemory.getLimit()
 	c.assignUnlisted(now, maxLength)
+	c.moveRestartedTracks(now)
 	for _, s := range c.sessions {
 		s.catalog.lastPause, s.catalog.hasDeclaredPeer = c.lastPause, c.hasDeclaredPeer(s)
 		s.catalog.hasWaitingText = slices.ContainsFunc(c.unlisted, func(file upload) bool { return file.id == s.id && classifyFile(file) == kindWebVTT })
@@ -363,6 +370,7 @@ func (c *channel) removeChannel() error {
 }
 
 func (c *channel) flushSessions() {
+	c.routeEarlyVersions(true)
 	for _, s := range c.sessions {
 		c.flushSession(s)
 	}

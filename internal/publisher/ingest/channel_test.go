@@ -201,6 +201,16 @@ var timelineCases = map[string]struct {
 		script:   func(e *encoder) { e.putRounds(0, 2); e.putRound(4, "low"); e.putRound(0, "low"); e.putRounds(2, 4) },
 		expected: "|2xx 2xx 2x- |2x- 2xx 2xx", hasNewEncoder: true,
 	},
+	"rendition delayed across a restart": {
+		script: func(e *encoder) {
+			e.putRounds(0, 2, 4)
+			e.putRound(6, "low")
+			e.putRounds(0)
+			e.putTracks(6, "high")
+			e.putRounds(2)
+		},
+		expected: "|2xx 2xx 2xx 2xx+ |2xx 2xx", hasNewEncoder: true,
+	},
 	"rendition too late": {
 		script: func(e *encoder) {
 			e.putRounds(0)

@@ -21,6 +21,8 @@ type sessionMatch struct {
 	timestampError time.Duration
 	// continuesCounters refers to the continuity counters of MPEG-TS, if hasCounters.
 	hasCounters, continuesCounters bool
+	// continuesNames means that the segment has the predicted path, which stands in for the number that a playlist can lack.
+	continuesNames bool
 	// isSuperseded means that the session has been silent while a later one has sent several segments.
 	isSuperseded bool
 	// arrivalError is the distance from the expected arrival.
@@ -34,7 +36,8 @@ func (m sessionMatch) compareEvidence(other sessionMatch) int {
 		timestampOrder = cmp.Compare(m.timestampError, other.timestampError)
 	}
 	return cmp.Or(preferTrue(!m.hasOtherSender, !other.hasOtherSender), preferTrue(m.step > 0, other.step > 0), preferTrue(m.isNewTrack, other.isNewTrack), timestampOrder,
-		preferTrue(m.isNext, other.isNext), preferTrue(m.continuesCounters && other.hasCounters, other.continuesCounters && m.hasCounters), preferTrue(!m.isSuperseded, !other.isSuperseded))
+		preferTrue(m.isNext, other.isNext), preferTrue(m.continuesCounters && other.hasCounters, other.continuesCounters && m.hasCounters),
+		preferTrue(m.continuesNames, other.continuesNames), preferTrue(!m.isSuperseded, !other.isSuperseded))
 }
 
 func compareMatches(a, b sessionMatch) int {
@@ -118,10 +121,11 @@ func (c *channel) matchSession(s *session, track string, listed *listedSegment, 
 	}
 	match.hasOtherSender = position.hasOtherSender(arrival)
 	match.arrivalError = (arrival.arrivalTime.Sub(position.Time) - time.Duration(listed.sequence-position.Sequence)*listed.duration).Abs()
-	match.isNext = step == 1 || position.isRestored && match.arrivalError <= maxUploadSkew
+	match.isNext = step == 1 && !c.isAheadOfRealTime(s, track, listed, arrival.arrivalTime) || position.isRestored && match.arrivalError <= maxUploadSkew
 	if last := s.sequencer.passed[track]; file != nil && len(last.counters) > 0 && last.sequence+1 == listed.sequence && !listed.isOpaque {
 		match.hasCounters, match.continuesCounters = true, maps.Clone(last.counters).Advance(file.body)
 	}
+	match.continuesNames = position.ListsOneSegment && s.catalog.clocks[track] != nil && s.catalog.clocks[track].predicted.path == listed.path
 	match.isSuperseded = slices.ContainsFunc(c.sessions, func(other *session) bool {
 		later := other.tracks[track]
 		return other.id == s.id && later != nil && later.Sequence > later.FirstSequence && (later.FirstTime.After(position.Time) || later.Time.Sub(position.Time) > maxLateness)

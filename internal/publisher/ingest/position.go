@@ -52,6 +52,8 @@ type trackPosition struct {
 	Sender uint32 `json:"sender,omitempty"`
 	// isRestored means that this process has received no version yet.
 	isRestored bool
+	// recentVersions is for channel.moveRestartedTracks.
+	recentVersions []recentVersion
 }
 
 func (p *trackPosition) hasOtherSender(file upload) bool {
@@ -85,6 +87,7 @@ func (s *session) recordPosition(version *playlistVersion) {
 	if position.hasOtherSender(version.upload) {
 		position.Sender = 0
 	}
+	position.recentVersions = append(position.recentVersions[max(0, len(position.recentVersions)+1-maxRecentVersionCount):], recentVersion{playlistVersion: version})
 	position.Sequence, position.Path, position.Time, position.isRestored = newest.sequence, newest.path, version.arrivalTime, false
 	position.ListsOneSegment, position.IsEnded = len(version.segments) == 1 && !version.isEnded, version.isEnded
 	s.tracks[version.path] = position

@@ -33,15 +33,6 @@ func (c *channel) routePlaylist(version *playlistVersion) error {
 		file = new(c.unlisted[fileIndex])
 	}
 	target := c.findSession(version, file)
-	if owner := c.findTrackOwner(version, file, target); owner != nil {
-		if owner.forgetTrack(version.path); target != nil {
-			delete(target.tracks, version.path)
-		}
-		if target != nil && len(target.tracks) == 0 {
-			c.removeSession(target)
-		}
-		target = owner
-	}
 	isNew := target == nil
 	if isNew {
 		var err error

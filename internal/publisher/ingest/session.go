@@ -111,6 +111,12 @@ func (s *session) recordHistory(file upload) {
 func (s *session) addSegment(file upload) {
 	s.recordHistory(file)
 	s.catalog.pending = append(s.catalog.pending, file)
+	if position := s.tracks[s.catalog.listings[file.path].track]; position != nil {
+		lacksFile := func(recent recentVersion) bool { return recent.file == nil && recent.getNewest().path == file.path }
+		if index := slices.IndexFunc(position.recentVersions, lacksFile); index >= 0 {
+			position.recentVersions[index].file = &file
+		}
+	}
 }
 
 func (s *session) addPlaylist(version *playlistVersion) {

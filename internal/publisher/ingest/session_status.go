@@ -28,7 +28,9 @@ func (c *channel) reportSessions(now time.Time) {
 		return c.primary != nil && s != c.primary && s.firstEntryTime.Before(c.primary.sequencer.leadTime)
 	}
 	isTakeover := false
-	if len(running) > 0 && !slices.Contains(running, c.primary) && (c.primary == nil || running[0].sequencer.leadTime.After(c.primary.sequencer.leadTime)) {
+	// Until a pause's backlog is read, the primary can seem stopped only because its uploads are later in it.
+	if len(running) > 0 && !slices.Contains(running, c.primary) &&
+		(c.primary == nil || !now.Before(c.lastPause.getBacklogEnd()) && running[0].sequencer.leadTime.After(c.primary.sequencer.leadTime)) {
 		isTakeover, c.primary = hasOverlapped(running[0]), running[0]
 	}
 	c.reporter.reportSessions(c.name, statuses, slices.ContainsFunc(running, hasOverlapped), isTakeover)

@@ -264,27 +264,6 @@ func TestIncompleteEntryOfAKilledEncoderPrecedesItsSuccessor(t *testing.T) {
 	}
 }
 
-func TestProcessOfOneTrackRestartsWithinItsSession(t *testing.T) {
-	for _, track := range []testTrack{{name: "high"}, {name: "low", isEnded: true}, {name: "a"}, {name: "high", width: 160}} {
-		for _, missedCount := range []int{0, 1, 8} {
-			runScheduled(t, fmt.Sprint(track.name, track.width, " ", missedCount), func(t *testing.T, source *encoder) {
-				segments, resumeIndex, restarted := cutPeriod("p", 0, 16*segmentTicks), 3+missedCount, track
-				restarted.delay, restarted.width, restarted.isEnded = time.Duration(resumeIndex)*roundDuration+tick/2, 2*track.width, false
-				uploads := scheduleBroadcast(t, segments, testTrack{name: "low", width: track.width}, testTrack{name: "high", width: track.width}, testTrack{name: "a"})
-				source.pushUploads(dropUploads(uploads, track.name+"/", 0), track.scheduleUploads(t, segments[:3]), restarted.scheduleUploads(t, segments[resumeIndex:]))
-				// Without a missed segment, the first one looks like a standby's.
-				expected := strings.Fields(joinNames(slices.Concat(segments[:3], segments[max(4, resumeIndex):]))[1:])
-				if names := source.listNames(track.name); !slices.Equal(names, expected) {
-					t.Errorf("track %s has %q, expected %q", track.name, names, expected)
-				}
-				if entries := source.sink.listSubmissions(); entries[len(entries)-1].Renditions[1].Width != restarted.width {
-					t.Errorf("the last entry has the width %d, expected %d", entries[len(entries)-1].Renditions[1].Width, restarted.width)
-				}
-			})
-		}
-	}
-}
-
 func TestSessionThatYieldsToANewOneDoesNotEndTheStream(t *testing.T) {
 	runScheduled(t, "files", func(t *testing.T, source *encoder) {
 		for index := range maxSessionCount + 4 {

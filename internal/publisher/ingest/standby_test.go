@@ -217,10 +217,10 @@ func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
 	for _, failureOffset := range []time.Duration{39 * tick, 50 * tick, 60 * tick} {
 		runScheduled(t, failureOffset, func(t *testing.T, source *encoder) {
 			source.pushUploads(scheduleTakeover(t, segments, 3*time.Second, 3*tick, failureOffset))
-			// The takeover repeats the files that have arrived after the failed encoder's last entry.
+			// Without shared timestamps, a takeover repeats at most one segment.
 			names := slices.Compact(slices.Sorted(slices.Values(source.listNames("a"))))
-			if repeatCount := len(source.listNames("a")) - len(names); repeatCount > 2 {
-				t.Errorf("track a is %q, expected at most 2 repeated files", source.formatLabels("a"))
+			if repeatCount := len(source.listNames("a")) - len(names); repeatCount > 1 {
+				t.Errorf("track a is %q, expected at most 1 repeated file", source.formatLabels("a"))
 			}
 			if expected := joinNames(segments); "|"+strings.Join(names, " ") != expected {
 				t.Errorf("track a is %q, expected the files of %q", source.formatLabels("a"), expected)

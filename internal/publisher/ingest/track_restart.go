@@ -8,25 +8,86 @@ import (
 
 // A session's tracks can come from several processes with common timestamps, of which one can restart alone.
 
-// findTrackOwner returns the session in which the track of version has stopped while others continue, if file has that session's timestamps.
-// current is the result of findSession. It and file can be nil.
-func (c *channel) findTrackOwner(version *playlistVersion, file *upload, current *session) *session {
-	for _, s := range c.sessions {
-		if s == current {
-			break
+// maxRecentVersionCount covers the two segment durations in which a restarted process is recognized.
+const maxRecentVersionCount = 4
+
+// recentVersion is a playlist version with its newest segment, which is nil until it has arrived.
+type recentVersion struct {
+	*playlistVersion
+	file *upload
+}
+
+// moveRestartedTracks gives each track that continues one of an earlier session to that session, with its recent segments.
+// The first upload of a restarted process can look like a standby's, so it opens a session.
+func (c *channel) moveRestartedTracks(now time.Time) {
+	for index, current := range slices.Clone(c.sessions) {
+		for _, track := range slices.Sorted(maps.Keys(current.tracks)) {
+			position := current.tracks[track]
+			position.recentVersions = slices.DeleteFunc(position.recentVersions, func(recent recentVersion) bool {
+				return index == 0 || now.Sub(recent.arrivalTime) > maxLateness
+			})
+			for _, owner := range c.sessions[:slices.Index(c.sessions, current)] {
+				if versions := c.listContinuingVersions(now, owner, current, track); len(versions) > 0 {
+					c.moveTrack(owner, current, versions)
+					break
+				}
+			}
 		}
-		position := s.tracks[version.path]
-		if s.id != version.id || position == nil || position.hasOtherSender(version.upload) || version.arrivalTime.Sub(s.updateTime) > s.getTimeout() {
-			continue
-		}
-		// A session that also has a continuing track is a standby.
-		continuing := s.listTracksAfter(position.Time.Add(version.getNewest().duration / 2))
-		isStandby := current != nil && slices.ContainsFunc(continuing, func(track string) bool { return current.tracks[track] != nil })
-		if len(continuing) > 0 && !isStandby && version.arrivalTime.Sub(position.Time) > s.getTimeout() && c.continuesTimeline(s, version, file) {
-			return s
+	}
+}
+
+// listContinuingVersions returns the versions of track in current that continue owner, if the track has stopped there while others continue.
+func (c *channel) listContinuingVersions(now time.Time, owner, current *session, track string) []recentVersion {
+	stopped, position := owner.tracks[track], current.tracks[track]
+	if owner.id != current.id || stopped == nil || len(position.recentVersions) == 0 || now.Sub(owner.updateTime) > owner.getTimeout() {
+		return nil
+	}
+	duration := position.recentVersions[0].getNewest().duration
+	stopTime, silence, pending := stopped.Time.Add(duration/2), now.Sub(stopped.Time), owner.assembler.aligner.findPendingSlot()
+	hasTimedOut := silence > owner.getTimeout()
+	missesFirstDeadline := !hasTimedOut && silence > duration && pending != nil && !now.Before(owner.assembler.getSlotDeadline(pending))
+	// A session that also has a continuing track is a standby.
+	continuing := owner.listTracksAfter(stopTime)
+	if !hasTimedOut && !missesFirstDeadline || len(continuing) == 0 || slices.ContainsFunc(continuing, func(other string) bool { return current.tracks[other] != nil }) {
+		return nil
+	}
+	// hasAllTracks means that a standby would have sent its other tracks by now.
+	hasAllTracks := owner.updateTime.Sub(position.FirstTime) > owner.getTimeout()/2
+	hasOnlyText := !slices.ContainsFunc(slices.Collect(maps.Keys(current.tracks)), func(other string) bool { return owner.assembler.textQueues[other] == nil })
+	for index, recent := range position.recentVersions {
+		// A subtitle file can lack timestamps, so only its arrival shows whether it continues the track.
+		isSameSender := !stopped.hasOtherSender(recent.upload)
+		if hasOnlyText && (hasAllTracks || isSameSender && missesFirstDeadline) && recent.arrivalTime.After(stopTime) ||
+			(hasAllTracks || isSameSender) && c.continuesTimeline(now, owner, recent) {
+			return position.recentVersions[index:]
 		}
 	}
 	return nil
+}
+
+func (c *channel) moveTrack(owner, current *session, versions []recentVersion) {
+	track := versions[0].path
+	owner.forgetTrack(track)
+	for _, recent := range versions {
+		if owner.addPlaylist(recent.playlistVersion); recent.file != nil {
+			if owner.assembler.textQueues[track] != nil {
+				// A textQueue matches uploads with slots by their arrival.
+				recent.file.firstArrivalTime = recent.file.arrivalTime
+			}
+			owner.addSegment(*recent.file)
+			current.history = slices.DeleteFunc(current.history, func(file upload) bool { return file.path == recent.file.path })
+		}
+	}
+	delete(current.tracks, track)
+	c.hasUnsavedState = true
+	switch {
+	case len(current.tracks) > 0:
+	case current.isProvisional && !slices.ContainsFunc(current.history, func(file upload) bool { return classifyFile(file) != kindPlaylist }):
+		// owner has all its segments.
+		c.sessions = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == current })
+	default:
+		c.removeSession(current)
+	}
 }
 
 // listTracksAfter returns the tracks whose newest playlist has arrived after arrivalTime.
@@ -39,11 +100,12 @@ func (s *session) listTracksAfter(arrivalTime time.Time) (tracks []string) {
 	return tracks
 }
 
-// continuesTimeline reports whether file is clear audio or video that begins near the end of the entries of s.
-func (c *channel) continuesTimeline(s *session, version *playlistVersion, file *upload) bool {
+// continuesTimeline reports whether the file of recent is clear audio or video that begins near where the entries of s ended at its arrival.
+func (c *channel) continuesTimeline(now time.Time, s *session, recent recentVersion) bool {
 	end := s.assembler.aligner.getEnd()
-	clip := c.probeSegment(s, version.getNewest(), file, end)
-	return clip != nil && (clip.GetStart()-end).Abs() <= s.getTimeout() && clip.GetStart() > s.sequencer.passed[version.path].end-minAudioSpan
+	clip := c.probeSegment(s, recent.getNewest(), recent.file, end)
+	return clip != nil && clip.GetStart()-end <= s.getTimeout() && end-clip.GetStart() <= s.getTimeout()+now.Sub(recent.arrivalTime) &&
+		clip.GetStart() > s.sequencer.passed[recent.path].end-minAudioSpan
 }
 
 // forgetTrack lets another process continue track with its own numbers and initialization section.
