@@ -222,7 +222,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 			Sequence: event.Sequence, Data: bytes.Clone(event.Data), Offset: event.Offset, SegmentLength: event.Length,
 			Container: convertContainer(event.Container), InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 			Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
-			Program: Program{Tags: event.SkippedTags},
+			Program: convertTags(event),
 		}
 	case viewer.EventEnd:
 		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted}
@@ -250,6 +250,10 @@ func convertSegment(event *viewer.Event, epoch time.Time) Segment {
 		Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
 		InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 		Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
-		ProgramTime: event.ProgramTime, Program: Program{Tags: event.SkippedTags},
+		ProgramTime: event.ProgramTime, Program: convertTags(event),
 	}
+}
+
+func convertTags(event *viewer.Event) Program {
+	return Program{Tags: event.SkippedTags, defersTags: event.DefersTags, firstTagSequence: event.FirstTagSequence}
 }

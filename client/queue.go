@@ -27,6 +27,8 @@ type eventQueue struct {
 	hasOverflowed bool
 	// jumpSequence is the target of the Jump that skipOldEvents has added, or 0 once that is read.
 	jumpSequence uint64
+	// droppedTagSequence is the entry from which skipOldEvents has dropped tags since the last read, or 0.
+	droppedTagSequence uint64
 }
 
 // readEvent returns the oldest event, updated for the time that it has spent in the queue.
@@ -119,11 +121,12 @@ func (q *eventQueue) skipOldEvents() {
 	var notices, untilEnd []Event
 	var total, sinceEnd Skip
 	var tags []string
+	var firstTagSequence uint64
 	for q.segmentCount > keptSegmentCount || len(q.events) > maxEventCount/2 || total.Last != 0 && q.findFirstSequence() == total.Last {
 		event, _ := q.popEvent()
 		if segment, isSegment := event.(Segment); isSegment {
 			header, _, _ := bundle.Split(segment.Data) // A malformed bundle has no tags.
-			tags = slices.Concat(tags, segment.Tags, splitLines(header.Tags))
+			tags, firstTagSequence = append(tags, segment.listTags(&header)...), cmp.Or(firstTagSequence, segment.firstTagSequence)
 		}
 		switch event.(type) {
 		case End:
@@ -137,25 +140,46 @@ func (q *eventQueue) skipOldEvents() {
 			notices = append(notices, event)
 		}
 	}
-	q.prependTags(viewer.TrimSkippedTags(tags))
+	q.prependTags(tags, firstTagSequence)
 	q.events = slices.Concat(notices, untilEnd, sinceEnd.listEvents(), q.events)
 	q.hasOverflowed, q.jumpSequence = true, total.Last+1
 	q.dropRepeatedNotices()
 }
 
-// prependTags adds tags to the oldest segment, and to its first part.
-func (q *eventQueue) prependTags(tags []string) {
+// prependTags adds tags, which begin at the entry firstSequence, to the oldest segment and to its first part.
+func (q *eventQueue) prependTags(tags []string, firstSequence uint64) {
+	kept := viewer.TrimSkippedTags(tags)
+	if len(kept) < len(tags) {
+		q.droppedTagSequence = firstSequence
+	}
+	q.updateTags(1, func(program *Program) {
+		program.Tags, program.firstTagSequence = slices.Concat(kept, program.Tags), cmp.Or(firstSequence, program.firstTagSequence)
+	})
+}
+
+// recoverDroppedTags precedes each read. If refetchTags will repeat dropped tags, and so all later ones, it removes those from the queue.
+func (q *eventQueue) recoverDroppedTags(refetchTags func(first uint64) bool) {
+	first := q.droppedTagSequence
+	if q.droppedTagSequence = 0; first != 0 && refetchTags(first) {
+		q.updateTags(len(q.events), func(program *Program) { *program = Program{defersTags: true, firstTagSequence: first} })
+	}
+}
+
+// updateTags calls update for the oldest segmentCount segments, and for their first parts.
+func (q *eventQueue) updateTags(segmentCount int, update func(*Program)) {
 	for index, event := range q.events {
 		switch event := event.(type) {
 		case Part:
 			if event.Offset == 0 {
-				event.Tags = slices.Concat(tags, event.Tags)
+				update(&event.Program)
 				q.events[index] = event
 			}
 		case Segment:
-			event.Tags = slices.Concat(tags, event.Tags)
+			update(&event.Program)
 			q.events[index] = event
-			return
+			if segmentCount--; segmentCount == 0 {
+				return
+			}
 		}
 	}
 }

@@ -112,3 +112,30 @@ func TestSlowReaderGetsTheTagsOfSkippedSegments(t *testing.T) {
 		t.Errorf("got the tags %q, expected %q", actual, expected)
 	}
 }
+
+func TestTagsThatTheQueueHasDroppedAreRefetched(t *testing.T) {
+	entry := media.Entry{Renditions: []media.Rendition{{Length: 5}}, Program: media.Program{Tags: fmt.Sprintf("#CUE:%08000d\n", 0)}}
+	data, _, err := bundle.Build(&entry, 0, "", func(int) ([]byte, error) { return []byte("video"), nil })
+	testutil.RequireSuccess(t, err)
+	for _, canRefetch := range []bool{true, false} {
+		var queue eventQueue
+		for sequence := uint64(5); sequence <= 200; sequence++ {
+			queue.pushEvent(Segment{Sequence: sequence, Data: data, Program: Program{firstTagSequence: sequence}}, false)
+		}
+		var requested []uint64
+		for range 2 {
+			queue.recoverDroppedTags(func(first uint64) bool {
+				requested = append(requested, first)
+				return canRefetch
+			})
+		}
+		tagCount := 0
+		for event, hasEvent := queue.popEvent(); hasEvent; event, hasEvent = queue.popEvent() {
+			segment, _ := new(unpacker).unpackEvent(event).(Segment)
+			tagCount += len(segment.Tags)
+		}
+		if !slices.Equal(requested, []uint64{5}) || (tagCount == 0) != canRefetch || tagCount > 140 {
+			t.Errorf("canRefetch %t: got the requests %v and %d tags, expected [5], and at most 140 tags only without a refetch", canRefetch, requested, tagCount)
+		}
+	}
+}

@@ -91,6 +91,9 @@ func (s *Stream) ReadEvent(ctx context.Context) (Event, error) {
 	for {
 		s.unpacker.mutex.Lock()
 		s.mutex.Lock()
+		if s.err == nil {
+			s.queue.recoverDroppedTags(s.viewer.RefetchTags)
+		}
 		event, hasEvent := s.queue.readEvent(time.Now())
 		err := s.err
 		if err == nil && hasEvent {

@@ -88,7 +88,19 @@ type Program struct {
 	Keys, InitKeys []Key
 	// Tags holds the lines that precede the segment in the encoder's media playlist, such as advertisement cues, after
 	// those of earlier segments that were skipped. Declarations holds those of its multivariant playlist, such as session data.
+	// After a long skip, the tags are spread over several segments in their order, so a segment's own can come with a later one.
 	Tags, Declarations []string
+	// defersTags and firstTagSequence are those of the viewer.Event, until the event is unpacked.
+	defersTags       bool
+	firstTagSequence uint64
+}
+
+// listTags returns all tags of an event that is not unpacked yet, and whose bundle has header.
+func (p *Program) listTags(header *bundle.Header) []string {
+	if p.defersTags {
+		return slices.Clone(p.Tags)
+	}
+	return slices.Concat(p.Tags, splitLines(header.Tags))
 }
 
 // NeedsSeparateAudio reports whether the selected audio is only in its Track: with Options.SeparateAudio,
@@ -141,7 +153,7 @@ func (u *unpacker) unpackPart(part Part) Event {
 	u.logError(part.Sequence, err)
 	if held := u.heldPart; held != nil && part.Offset > 0 {
 		part.PlayAt, part.StartOffset, part.Speed, part.Stall = held.PlayAt.Add(part.Stall), held.StartOffset, held.Speed, held.Stall+part.Stall
-		part.Tags = held.Tags
+		part.Program = held.Program
 	}
 	u.heldPart = nil
 	if len(unpacked.Data) == 0 {
@@ -152,7 +164,7 @@ func (u *unpacker) unpackPart(part Part) Event {
 	if unpacked.Offset > 0 {
 		header.Tags, header.Declarations = "", ""
 	}
-	part.Program = convertHeader(&header, part.Tags, part.Duration, unpacked.IsMultiplexed)
+	part.Program = convertHeader(&header, part.listTags(&header), part.Duration, unpacked.IsMultiplexed)
 	return part
 }
 
@@ -165,7 +177,7 @@ func (u *unpacker) unpackSegment(segment Segment, unpackBundle func(bundle.Media
 		segment.Digest = sha256.Sum256(unpacked.Data)
 		segment.SavedData, segment.SavedInitLength = unpacked.Video, segment.InitLength
 	}
-	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.Tags, segment.Duration, unpacked.IsMultiplexed)
+	segment.Data, segment.InitLength, segment.Program = unpacked.Data, unpacked.InitLength, convertHeader(&header, segment.listTags(&header), segment.Duration, unpacked.IsMultiplexed)
 	return segment
 }
 
@@ -175,10 +187,10 @@ func (u *unpacker) logError(sequence uint64, err error) {
 	}
 }
 
-func convertHeader(header *bundle.Header, skippedTags []string, duration time.Duration, isMultiplexed bool) Program {
+func convertHeader(header *bundle.Header, tags []string, duration time.Duration, isMultiplexed bool) Program {
 	program := Program{
 		Codecs: header.Rendition.Codecs, Attributes: header.Rendition.Attributes, IsEncrypted: header.IsEncrypted,
-		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: slices.Concat(skippedTags, splitLines(header.Tags)),
+		Keys: parseKeys(header.Rendition.Keys), InitKeys: parseKeys(header.Rendition.InitKeys), Tags: tags,
 		Declarations: splitLines(header.Declarations),
 	}
 	for _, track := range header.Tracks {

@@ -25,8 +25,10 @@ const (
 	fetchTimeout = 10 * time.Second
 	// maxOlderEntryCount bounds the entries kept for replay.
 	maxOlderEntryCount = 8192
-	// maxOlderTagListCount bounds the results of GetOlderTags, for which a viewer's playback waits at most olderTagsTimeout.
-	maxOlderTagListCount, olderTagsTimeout = 64, time.Second
+	// maxTagBatchCount bounds the cached results of GetTagBatch.
+	maxTagBatchCount = 1024
+	// tagFetchEntryCount is the length and the alignment of the lists that GetTagBatch fetches, so that the relay caches them for all viewers.
+	tagFetchEntryCount = feed.MaxListCount / 8
 	// liveSegmentCount is how many of a channel's newest segments a live viewer can ask for.
 	liveSegmentCount = media.MaxLiveLagSegments + 1
 )
@@ -41,7 +43,7 @@ type catalog struct {
 	// Live and replay have separate caches, so that replay evicts nothing live. A nil value is an expired one.
 	liveEncodings, replayEncodings *cache.Cache[encodingKey, *fec.Encoded]
 	olderEntries                   *cache.Cache[segmentKey, *media.Entry]
-	olderTags                      *cache.Cache[segmentKey, *wire.TagList]
+	tagBatches                     *cache.Cache[segmentKey, *wire.TagList]
 	fetches                        sync.WaitGroup
 
 	mutex sync.Mutex
@@ -112,8 +114,8 @@ func newCatalog(source *relay.Relay, settings config.CacheSettings, shared *deli
 		olderEntries: cache.New[segmentKey](cache.Options[*media.Entry]{
 			Capacity: maxOlderEntryCount, Lifetime: settings.ReplayLifetime, GetSize: func(*media.Entry) int64 { return 1 },
 		}),
-		olderTags: cache.New[segmentKey](cache.Options[*wire.TagList]{
-			Capacity: maxOlderTagListCount, Lifetime: settings.LiveLifetime, GetSize: func(*wire.TagList) int64 { return 1 },
+		tagBatches: cache.New[segmentKey](cache.Options[*wire.TagList]{
+			Capacity: maxTagBatchCount, Lifetime: settings.LiveLifetime, GetSize: func(*wire.TagList) int64 { return 1 },
 		}),
 	}
 	source.Subscribe(c.handleEntry)
@@ -159,7 +161,7 @@ func (c *catalog) removeExpired() {
 	c.liveEncodings.RemoveExpired()
 	c.replayEncodings.RemoveExpired()
 	c.olderEntries.RemoveExpired()
-	c.olderTags.RemoveExpired()
+	c.tagBatches.RemoveExpired()
 }
 
 func (c *catalog) waitForFetches() { c.fetches.Wait() }
@@ -221,21 +223,17 @@ func (c *catalogChannel) GetOlder(sequence uint64) (*delivery.Segment, error) {
 	})
 }
 
-// GetOlderTags implements delivery.Channel.
-func (c *catalogChannel) GetOlderTags(sequence uint64) *wire.TagList {
-	key := segmentKey{timelineID: c.relay.GetStatus().TimelineID, channel: c.name, sequence: sequence}
-	tags, _ := getOrFetch(c.catalog, c.olderTags, key, func(ctx context.Context) (*wire.TagList, error) {
-		ctx, cancel := context.WithTimeout(ctx, olderTagsTimeout)
-		defer cancel()
-		count := min(sequence, feed.MaxListCount)
-		entries, _ := c.relay.ListEntries(ctx, c.name, sequence-count, int(count)) // After an error, playback continues without these tags.
-		var list []byte
-		for _, entry := range entries {
-			if entry.Sequence < sequence {
-				list = append(list, wire.TagList("").AddTags(entry.Sequence, entry.Tags)...)
-			}
+// GetTagBatch implements delivery.Channel.
+func (c *catalogChannel) GetTagBatch(first uint64) *wire.TagList {
+	key := segmentKey{timelineID: c.relay.GetStatus().TimelineID, channel: c.name, sequence: first}
+	tags, _ := getOrFetch(c.catalog, c.tagBatches, key, func(ctx context.Context) (*wire.TagList, error) {
+		from := (max(first, 1)-1)/tagFetchEntryCount*tagFetchEntryCount + 1
+		last := min(from+tagFetchEntryCount, c.ListRecent()[0].Sequence) - 1
+		entries, err := c.relay.ListEntries(ctx, c.name, from, tagFetchEntryCount)
+		if err != nil && !feed.IsDefinite(err) {
+			return nil, err
 		}
-		return new(wire.TagList(list[max(0, len(list)-wire.MaxTagHistoryLength-1):]).TrimToLength(wire.MaxTagHistoryLength)), nil
+		return new(delivery.BuildTagBatch(entries, first, last)), nil
 	})
 	return tags
 }

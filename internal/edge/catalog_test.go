@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -108,9 +109,9 @@ func TestLostSegmentIsSentSoonAfterItsFileIsRestored(t *testing.T) {
 func TestTagsFromBeforeTheLiveWindowAreFetched(t *testing.T) {
 	runWithChannel(t, func(t *testing.T, _ *feedtest.Source, channel delivery.Channel) {
 		firstSequence := channel.ListRecent()[0].Sequence
-		channel.GetOlderTags(firstSequence)
+		channel.GetTagBatch(1)
 		synctest.Wait()
-		if tags := channel.GetOlderTags(firstSequence); tags == nil || *tags != "1 #EXT-X-CUE-OUT\n" {
+		if tags := channel.GetTagBatch(1); tags == nil || *tags != wire.TagList("1 #EXT-X-CUE-OUT\n").PrependRange(1, firstSequence-1) {
 			t.Errorf("got the tags %v, expected those of entry 1", tags)
 		}
 	})

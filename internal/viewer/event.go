@@ -121,6 +121,10 @@ type Event struct {
 	ProgramTime   time.Time
 	// SkippedTags holds the encoder's tags of earlier gaps and skipped segments, in an EventSegment and its first EventPart.
 	SkippedTags []string
+	// DefersTags says that the host must ignore the tags in Data. They follow older ones, in the SkippedTags of a later segment.
+	DefersTags bool
+	// FirstTagSequence is the argument of RefetchTags that repeats the tags of this event and of all later ones.
+	FirstTagSequence uint64
 
 	Err error
 }

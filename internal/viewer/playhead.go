@@ -202,7 +202,7 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 	event.Kind, event.Data, event.Digest = EventSegment, data, segment.Digest
 	if segment.IsGap() {
 		event.Kind, event.LastSequence, event.SkipReason = EventSkip, segment.Sequence, SkipGap
-		p.tags.addTags(segment.Tags, sequenceRange{segment.Sequence, segment.Sequence})
+		p.tags.addGap(segment)
 	}
 	if now < p.getJumpTime() {
 		p.skipReason = SkipLate

@@ -20,6 +20,8 @@ func (v *Viewer) Select(now time.Duration, selection Selection) error {
 		return err
 	}
 	var closed *session
+	tags := v.playhead.tags
+	staysLive := selection.Channel == v.config.Channel && selection.Tracks != v.config.Tracks && !selection.IsReplay() && !v.config.IsReplay()
 	keepsEdge := v.phase == phaseStreaming && selection.Tracks != v.config.Tracks
 	switch {
 	case selection.Channel != v.config.Channel:
@@ -32,7 +34,9 @@ func (v *Viewer) Select(now time.Duration, selection Selection) error {
 	}
 	v.Stop(now)
 	v.config.Selection, v.search.closed, v.search.keepsEdge = selection, closed, keepsEdge
-	v.Start(now)
+	if v.Start(now); staysLive {
+		v.playhead.tags.continueBatches(&tags)
+	}
 	return nil
 }
 

@@ -166,10 +166,11 @@ func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ str
 
 func (edgeCatalog) HasEncoding(*delivery.Segment, int, string) bool { return true }
 
-func (c edgeCatalog) GetOlderTags(sequence uint64) *wire.TagList {
-	var tags wire.TagList
-	for _, segment := range c.segments[:sequence-1] {
-		tags = tags.AddTags(segment.Sequence, segment.Tags)
+func (c edgeCatalog) GetTagBatch(first uint64) *wire.TagList {
+	var entries []*media.Entry
+	for _, segment := range c.segments[max(first, c.firstRetainedSequence)-1:] {
+		entries = append(entries, segment.Entry)
 	}
+	tags := delivery.BuildTagBatch(entries, first, c.ListRecent()[0].Sequence-1)
 	return &tags
 }

@@ -11,28 +11,32 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-// checkSkippedTags compares the SkippedTags of all segments with the tags of the entries of which no part was delivered.
+// checkSkippedTags compares the tags that a host delivers, with each segment's own, with those of the timeline up to the last segment.
 func (s *simulation) checkSkippedTags() error {
-	var expected, actual, partTags []string
-	var partSequence uint64
+	var expected, actual []string
+	var start Event
+	skippedCount := 0
 	for _, event := range s.events {
 		switch {
-		case event.Kind == EventPart && event.Offset == 0:
-			partSequence, partTags, actual = event.Sequence, event.SkippedTags, append(actual, event.SkippedTags...)
 		case event.Kind == EventSkip:
-			for sequence := max(event.Sequence, partSequence+1); sequence <= event.LastSequence; sequence++ {
+			for sequence := max(event.Sequence, start.Sequence+1); sequence <= event.LastSequence; sequence++ {
 				expected = append(expected, strings.Fields(s.getTags(sequence))...)
 			}
-		case event.Kind == EventSegment && event.Sequence == partSequence:
-			if !slices.Equal(event.SkippedTags, partTags) {
-				return fmt.Errorf("segment %d has the skipped tags %q, expected its first part's %q", event.Sequence, event.SkippedTags, partTags)
+		case event.Kind == EventSegment && event.Sequence == start.Sequence:
+			if !slices.Equal(event.SkippedTags, start.SkippedTags) || event.DefersTags != start.DefersTags {
+				return fmt.Errorf("segment %d has the skipped tags %q and DefersTags %t, expected its first part's %q and %t",
+					event.Sequence, event.SkippedTags, event.DefersTags, start.SkippedTags, start.DefersTags)
 			}
-		case event.Kind == EventSegment:
-			actual = append(actual, event.SkippedTags...)
+		case event.Kind == EventSegment, event.Kind == EventPart && event.Offset == 0:
+			ownTags := strings.Fields(s.getTags(event.Sequence))
+			start, skippedCount = event, skippedCount+len(event.SkippedTags)
+			if expected, actual = append(expected, ownTags...), append(actual, event.SkippedTags...); !event.DefersTags {
+				actual = append(actual, ownTags...)
+			}
 		}
 	}
-	if len(expected) == 0 || !slices.Equal(actual, expected) {
-		return fmt.Errorf("got the skipped tags %.40q, expected %.40q and at least one", actual, expected)
+	if skippedCount == 0 || !slices.Equal(actual, expected) {
+		return fmt.Errorf("got %d tags %.12q, expected %d tags %.12q and at least one skipped", len(actual), actual, len(expected), expected)
 	}
 	return nil
 }
@@ -142,5 +146,157 @@ func TestAllTagsOfALongSkipAreDelivered(t *testing.T) {
 
 func TestTagsOfASkipBeyondTheHistoryAreDelivered(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "long-skip-loses-oldest-tags", `got the skipped tags`, runLongSkip(t, wire.MaxTagHistoryLength/250, 1).checkSkippedTags)
+	testutil.RequireSuccess(t, runLongSkip(t, wire.MaxTagHistoryLength/250, 1).checkSkippedTags())
+}
+
+func formatLongTag(sequence uint64) string { return fmt.Sprintf("#CUE:%d,%01000d\n", sequence, 0) }
+
+func TestTagBatchesSurviveLossGapsSkipsAndFailover(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for seed := range uint64(6) {
+			s := create(seed)
+			s.setLink(createLinkClass(4e6, []time.Duration{40 * millisecond, 200 * millisecond, 600 * millisecond}[seed%3], 0.05))
+			s.getTags, s.isGap = formatLongTag, func(sequence uint64) bool { return sequence%10 == 3 }
+			s.start()
+			s.runFor(12 * second)
+			s.suspendFor(150 * segmentDuration)
+			s.runFor(s.drawDuration(3 * second))
+			s.edges[s.getLastEvent(EventAttached).Edge-1].isDead = seed%2 == 0
+			s.runFor(s.drawDuration(3 * second))
+			s.suspendFor(20 * second)
+			s.runFor(20 * second)
+			s.isGap = func(uint64) bool { return false }
+			s.runFor(40 * second)
+			if err := s.checkSkippedTags(); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	})
+}
+
+func TestTagBatchesAreBoundedAndDoNotDelayPlayback(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		runSkip := func(getTags func(uint64) string) (*simulation, []Event) {
+			s := create(1)
+			s.getTags = getTags
+			s.start()
+			s.runFor(12 * second)
+			earlierCount := len(s.listEvents(EventSegment))
+			s.suspendFor(1200 * segmentDuration)
+			s.runFor(150 * second)
+			return s, s.listEvents(EventSegment)[earlierCount:]
+		}
+		_, control := runSkip(func(uint64) string { return "" })
+		s, segments := runSkip(formatLongTag)
+		testutil.RequireSuccess(t, s.checkSkippedTags())
+		s.expectCounts(map[EventKind]int{EventSkip: 1})
+		if delay := segments[0].PlayAt - control[0].PlayAt; delay > 10*millisecond {
+			t.Errorf("playback resumes %s later than without tags, expected at most 10ms", delay)
+		}
+		deferredCount := 0
+		for _, event := range segments[1:] {
+			if length := len(strings.Join(event.SkippedTags, "\n")); length > 80<<10 || event.Stall > 0 {
+				t.Errorf("segment %d has %d bytes of tags and a stall of %s, expected at most 80 KiB and no stall", event.Sequence, length, event.Stall)
+			}
+			if event.DefersTags {
+				deferredCount++
+			}
+		}
+		t.Logf("playback resumes %s later than without tags; %d later segments defer their tags", segments[0].PlayAt-control[0].PlayAt, deferredCount)
+	})
+}
+
+func TestTagBatchesContinueAfterExpiredEntries(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1)
+	s.getTags = formatLongTag
+	s.start()
+	s.runFor(12 * second)
+	s.firstRetainedSequence = 200
+	s.suspendFor(300 * segmentDuration)
+	s.runFor(40 * second)
+	firstSkipped := s.listEvents(EventSkip)[0].Sequence
+	s.getTags = func(sequence uint64) string {
+		if firstSkipped <= sequence && sequence < s.firstRetainedSequence {
+			return ""
+		}
+		return formatLongTag(sequence)
+	}
+	testutil.RequireSuccess(t, s.checkSkippedTags())
+}
+
+// listDeliveredTags returns the tags that a host delivers with segments.
+func (s *simulation) listDeliveredTags(segments []Event) (tags []string) {
+	for _, event := range segments {
+		if tags = append(tags, event.SkippedTags...); !event.DefersTags {
+			tags = append(tags, strings.Fields(s.getTags(event.Sequence))...)
+		}
+	}
+	return tags
+}
+
+// expectTagsFrom requires that segments have each tag from the entry first on, once and in order.
+func (s *simulation) expectTagsFrom(first uint64, segments []Event) {
+	s.t.Helper()
+	var expected []string
+	for sequence := first; sequence <= segments[len(segments)-1].Sequence; sequence++ {
+		expected = append(expected, strings.Fields(s.getTags(sequence))...)
+	}
+	if actual := s.listDeliveredTags(segments); !slices.Equal(actual, expected) {
+		s.t.Errorf("got %d tags %.9q, expected %d from entry %d", len(actual), actual, len(expected), first)
+	}
+}
+
+func TestTagBatchesContinueAfterAChangeOfTracks(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.getTags = formatLongTag
+		s.start()
+		s.runFor(12 * second)
+		s.suspendFor(300 * segmentDuration)
+		s.runFor(5 * second)
+		selection := s.viewer.GetSelection()
+		selection.Tracks = "es"
+		testutil.RequireSuccess(t, s.viewer.ChangeTracks(s.now, selection))
+		s.runFor(50 * second)
+		segments := s.listEvents(EventSegment)
+		s.expectTagsFrom(segments[0].Sequence, segments)
+	})
+}
+
+func TestRefetchTagsRepeatsThoseFromAnEventOn(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		for _, unreadCount := range []int{1, 3, 5, 9} {
+			s := create(1)
+			s.getTags = formatLongTag
+			s.start()
+			s.runFor(12 * second)
+			s.suspendFor(150 * segmentDuration)
+			s.runFor(5 * second)
+			segments := s.listEvents(EventSegment)
+			readCount := len(segments) - unreadCount
+			if !s.viewer.RefetchTags(segments[readCount].FirstTagSequence) {
+				t.Fatal("RefetchTags returned false, expected true")
+			}
+			s.runFor(30 * second)
+			s.expectTagsFrom(segments[0].Sequence, slices.Delete(s.listEvents(EventSegment), readCount, len(segments)))
+		}
+	})
+}
+
+func TestEdgeWithoutTagBatchesSuppliesTheDeferredTagsThatItHolds(t *testing.T) {
+	var tags skippedTags
+	tags.handleEvent(&Event{Kind: EventSkip, SkipReason: SkipLate, Sequence: 1, LastSequence: 9})
+	tags.handleAnnouncement(&wire.Announcement{Sequence: 10, HasTags: true, HasTagBatches: true, Tags: "9-10\n9 #A\n"})
+	first, second := Event{Kind: EventSegment, Sequence: 10}, Event{Kind: EventSegment, Sequence: 11}
+	tags.handleEvent(&first)
+	tags.handleAnnouncement(&wire.Announcement{Sequence: 11, HasTags: true, Tags: "9 #A\n10 #B\n"})
+	tags.handleEvent(&second)
+	if !first.DefersTags || second.DefersTags || !slices.Equal(second.SkippedTags, []string{"#A", "#B"}) {
+		t.Errorf("got DefersTags %t and %t, and the tags %q, expected true, false and those of entries 9 and 10", first.DefersTags, second.DefersTags, second.SkippedTags)
+	}
 }

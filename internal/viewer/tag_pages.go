@@ -16,32 +16,54 @@ type tagDownload struct {
 
 // getRequest returns the request for the tags for which the delivery of segment waits, or the zero value.
 func (t *skippedTags) getRequest(segment *wire.Announcement) wire.TagRequest {
-	if !segment.HasTagPages || len(t.missing) == 0 && !segment.IsGap() {
+	if !segment.HasTagPages || len(t.missing) == 0 && !segment.IsGap() || t.needsBatches(segment) {
 		return wire.TagRequest{}
 	}
-	request := wire.TagRequest{First: segment.Sequence, Sequence: segment.Sequence, Offset: t.download.request.Offset}
 	if len(t.missing) > 0 {
-		request.First = t.missing[0].first
+		return t.download.buildRequest(t.missing[0].first, segment.Sequence)
 	}
-	if request != t.download.request {
-		request.Offset = 0
+	return t.download.buildRequest(segment.Sequence, segment.Sequence)
+}
+
+// buildRequest continues d if it is of the list from first to sequence.
+func (d *tagDownload) buildRequest(first, sequence uint64) wire.TagRequest {
+	if d.request.First == first && d.request.Sequence == sequence {
+		return d.request
 	}
-	return request
+	return wire.TagRequest{First: first, Sequence: sequence}
+}
+
+// getBatchRequest returns the zero value while wire.MaxTagHistoryLength bytes of tags wait for the next segment.
+func (t *skippedTags) getBatchRequest() wire.TagRequest {
+	length := 0
+	for _, tag := range t.waiting {
+		length += len(tag) + 1
+	}
+	if length >= wire.MaxTagHistoryLength {
+		return wire.TagRequest{}
+	}
+	return t.download.buildRequest(t.missing[0].first, wire.TagBatchSequence)
 }
 
 // abortDownload keeps the tags of the entries that have wholly arrived, so that repeated skips cannot prevent progress.
-func (t *skippedTags) abortDownload() {
-	for end := t.download.tags.GetLastSequence(); len(t.missing) > 0 && t.missing[0].first < end; {
+func (t *skippedTags) abortDownload() { t.finishDownload(t.download.tags.GetLastSequence()) }
+
+// finishDownload takes the downloaded tags of the missing entries before end.
+func (t *skippedTags) finishDownload(end uint64) {
+	for len(t.missing) > 0 && t.missing[0].first < end {
 		skipped := &t.missing[0]
 		t.addTags(t.download.tags, sequenceRange{skipped.first, min(skipped.last, end-1)})
 		if skipped.first = end; end > skipped.last {
 			t.missing = t.missing[1:]
 		}
 	}
-	t.download = tagDownload{}
+	t.download, t.readsBatches = tagDownload{}, t.readsBatches && len(t.missing) > 0
 }
 
 func (v *Viewer) getTagRequest() wire.TagRequest {
+	if v.playhead.tags.readsBatches {
+		return v.playhead.tags.getBatchRequest()
+	}
 	if segment := v.receiver.Find(v.playhead.nextSequence); segment != nil && v.session.hasTagPages {
 		return v.playhead.tags.getRequest(&segment.Announcement)
 	}
@@ -67,12 +89,17 @@ func (v *Viewer) handleTagPage(now time.Duration, page *wire.TagPage) {
 	}
 	if page.Offset == 0 {
 		*download = tagDownload{request: page.TagRequest, length: page.Length}
-	} else if page.Length != download.length { // Another edge can have a shorter history.
+	} else if page.Length != download.length { // Another edge can have a shorter history, and the last batch grows.
 		*download = tagDownload{}
 		return
 	}
 	download.tags += wire.TagList(page.Data)
 	if download.request.Offset = len(download.tags); len(download.tags) < download.length {
+		return
+	}
+	if page.Sequence == wire.TagBatchSequence {
+		_, last, _ := download.tags.ParseRange()
+		v.playhead.tags.finishDownload(last + 1)
 		return
 	}
 	segment := v.receiver.Find(page.Sequence)

@@ -33,6 +33,8 @@ type host struct {
 	nextPlayheadTime time.Duration
 	// hasJumped is set from a jump until the next sample of the playhead.
 	hasJumped bool
+	// skippedTags waits for the next segment that window does not have yet.
+	skippedTags []string
 }
 
 func (h *host) parseTime(milliseconds float64) time.Duration {
@@ -135,6 +137,7 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 	if err != nil {
 		return map[string]any{"kind": "failed", "message": err.Error()}
 	}
+	h.skippedTags = viewer.TrimSkippedTags(append(h.skippedTags, event.SkippedTags...))
 	// After a change of tracks, the viewer starts anew: it can repeat segments, or leave some out.
 	if event.Sequence < h.nextSequence {
 		return h.describeTracks(h.window.AddTracks(event.Sequence, header.Tracks))
@@ -143,7 +146,10 @@ func (h *host) addSegment(event *viewer.Event) map[string]any {
 		h.window = localhls.NewWindow(localhls.LiveListedCount)
 	}
 	h.skipUpTo(event.Sequence - 1)
-	header.Tags = strings.Join(append(event.SkippedTags, header.Tags), "\n")
+	if event.DefersTags {
+		header.Tags = ""
+	}
+	header.Tags, h.skippedTags = strings.Join(append(h.skippedTags, header.Tags), "\n"), nil
 	h.nextSequence = event.Sequence + 1
 	entry := h.window.AddSegment(localhls.Segment{
 		Sequence: event.Sequence, Data: data, InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,

@@ -26,8 +26,8 @@ type Channel interface {
 	ListRecent() []*Segment
 	// GetOlder returns a segment before those of ListRecent, or media.ErrExpired.
 	GetOlder(sequence uint64) (*Segment, error)
-	// GetOlderTags returns the newest wire.MaxTagHistoryLength bytes of the tags before the entry with sequence, as far as they can be fetched.
-	GetOlderTags(sequence uint64) *wire.TagList
+	// GetTagBatch returns the result of BuildTagBatch from the entry first, which precedes those of ListRecent.
+	GetTagBatch(first uint64) *wire.TagList
 	// FindAt returns the segment that covers programTime, or the first one after it, or media.ErrExpired.
 	FindAt(programTime time.Time) (*Segment, error)
 	// FindByPosition returns the segment that covers the media time position, which precedes those of ListRecent, or media.ErrExpired.
@@ -48,7 +48,7 @@ type Segment struct {
 	// meanByteRates is each rendition's size per second over the recent entries.
 	meanByteRates [media.MaxRenditionCount]float64
 	lengths       [media.MaxRenditionCount]int
-	// earlierTags holds the newest tags of the entries before this one, from firstKnownSequence on.
+	// earlierTags holds the newest tags of the entries before this one. It is complete from firstKnownSequence on.
 	earlierTags        wire.TagList
 	firstKnownSequence uint64
 }
@@ -57,8 +57,9 @@ type Segment struct {
 func NewSegment(entry *media.Entry, savedTime, dueTime time.Duration, previous *Segment) *Segment {
 	segment := &Segment{Entry: entry, SavedTime: savedTime, DueTime: dueTime, firstKnownSequence: entry.Sequence}
 	if previous != nil && previous.Sequence+1 == entry.Sequence {
-		segment.firstKnownSequence = previous.firstKnownSequence
-		segment.earlierTags = previous.earlierTags.AddTags(previous.Sequence, previous.Tags).TrimToLength(wire.MaxTagHistoryLength)
+		tags := previous.earlierTags.AddTags(previous.Sequence, previous.Tags)
+		segment.earlierTags = tags.TrimToLength(wire.MaxTagHistoryLength)
+		segment.firstKnownSequence = max(previous.firstKnownSequence, tags[:len(tags)-len(segment.earlierTags)].GetLastSequence()+1)
 	}
 	// An entry counts in proportion to its duration, because a very short one is mostly a key frame.
 	memory := entry.Duration + (meanLengthMemory-1)*entry.TargetDuration

@@ -121,10 +121,7 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
 		announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder()
-		// A viewer that skips earlier segments can play this one before it has asked for their tags.
-		tags := t.segment.listTags(s.tagSequence, t.encoding == nil || announcement.IsRemainder)
-		announcement.Tags, announcement.HasTags = tags.TrimToLength(wire.MaxTagListLength), s.needsTags || tags != ""
-		announcement.HasTagPages = len(tags) > wire.MaxTagListLength || announcement.HasTags && s.needsOlderTags(t.segment, s.tagSequence)
+		s.setAnnouncedTags(announcement, t.segment, t.encoding == nil || announcement.IsRemainder)
 	}
 	if t.encoding != nil {
 		t.encoding.DescribeSegment(announcement, t.segment.Entry, int(t.rendition))
@@ -146,8 +143,13 @@ func (e *Engine) repeatAnnouncements(now time.Duration, s *session) {
 
 // sendControl sends a sealed message of s at once, ahead of the pacing but within the budgets.
 func (e *Engine) sendControl(now time.Duration, s *session, datagram []byte) {
+	e.sendControlAtRate(now, s, datagram, minControlRate)
+}
+
+// sendControlAtRate is sendControl with an allowance of at least minRate, in bit/s.
+func (e *Engine) sendControlAtRate(now time.Duration, s *session, datagram []byte, minRate float64) {
 	if s.allowanceTime <= now+maxControlDebt && e.shared.Pacer.GetSendTime() <= now+maxSessionsDebt {
-		s.chargeAllowance(now, wire.IPOverhead+len(datagram), minControlRate)
+		s.chargeAllowance(now, wire.IPOverhead+len(datagram), minRate)
 		e.sendDatagram(now, s.address, datagram)
 	}
 }

@@ -94,7 +94,8 @@ type session struct {
 	// The viewer is known to need no tags of the segments before tagSequence.
 	tagSequence uint64
 	// nextTagPageTime is from when a wire.TagRequest is answered again.
-	nextTagPageTime time.Duration
+	nextTagPageTime  time.Duration
+	lastTagBatchTime time.Duration
 	// codecSegment is the latest segment with the lowest rendition that canDecode has checked.
 	codecSegment *Segment
 

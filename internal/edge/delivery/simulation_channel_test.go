@@ -139,4 +139,4 @@ func (c *testChannel) HasEncoding(segment *Segment, rendition int, _ string) boo
 	return c.encodings[segment.Renditions[rendition].Digest] != nil
 }
 
-func (*testChannel) GetOlderTags(uint64) *wire.TagList { return new(wire.TagList) }
+func (*testChannel) GetTagBatch(uint64) *wire.TagList { return new(wire.TagList) }

@@ -101,10 +101,13 @@ type Announcement struct {
 	TimelineTag uint32
 
 	// Tags is present if HasTags is set, also for a gap. It has the encoder's tags that the viewer cannot get from a segment's bytes.
+	// If the viewer may need tags that the edge does not hold, it begins with the range that the edge holds.
 	HasTags bool
 	Tags    TagList
 	// HasTagPages says that Tags is only the end of the list, which a TagRequest gets whole.
 	HasTagPages bool
+	// HasTagBatches says that the sender answers a TagRequest with TagBatchSequence.
+	HasTagBatches bool
 }
 
 // IsGap reports whether the transfer has no rendition's segment.
@@ -113,7 +116,7 @@ func (a *Announcement) IsGap() bool { return a.Length == 0 || a.IsRemainder }
 func (*Announcement) getType() Type { return TypeAnnouncement }
 
 func (a *Announcement) appendFields(buffer []byte) []byte {
-	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream, a.HasTags, a.IsRemainder, a.HasTagPages))
+	buffer = append(a.Status.appendFields(buffer), byte(a.Transfer), packFlags(a.Expired, a.EndsStream, a.HasTags, a.IsRemainder, a.HasTagPages, a.HasTagBatches))
 	buffer = binary.AppendUvarint(buffer, a.Sequence)
 	buffer = AppendDuration(AppendDuration(buffer, a.Start), a.Duration)
 	buffer = binary.AppendUvarint(buffer, uint64(a.Length))
@@ -140,7 +143,7 @@ func (a *Announcement) parseFields(plaintext []byte) error {
 	*a = Announcement{}
 	a.Status.readFields(&reader)
 	a.Transfer = TransferID(reader.ReadUint8())
-	reader.readFlags(&a.Expired, &a.EndsStream, &a.HasTags, &a.IsRemainder, &a.HasTagPages)
+	reader.readFlags(&a.Expired, &a.EndsStream, &a.HasTags, &a.IsRemainder, &a.HasTagPages, &a.HasTagBatches)
 	a.Sequence = reader.ReadUvarint(math.MaxInt64)
 	a.Start, a.Duration = reader.ReadDuration(), reader.ReadDuration()
 	a.Length = int(reader.ReadUvarint(media.MaxBundleLength))

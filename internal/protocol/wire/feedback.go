@@ -21,7 +21,7 @@ type Feedback struct {
 	Playback PlaybackReport
 	// Transfers is indexed by slot.
 	Transfers [TransferSlotCount]TransferReport
-	// TagRequest may be present only after the edge has set Announcement.HasTagPages.
+	// TagRequest may be present only after an edge has set Announcement.HasTagPages or HasTagBatches.
 	TagRequest TagRequest
 	// Renewal is as in Attach.
 	Renewal []byte

@@ -10,6 +10,8 @@ import (
 const MaxTagListLength = 880
 
 const (
+	// MaxTagRangeLength bounds the line that PrependRange adds.
+	MaxTagRangeLength = 40
 	// MaxTagHistoryLength bounds the tags of earlier entries that an edge keeps for each channel.
 	MaxTagHistoryLength = 64 << 10
 	// maxPagedTagLength leaves room beyond that for one entry of the shortest lines.
@@ -17,7 +19,25 @@ const (
 )
 
 // TagList holds playlist lines of the encoder in timeline order. Each follows the decimal sequence number of its entry and a space.
+// The first line can be a range of sequence numbers, such as "7-9". It has no space, so SelectTags ignores it.
 type TagList string
+
+// PrependRange returns l after a line with the range from first to last, inclusive.
+func (l TagList) PrependRange(first, last uint64) TagList {
+	return TagList(fmt.Sprintf("%d-%d\n", first, last)) + l
+}
+
+// ParseRange returns the arguments of PrependRange, if l begins with a range.
+func (l TagList) ParseRange() (first, last uint64, hasRange bool) {
+	line, _, _ := strings.Cut(string(l), "\n")
+	firstText, lastText, hasSeparator := strings.Cut(line, "-")
+	if !hasSeparator {
+		return 0, 0, false
+	}
+	first, firstErr := strconv.ParseUint(firstText, 10, 63)
+	last, lastErr := strconv.ParseUint(lastText, 10, 63)
+	return first, last, firstErr == nil && lastErr == nil
+}
 
 // AddTags returns l with the lines of a later entry.
 func (l TagList) AddTags(sequence uint64, tags string) TagList {

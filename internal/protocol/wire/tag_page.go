@@ -5,6 +5,10 @@ import (
 	"math"
 )
 
+// TagBatchSequence as the Sequence of a TagRequest asks for a batch: the tags of the timeline from the entry First to one that
+// the edge chooses. A batch begins with its range.
+const TagBatchSequence = math.MaxInt64
+
 // TagRequest names the TagList from the entry First to the announced entry Sequence, inclusive.
 // Offset is a byte position in that list. Sequence is 0 in an absent request.
 type TagRequest struct {

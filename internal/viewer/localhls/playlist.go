@@ -37,7 +37,7 @@ func (w *Window) listNewestRun(playlistName string) (run []*Entry) {
 // GetFirstListedEntry returns the first entry of the playlist called MediaPlaylistName, which must not be empty.
 func (w *Window) GetFirstListedEntry() *Entry { return w.listNewestRun(MediaPlaylistName)[0] }
 
-// BuildPlaylist returns the media playlist called name, or nil if no listed entry is in it.
+// BuildPlaylist returns the media playlist called name, or nil if no listed entry is in it. Its tags count as delivered.
 func (w *Window) BuildPlaylist(name string) *hlsplaylist.Playlist {
 	listed := w.listNewestRun(name)
 	if len(listed) == 0 {
@@ -61,7 +61,7 @@ func (w *Window) BuildPlaylist(name string) *hlsplaylist.Playlist {
 			}
 			item := hlsplaylist.Item{Segment: &next.Segment, URI: next.name, InitURI: group.init.name, Notices: notices}
 			if notices = ""; name == MediaPlaylistName {
-				item.Tags = entry.Tags
+				item.Tags, w.publishedCount = entry.Tags, entry.Index+1
 			}
 			playlist.Items = append(playlist.Items, item)
 		}

@@ -77,6 +77,8 @@ type Window struct {
 	hasEnded       bool
 	// firstListedIndex is the lowest Entry.Index that a playlist may list.
 	firstListedIndex uint64
+	// publishedCount is the Entry.Index after the last playlist called MediaPlaylistName, or 0 before the first.
+	publishedCount uint64
 	// nextIndexes holds the media sequence number after the last file of each playlist.
 	nextIndexes map[string]uint64
 }
@@ -103,6 +105,7 @@ func (w *Window) AddSegment(segment Segment) *Entry {
 	}
 	w.addGroup(entry, previous, MediaPlaylistName, newRenditionFiles(&segment))
 	w.entries = append(w.entries, entry)
+	w.moveUnpublishedTags()
 	w.entries = slices.Delete(w.entries, 0, max(0, len(w.entries)-w.listedCount-unlistedCount))
 	w.pendingSkips = nil
 	w.targetDuration = max(w.targetDuration, segment.Duration.Round(time.Second))
