@@ -54,6 +54,8 @@ func (c *Candidate) hasPictures() bool {
 
 func (c *Candidate) isShort() bool { return c.hasPictures() && c.Shortfall > 2*frameTolerance }
 
+func (c *Candidate) beginsSession() bool { return c.Predecessor.Session != c.Session }
+
 // isAlignedWith reports whether shared timestamps give the exact time between c and other.
 func (c *Candidate) isAlignedWith(other *Candidate) bool {
 	return c.TimestampOffset != 0 && c.TimestampOffset == other.TimestampOffset

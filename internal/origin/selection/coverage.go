@@ -109,9 +109,11 @@ func dropCandidate(candidate Candidate, isMissing bool, skippedBy upload.Candida
 }
 
 // isEqualEnding reports whether candidate and the timeline's last pictures are the same short segment, as when two encoders reach the end of their input.
+// A session's first segment can be a whole clip, which no earlier segment shows to be simultaneous with the other session.
 func (s *Selector) isEqualEnding(candidate *Candidate) bool {
 	newest := &s.NewestPictures
 	return candidate.Session != newest.Session && candidate.isShort() && !candidate.isAlignedWith(newest) &&
+		!candidate.beginsSession() && !newest.beginsSession() &&
 		max((candidate.Duration-newest.Duration).Abs(), (candidate.Shortfall-newest.Shortfall).Abs()) <= frameTolerance &&
 		(candidate.MinEnd-newest.MinEnd).Abs() < candidate.Duration+candidate.Shortfall
 }

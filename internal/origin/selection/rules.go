@@ -144,7 +144,7 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	decision := Decision{
 		Candidate: candidate, State: upload.StateAppended, IsDiscontinuity: !s.IsOpen || !s.isSuccessor(&candidate),
 		// The filler of a restart's pause is a backlog. The publisher marks the entry after it.
-		BeginsEncoder: isChange && (candidate.ContinuedSession == 0 || candidate.Kind != upload.KindGap) && (hasSkip || candidate.Predecessor.Session != candidate.Session),
+		BeginsEncoder: isChange && (candidate.ContinuedSession == 0 || candidate.Kind != upload.KindGap) && (hasSkip || candidate.beginsSession()),
 	}
 	if isChange {
 		s.ChangeClock = clock
@@ -153,6 +153,9 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 		s.DueClock, decision.HoldDuration = s.DueClock+candidate.Duration, min(clock-s.ChangeClock, candidate.TargetDuration)
 	} else {
 		s.DueClock = clock
+	}
+	if candidate.HasTimestamp {
+		s.Drift = candidate.Drift
 	}
 	if s.Newest, s.IsOpen = candidate, candidate.Kind != upload.KindEnd; candidate.hasPictures() {
 		s.NewestPictures = candidate
