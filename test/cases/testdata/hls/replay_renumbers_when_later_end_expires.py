@@ -14,9 +14,15 @@ deployment.wait_for_sequence(2)
 url = deployment.join_channel(query="replay=2s").variants[0]["url"]
 deployment.wait_for_sequence(8 if IS_CONTROL else 9)
 Encoder(deployment, "media").start_push()
-numbers = {}
+numbers, playlist = {}, fetch_playlist(url)
 for _ in range(32):
-    for segment in fetch_playlist(url).segments:
+    response = fetch_url(url)
+    # A replay names its stream, so it is gone once the last segment of that stream has expired.
+    if response.status == 404 and playlist.has_ended and len(playlist.segments) <= 3:
+        break
+    assert response.status == 200, f"got status {response.status} after a playlist of {len(playlist.segments)} segments"
+    playlist = MediaPlaylist(url, response.text)
+    for segment in playlist.segments:
         numbers.setdefault(segment["uri"], set()).add(segment["sequence"])
     time.sleep(1)
 changed_uris = [uri for uri in numbers if len(numbers[uri]) > 1]
