@@ -300,3 +300,19 @@ func TestEdgeWithoutTagBatchesSuppliesTheDeferredTagsThatItHolds(t *testing.T) {
 		t.Errorf("got DefersTags %t and %t, and the tags %q, expected true, false and those of entries 9 and 10", first.DefersTags, second.DefersTags, second.SkippedTags)
 	}
 }
+
+func TestPendingTagsAreDeliveredBeforeTheEndOfTheStream(t *testing.T) {
+	t.Parallel()
+	checkTags := func(remainingCount uint64) error {
+		s := newSimulation(t, 1)
+		s.getTags = formatLongTag
+		s.start()
+		s.runFor(12 * second)
+		s.endSequence = s.getLastEvent(EventSegment).Sequence + 300 + remainingCount
+		s.suspendFor(300 * segmentDuration)
+		s.runFor(90 * second)
+		return s.checkSkippedTags()
+	}
+	testutil.RequireSuccess(t, checkTags(40))
+	testutil.ExpectFailure(t, "end-overtakes-pending-tags", `^got \d+ tags .* expected 3\d\d tags`, func() error { return checkTags(4) })
+}
