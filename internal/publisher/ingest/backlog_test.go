@@ -33,6 +33,7 @@ func newDelaySource(seed uint64, limit time.Duration) func() time.Duration {
 }
 
 func TestEncoderThatRestartsDuringAPauseKeepsAReorderedBacklog(t *testing.T) {
+	t.Parallel()
 	const expected = "|p0 p1 p2 p3 p4 p5 p6 p7 |q0 q1 q2 q3 q4 q5 q6"
 	runScheduled(t, "reversed", func(t *testing.T, source *encoder) {
 		uploads := scheduleRestartInPause(t)

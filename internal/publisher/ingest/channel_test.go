@@ -483,6 +483,7 @@ func TestSegmentsPostponeEndWhileOneTracksPlaylistIsLost(t *testing.T) {
 
 // After its outage, a publisher receives ffmpeg's queued files at once and in any order.
 func TestReorderedUploadsOfOneEncoderCauseNoPanic(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount / 4 {
 		synctest.Test(t, func(t *testing.T) {
 			options, sink := newTestOptions(t)

@@ -65,6 +65,7 @@ func scheduleFFmpeg(t *testing.T, prefix string, segmentCount int, template test
 }
 
 func TestRandomEncodersEachGetOneSession(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount / 4 {
 		runScheduled(t, seed, func(t *testing.T, source *encoder) {
 			random, widths := rand.New(rand.NewPCG(seed, 2)), make(map[byte]int)

@@ -37,6 +37,7 @@ func TestSubtitlesAreThoseOfTheEncoderOnAir(t *testing.T) {
 }
 
 func TestPauseOfThePublisherCausesNoTakeover(t *testing.T) {
+	t.Parallel()
 	for seed := range *broadcastCount / 2 {
 		runScheduled(t, seed, func(t *testing.T, source *encoder) {
 			random, segments := rand.New(rand.NewPCG(seed, 0)), cutPeriod("p", 0, 320)
@@ -193,6 +194,7 @@ func scheduleTakeover(t *testing.T, segments []testSegment, audioLag, backupDela
 }
 
 func TestTakeoverNearASpliceLosesNoTrailingAudio(t *testing.T) {
+	t.Parallel()
 	segments := splicePeriods(cutPeriod("p", 8000, 60), cutPeriod("x", 0, 40), cutPeriod("y", 0, 48), cutPeriod("q", 8400, 96))
 	for _, lag := range []time.Duration{tick / 2, 4 * tick, time.Second} {
 		for _, delay := range []time.Duration{3 * tick, 11 * tick} {
