@@ -271,8 +271,14 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		placed = slices.DeleteFunc(placed, func(candidate wire.Candidate) bool { return !r.isListed(candidate.ID) })
 	}
 	for _, candidate := range append(placed, fullEdges...) {
-		// Steering learns of a failure later than a poll does.
-		if candidate.ID != r.route.Primary.ID && h.peers.waitForStatus(r.Context(), candidate.ID, time.Time{}).Reason == wire.ReasonJoin {
+		if candidate.ID == r.route.Primary.ID {
+			continue
+		}
+		// Steering learns of a failure later than a poll does. A working primary lists a returning viewer as silent until its
+		// first request, so a move back to the edge that has refused it would repeat with every manifest.
+		status := h.peers.waitForStatus(r.Context(), candidate.ID, time.Time{})
+		hasRefused := status.Moves[r.ticket.Session].Reason == wire.ReasonLeave
+		if status.Reason == wire.ReasonJoin && (!hasRefused || primaryStatus.Reason != wire.ReasonJoin) {
 			return candidate, true
 		}
 	}

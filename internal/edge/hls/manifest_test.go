@@ -392,3 +392,26 @@ func TestManifestMovesAPlayerBeforeItsLastPathwayRefusesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestReturningViewerIsNotSentBackToTheEdgeThatRefusedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+		backup.peer, backup.otherEdges = primary, nil
+		backup.options.Ledger.SetLimits(ampleCapacity, 1)
+		backup.options.Ledger.Open(admission.Request{})
+		ticket := primary.issueTicket()
+		primary.getText(ticket, "0/live.m3u8")
+		query := getReloadQuery(backup.getManifest(ticket, ""))
+		time.Sleep(2 * feedtest.SegmentDuration)
+		backup.expectStatus(ticket, "0/live.m3u8", http.StatusTooManyRequests)
+		time.Sleep(manifestTTL)
+		if moves := primary.GetStatus().Moves; len(moves) != 1 {
+			t.Fatalf("the primary lists the moves %v, expected the silent viewer", moves)
+		}
+		expected := hlsformat.FormatPathwayID(primaryID)
+		if priority := backup.getManifest(ticket, query+"&_HLS_pathway="+expected).Priority; priority[0] != expected {
+			t.Errorf("priority %v, expected %s first", priority, expected)
+		}
+	})
+}
