@@ -93,7 +93,7 @@ func (s *server) closeStatisticsPeriod(now time.Time) {
 func (s *server) buildReport() loadreport.Report {
 	load, timeline, limits := s.shared.Ledger.GetLoad(), s.relay.GetStatus(), s.limits.Load()
 	report := loadreport.Report{
-		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress,
+		Name: s.env.Name, Address: s.sockets.Address, IPv6Address: s.sockets.IPv6Address, HTTPSHost: s.env.GetNode().ViewerAddress, NodeAddress: s.env.GetNode().Address,
 		Capacity: max(int64(load.Capacity), 1), Demand: int64(load.Demand), MeanDemand: int64(load.MeanDemand),
 		FloorLoad: int64(load.Floor), JoinFloorLoad: int64(load.JoinFloor), FloorCapacity: int64(load.OfferedFloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: limits.OfferedViewers, ReservedSlotCount: limits.ReservedSlotCount, RenditionViewerCounts: load.RenditionViewerCounts,

@@ -42,6 +42,8 @@ type Report struct {
 	// IPv6Address replaces Address for IPv6 viewers. It is valid only if the edge serves both families.
 	IPv6Address netip.AddrPort `json:"ipv6_address,omitzero"`
 	HTTPSHost   string         `json:"https_host"`
+	// NodeAddress is the edge's mutual TLS address, which other nodes' files need not list. Version 0.5.0 omits it.
+	NodeAddress string `json:"node_address,omitempty"`
 
 	// Incarnation is random for each start of the edge, and Uptime is the time
 	// from that start to this sample. The Reporter sets both.
@@ -177,6 +179,8 @@ func (r *Report) Validate() error {
 		return fmt.Errorf("address must be an IP address and port, got %q", r.Address)
 	case len(r.HTTPSHost) > maxHostLength:
 		return fmt.Errorf("https_host must have at most %d bytes, got %d", maxHostLength, len(r.HTTPSHost))
+	case len(r.NodeAddress) > maxHostLength:
+		return fmt.Errorf("node_address must have at most %d bytes, got %d", maxHostLength, len(r.NodeAddress))
 	case r.Capacity <= 0 || r.MaxViewers <= 0:
 		return fmt.Errorf("capacity and max_viewers must be positive, got %d and %d", r.Capacity, r.MaxViewers)
 	case min(r.Demand, r.MeanDemand, r.FloorLoad, r.FloorCapacity, int64(r.ViewerCount)) < 0:
