@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -18,6 +19,17 @@ var (
 	ErrExpiredToken  = auth.ErrExpiredToken
 	ErrChannelDenied = auth.ErrChannelDenied
 	ErrOutsideWindow = viewer.ErrOutsideWindow
+)
+
+// DenialError is the type of the errors that end a stream although its token is valid. Its method GetCode returns a stable name, such as "revoked".
+type DenialError = wire.Denial
+
+// The values of DenialError. ReadEvent returns them.
+var (
+	ErrRevoked       error = wire.DenialRevoked
+	ErrSessionLimit  error = wire.DenialSessionLimit
+	ErrAddressDenied error = wire.DenialAddress
+	ErrCountryDenied error = wire.DenialCountry
 )
 
 // Causes of StreamLate and Unreachable events.

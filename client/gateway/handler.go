@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
@@ -192,7 +193,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 // getFailure returns why the playback has no playlist, or nil.
 func (p *playback) getFailure() *httpError {
 	switch {
-	case isDenial(p.err):
+	case auth.IsDenial(p.err):
 		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
 	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errFormatChanged):
 		return &httpError{status: http.StatusGone, message: p.err.Error()}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/viewer"
@@ -159,10 +160,6 @@ func (p *playback) updateState(ctx context.Context, update func()) bool {
 	return true
 }
 
-func isDenial(err error) bool {
-	return errors.Is(err, client.ErrInvalidToken) || errors.Is(err, client.ErrExpiredToken) || errors.Is(err, client.ErrChannelDenied)
-}
-
 // playStream calls receiveEvents, and discards a token that steering denies. If that was a stored token, it repeats the join with a new one.
 func (p *playback) playStream(ctx context.Context, options client.Options) error {
 	err := p.receiveEvents(ctx, options)
@@ -173,7 +170,7 @@ func (p *playback) playStream(ctx context.Context, options client.Options) error
 		err = p.receiveEvents(ctx, options)
 	}
 	canRetry := false
-	if isDenial(err) && options.RefreshToken != nil {
+	if auth.IsDenial(err) && options.RefreshToken != nil {
 		p.updateState(ctx, func() {
 			p.gateway.options.Stream.Token, p.stream, canRetry = "", nil, options.Token != "" && p.getEntryCount() == 0
 		})

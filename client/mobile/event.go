@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/bolero-sports/spillway/client"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
 // The values of Event.Kind.
@@ -32,7 +33,8 @@ const (
 	KindTracks = "tracks"
 	// KindEnd reports that the encoder has ended the channel. The video player ends after its buffer, at PlayAtMillis.
 	KindEnd = "end"
-	// KindDenied reports that steering refused the token, which ends the playback. Detail is the cause.
+	// KindDenied reports that a server refused the token, which ends the playback. Detail is the cause.
+	// For a valid token, Reason is "revoked", "session_limit", "address_denied" or "country_denied".
 	KindDenied = "denied"
 	// KindError reports any other failure that ends the playback. Detail is the cause.
 	KindError = "error"
@@ -102,7 +104,10 @@ func describeTracks(tracks []client.Track) string {
 }
 
 func convertError(err error) *Event {
-	if errors.Is(err, client.ErrInvalidToken) || errors.Is(err, client.ErrExpiredToken) || errors.Is(err, client.ErrChannelDenied) {
+	if denial, isDenial := errors.AsType[client.DenialError](err); isDenial {
+		return &Event{Kind: KindDenied, Detail: err.Error(), Reason: denial.GetCode()}
+	}
+	if auth.IsDenial(err) {
 		return &Event{Kind: KindDenied, Detail: err.Error()}
 	}
 	return &Event{Kind: KindError, Detail: err.Error()}

@@ -100,7 +100,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	}
 	if err != nil {
 		s.counters.denied.Add(1)
-		http.Error(writer, err.Error(), http.StatusForbidden)
+		viewerhttp.WriteForbidden(writer, err)
 		return nil, false
 	}
 	viewerhttp.SetOwner(request, grant.Subject)
@@ -178,7 +178,7 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 func chooseSessionGrant(ticket *auth.Ticket, grant auth.Grant, err error) (auth.Grant, error) {
 	hasSameSubject := grant.Subject == ticket.Subject || auth.IsAnonymousSubject(grant.Subject) && auth.IsAnonymousSubject(ticket.Subject)
 	if errors.Is(err, auth.ErrExpiredToken) || err == nil && !hasSameSubject {
-		return auth.Grant{Subject: ticket.Subject, AcceptedUntil: ticket.ExpiresAt, SessionExpiresAt: ticket.SessionExpiresAt}, nil
+		return auth.Grant{Subject: ticket.Subject, AcceptedUntil: ticket.ExpiresAt, SessionExpiresAt: ticket.SessionExpiresAt, Limits: ticket.Limits}, nil
 	}
 	return grant, err
 }

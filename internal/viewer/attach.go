@@ -169,8 +169,8 @@ func (v *Viewer) handleAttachRefusal(now time.Duration, candidate int, refusal *
 	switch {
 	case a.hasRefused[candidate]:
 		return
-	case refusal.Reason == wire.RefusalOutsideWindow:
-		v.failPlayback(now, ErrOutsideWindow)
+	case getFinalError(refusal.Reason) != nil:
+		v.failPlayback(now, getFinalError(refusal.Reason))
 		return
 	case !slices.Contains(a.hasRefused[:], true) || refusal.RetryAfter < a.retryAfter:
 		a.retryAfter = refusal.RetryAfter

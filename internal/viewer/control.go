@@ -136,10 +136,21 @@ func (v *Viewer) handleStatus(now time.Duration, status *wire.Status) {
 	v.observeMoveRequest(now, status)
 }
 
+// getFinalError returns nil if another edge or a later attempt may accept the viewer.
+func getFinalError(reason wire.RefusalReason) error {
+	if denial := reason.GetDenial(); denial != 0 {
+		return denial
+	}
+	if reason == wire.RefusalOutsideWindow {
+		return ErrOutsideWindow
+	}
+	return nil
+}
+
 // handleEviction processes a refusal that ends the session.
 func (v *Viewer) handleEviction(now time.Duration, refusal *wire.Refusal) {
-	if refusal.Reason == wire.RefusalOutsideWindow {
-		v.failPlayback(now, ErrOutsideWindow)
+	if err := getFinalError(refusal.Reason); err != nil {
+		v.failPlayback(now, err)
 		return
 	}
 	if refusal.Reason != wire.RefusalExpired { // A renewed token returns to the same edge.

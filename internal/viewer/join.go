@@ -239,11 +239,14 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 
 func (v *Viewer) handleDenial(now time.Duration, status wire.JoinStatus) {
 	switch {
+	case status.GetDenial() != 0 && !v.isEdgeAnswering():
+		v.failPlayback(now, status.GetDenial())
 	// Steering calls an expired token invalid once its key is retired.
 	case (status == wire.JoinExpiredToken || now >= v.token.expiryTime) && v.requestToken(now), v.isEdgeAnswering():
 		v.waitForRetry(now, deniedRetryDelay)
 	default:
-		v.failPlayback(now, joinErrors[status])
+		_, claimErr := v.token.credential.GetLimits() // The reply has no room to name a malformed claim.
+		v.failPlayback(now, cmp.Or(claimErr, joinErrors[status]))
 	}
 }
 

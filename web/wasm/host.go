@@ -116,8 +116,8 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 		}
 		return map[string]any{"kind": "condition", "condition": "unreachable"}
 	case viewer.EventFailed:
-		isDenied := errors.Is(event.Err, auth.ErrInvalidToken) || errors.Is(event.Err, auth.ErrExpiredToken) || errors.Is(event.Err, auth.ErrChannelDenied)
-		return map[string]any{"kind": "failed", "message": event.Err.Error(), "isDenied": isDenied}
+		denial, _ := errors.AsType[wire.Denial](event.Err)
+		return map[string]any{"kind": "failed", "message": event.Err.Error(), "isDenied": auth.IsDenial(event.Err), "denialCode": denial.GetCode()}
 	default:
 		return nil
 	}

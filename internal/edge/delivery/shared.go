@@ -55,7 +55,7 @@ type Counters struct {
 	// Joins and Resumes count admissions of viewers without and with an earlier edge.
 	Joins, Resumes atomic.Uint64
 	// Refusals is indexed by wire.RefusalReason.
-	Refusals           [wire.RefusalExpired + 1]atomic.Uint64
+	Refusals           [wire.MaxRefusalReason + 1]atomic.Uint64
 	Challenges         atomic.Uint64
 	InvalidDatagrams   atomic.Uint64
 	CompletedTransfers atomic.Uint64

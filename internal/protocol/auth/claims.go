@@ -22,8 +22,8 @@ const (
 	// defaultSessionGrace is how long a session outlives a token without "session_exp". It outlasts a match,
 	// because stock players cannot renew a token, and the token service may be down.
 	defaultSessionGrace = 4 * time.Hour
-	// maxSubjectLength bounds the subject in a ticket, in bytes.
-	maxSubjectLength = 96
+	// MaxSubjectLength bounds the subject in a ticket, in bytes.
+	MaxSubjectLength = 96
 	// anonymousPrefix begins the subject of a token without a "sub" claim.
 	anonymousPrefix = "token:"
 	// maxNumericDate is the start of the year 10000, in seconds since 1970.
@@ -35,13 +35,14 @@ var usualHeader = base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"HS256","t
 
 // Grant is what a valid token says of its holder.
 type Grant struct {
-	// Subject is the "sub" claim, or its SHA-256 hash in hexadecimal if it has over maxSubjectLength bytes.
+	// Subject is the "sub" claim, or its SHA-256 hash in hexadecimal if it has over MaxSubjectLength bytes.
 	// A token without the claim is its own subject: anonymousPrefix and a hash of the token.
 	Subject string
 	// AcceptedUntil is the token's expiry time plus clockLeeway.
 	AcceptedUntil time.Time
 	// SessionExpiresAt is the "session_exp" claim, or zero.
 	SessionExpiresAt time.Time
+	Limits
 }
 
 // checkClaims validates the header and the payload of an authenticated token.
@@ -54,7 +55,7 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	if !isValid || !isSupportedHeader(encodedHeader) {
 		return Grant{}, ErrInvalidToken
 	}
-	var audiences, channels, expiry, sessionExpiry, start, subject gjson.Result
+	var audiences, channels, expiry, sessionExpiry, start, subject, maxSessions, clientPrefixes gjson.Result
 	gjson.ParseBytes(payload).ForEach(func(name, value gjson.Result) bool {
 		switch name.Str {
 		case "aud":
@@ -69,6 +70,10 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 			subject = value
 		case "nbf":
 			start = value
+		case "max_sessions":
+			maxSessions = value
+		case "client_prefixes":
+			clientPrefixes = value
 		}
 		return true
 	})
@@ -76,7 +81,7 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	// the signature from which its UDP session keys derive.
 	hasOnlyAudience := containsString(audiences, string(AudienceUDP)) == (audience == AudienceUDP) &&
 		containsString(audiences, string(AudienceHLS)) == (audience == AudienceHLS) && containsString(audiences, string(audience))
-	grant := Grant{Subject: shortenSubject(subject.String()), AcceptedUntil: convertNumericDate(expiry).Add(clockLeeway)}
+	grant := Grant{Subject: ShortenSubject(subject.String()), AcceptedUntil: convertNumericDate(expiry).Add(clockLeeway)}
 	if sessionExpiry.Type == gjson.Number {
 		grant.SessionExpiresAt = convertNumericDate(sessionExpiry)
 	}
@@ -90,6 +95,10 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 	}
 	if grant.Subject == "" {
 		grant.Subject = anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36)
+	}
+	var err error
+	if grant.Limits, err = parseLimits(maxSessions, clientPrefixes); err != nil {
+		return Grant{}, err
 	}
 	return grant, nil
 }
@@ -109,8 +118,9 @@ func CanDisplacePlayingSession(subject, holder string) bool {
 	return !IsAnonymousSubject(subject) || !IsAnonymousSubject(holder)
 }
 
-func shortenSubject(subject string) string {
-	if len(subject) <= maxSubjectLength {
+// ShortenSubject returns the form of a "sub" claim that tickets, session records and revocations have.
+func ShortenSubject(subject string) string {
+	if len(subject) <= MaxSubjectLength {
 		return subject
 	}
 	digest := sha256.Sum256([]byte(subject))
@@ -126,6 +136,13 @@ func (c *Credential) GetExpiryTime() time.Time {
 		expiry = sessionExpiry
 	}
 	return convertNumericDate(expiry)
+}
+
+// GetLimits returns the token's Limits, which it does not verify.
+func (c *Credential) GetLimits() (Limits, error) {
+	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
+	payload, _ := decodeJSONPart(nil, encodedPayload)
+	return parseLimits(gjson.GetBytes(payload, "max_sessions"), gjson.GetBytes(payload, "client_prefixes"))
 }
 
 // decodeJSONPart decodes a header or a payload into buffer. RFC 7519, section 7.2, forbids

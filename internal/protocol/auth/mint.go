@@ -12,8 +12,10 @@ import (
 // jwtClaims is the JSON form of Claims.
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Channels      []string `json:"channels"`
-	SessionExpiry int64    `json:"session_exp,omitempty"`
+	Channels       []string       `json:"channels"`
+	SessionExpiry  int64          `json:"session_exp,omitempty"`
+	MaxSessions    int            `json:"max_sessions,omitempty"`
+	ClientPrefixes ClientPrefixes `json:"client_prefixes,omitempty"`
 }
 
 // MintToken returns a JWT (HS256) for claims, signed with key.
@@ -31,6 +33,7 @@ func MintToken(key []byte, claims Claims) (string, error) {
 			ExpiresAt: jwt.NewNumericDate(claims.ExpiresAt),
 		},
 		Channels: claims.Channels, SessionExpiry: max(claims.SessionExpiresAt.Unix(), 0),
+		MaxSessions: claims.MaxSessions, ClientPrefixes: claims.ClientPrefixes,
 	}).SignedString(key)
 	if err != nil {
 		return "", fmt.Errorf("sign token: %w", err)

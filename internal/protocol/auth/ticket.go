@@ -65,6 +65,8 @@ type Ticket struct {
 	HandshakeDelay time.Duration
 	// TokenKeyID is set only in a backend placement, whose viewer joins later without its token. See SetTokenKeyID.
 	TokenKeyID TokenKeyID
+	// Limits are those of the Grant. They take no space if they are zero.
+	Limits
 	// Player is the hlsformat.Player of an HLS join. It is not sealed: hlsformat.SealTicket authenticates it.
 	Player uint8
 }
@@ -75,6 +77,7 @@ func (t *Ticket) GetJoinTime() time.Time { return t.IssuedAt.Add(-t.HandshakeDel
 // SetGrant copies what the viewer's token says.
 func (t *Ticket) SetGrant(grant Grant) {
 	t.Subject, t.ExpiresAt, t.SessionExpiresAt = grant.Subject, grant.AcceptedUntil, grant.SessionExpiresAt
+	t.Limits = grant.Limits
 }
 
 // GetSessionEndTime returns when the ticket's session ends, unless the viewer renews it.
@@ -176,14 +179,22 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
 	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), byte(ticket.Reason))
-	if milliseconds := ticket.HandshakeDelay.Milliseconds(); milliseconds > 0 || !ticket.SessionExpiresAt.IsZero() {
+	// Each optional field needs those before it.
+	sessionEndTime, hasLimits := ticket.SessionExpiresAt, ticket.hasLimits()
+	if hasLimits {
+		sessionEndTime = ticket.GetSessionEndTime()
+	}
+	if milliseconds := ticket.HandshakeDelay.Milliseconds(); milliseconds > 0 || !sessionEndTime.IsZero() {
 		buffer = binary.AppendUvarint(buffer, uint64(min(max(milliseconds, 0), math.MaxUint16)))
 	}
-	if !ticket.SessionExpiresAt.IsZero() {
-		buffer = binary.AppendUvarint(buffer, uint64(ticket.SessionExpiresAt.Unix()))
-		if ticket.TokenKeyID != 0 {
+	if !sessionEndTime.IsZero() {
+		buffer = binary.AppendUvarint(buffer, uint64(min(max(sessionEndTime.Unix(), 0), maxNumericDate)))
+		if ticket.TokenKeyID != 0 || hasLimits {
 			buffer = binary.BigEndian.AppendUint32(buffer, uint32(ticket.TokenKeyID))
 		}
+	}
+	if hasLimits {
+		buffer = ticket.appendLimits(buffer)
 	}
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
@@ -226,6 +237,9 @@ func parseTicketFields(fields []byte) (Ticket, error) {
 	}
 	if reader.GetRemainingLength() > 0 {
 		ticket.TokenKeyID = TokenKeyID(reader.ReadUint32())
+	}
+	if reader.GetRemainingLength() > 0 {
+		ticket.Limits = readLimits(&reader)
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

@@ -53,6 +53,7 @@ type Claims struct {
 	ExpiresAt time.Time
 	// SessionExpiresAt, unless zero, ends the sessions that the token has opened. Otherwise they end 4 hours after ExpiresAt.
 	SessionExpiresAt time.Time
+	Limits
 }
 
 // Credential is a playback token, split into the part that a viewer sends and the part that it keeps.
@@ -105,7 +106,7 @@ func NewTokenVerifier(keys [][]byte) (*TokenVerifier, error) {
 }
 
 // VerifyToken checks a complete token.
-// The error is ErrInvalidToken, ErrExpiredToken or ErrChannelDenied.
+// The error matches ErrInvalidToken, ErrExpiredToken or ErrChannelDenied.
 func (v *TokenVerifier) VerifyToken(token string, audience Audience, channel string, now time.Time) (Grant, error) {
 	credential, err := ParseCredential(token)
 	if err != nil {

@@ -100,7 +100,7 @@ func (c *Challenge) parseFields(plaintext []byte) error {
 	return nil
 }
 
-// RefusalReason says why an edge has no session for a viewer.
+// RefusalReason says why an edge has no session for a viewer. Each Denial has one too.
 type RefusalReason uint8
 
 // The values are part of the wire format.
@@ -133,6 +133,9 @@ func (r RefusalReason) String() string {
 	if name, isKnown := refusalReasonNames[r]; isKnown {
 		return name
 	}
+	if denial := r.GetDenial(); denial != 0 {
+		return denial.GetCode()
+	}
 	return fmt.Sprintf("reason_%d", uint8(r))
 }
 
@@ -145,11 +148,18 @@ type Refusal struct {
 func (*Refusal) getType() Type { return TypeRefusal }
 
 func (r *Refusal) appendFields(buffer []byte) []byte {
+	if r.Reason.GetDenial() == DenialSessionLimit {
+		// A viewer before version 0.6.0 ignores the last byte. After any other reason it joins again, and steering admits it.
+		return append(AppendDuration(append(buffer, byte(RefusalOutsideWindow)), r.RetryAfter), byte(r.Reason))
+	}
 	return AppendDuration(append(buffer, byte(r.Reason)), r.RetryAfter)
 }
 
 func (r *Refusal) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	r.Reason, r.RetryAfter = RefusalReason(reader.ReadUint8()), reader.ReadDuration()
+	if r.Reason == RefusalOutsideWindow && reader.GetRemainingLength() > 0 {
+		r.Reason = RefusalReason(reader.ReadUint8())
+	}
 	return reader.Err()
 }

@@ -134,7 +134,7 @@ func (r *JoinRequest) Parse(datagram []byte) (trailer []byte, err error) {
 	return trailer, reader.Err()
 }
 
-// JoinStatus is the outcome of a join request.
+// JoinStatus is the outcome of a join request. Each Denial has one too.
 type JoinStatus uint8
 
 // The values are part of the wire format.
@@ -153,6 +153,9 @@ func (s JoinStatus) IsRetryable() bool { return s == JoinNoCapacity || s == Join
 // String returns the status as a metric label.
 func (s JoinStatus) String() string {
 	names := [...]string{"unknown", "accepted", "no_capacity", "overloaded", "invalid_token", "expired_token", "channel_denied"}
+	if denial := s.GetDenial(); denial != 0 {
+		return denial.GetCode()
+	}
 	if int(s) >= len(names) {
 		return names[0]
 	}
@@ -194,13 +197,17 @@ type JoinReply struct {
 // Append appends the header and the fields of r to buffer.
 func (r *JoinReply) Append(buffer []byte) []byte {
 	buffer = Header{Type: TypeJoinReply, Session: r.Session}.Append(buffer)
-	status := byte(r.Status)
+	status, retryAfter := byte(r.Status), r.RetryAfter
+	if denial := r.Status.GetDenial(); denial != 0 {
+		// A viewer before version 0.6.0 would discard a new status and keep asking. It ignores the retry time of a final one.
+		status, retryAfter = byte(JoinChannelDenied), time.Duration(denial)*time.Microsecond
+	}
 	if r.IsEdgeDown {
 		status |= edgeDownFlag
 	}
 	buffer = binary.BigEndian.AppendUint16(append(buffer, status), uint16(r.EchoTime))
 	if r.Status != JoinAccepted {
-		return AppendDuration(buffer, r.RetryAfter)
+		return AppendDuration(buffer, retryAfter)
 	}
 	buffer = AppendPrefixed(AppendDuration(buffer, r.TokenLifetime), r.FirstPart)
 	buffer = append(AppendPrefixed(buffer, r.Ticket), byte(len(r.Candidates)))
@@ -231,6 +238,9 @@ func (r *JoinReply) Parse(datagram []byte) (trailer []byte, err error) {
 	}
 	if r.Status < JoinAccepted || r.Status > JoinChannelDenied || r.RetryAfter < 0 {
 		reader.Fail()
+	}
+	if denial := convertDenial(r.RetryAfter.Microseconds()); r.Status == JoinChannelDenied && denial != 0 {
+		r.Status, r.RetryAfter = denial.GetJoinStatus(), 0
 	}
 	trailer = reader.ReadRemaining()
 	return trailer, reader.Err()
