@@ -26,3 +26,12 @@ In `TestExcessViewersOverflowToCDN`, nginx 1.22 had 10,772 hits and 131 misses f
 
 nginx expires by whole seconds, so `max-age=1` kept a playlist for 1 to 2 s. Shaka Player, two segments behind, froze for up to 0.9 s in four runs on busy cores, and once for over 1 s in an earlier one.
 With the current second in a playlist's cache key, the longest freeze of eight runs was 0.7 s, and the hit ratio fell from 98.8 to 99.1% to between 98.1 and 98.8%.
+
+## Several CDNs
+
+Each CDN is one listed pathway, in the order of weighted rendezvous hashing on the session ID. Steering and edges then agree without any state in a URL.
+A pathway's ID comes from the CDN's name, and the unnamed one keeps the ID of 0.5, so its viewers stay through an upgrade and a change to `cdns`.
+
+A viewer that begins on a CDN has no edge, and so no steering manifest. Serving one from steering was not built: the overflow would poll the nodes that had no room for it.
+**Wrong guess: without a manifest, players mix the variants of two pathways.** In `TestSeveralCDNsFollowWeightsAndHealth`, hls.js and Shaka Player fetched every segment from the first, and video.js played from it too.
+When that nginx was killed, all three took the second with no freeze, in one run. No built-in player was tried, so those get one CDN.

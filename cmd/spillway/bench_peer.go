@@ -160,6 +160,8 @@ func newSteeringPeerCommand() *cobra.Command {
 	command.Flags().IntVar(&options.RoundCount, "rounds", 3, "runs of each server")
 	command.Flags().DurationVar(&options.Duration, "duration", 5*time.Second, "measured time of each run")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 256, "requests in flight")
+	command.Flags().BoolVar(&options.ComparesPrefixes, "prefixes", false, "compare steering with itself in a region that is restricted to a million prefixes, without haproxy")
+	command.Flags().StringSliceVar(&options.Databases, "database", nil, "with --prefixes, the absolute path of a MaxMind DB file for a third run")
 	requirePositiveFlags(command, "rounds", "duration", "concurrency")
 	return command
 }

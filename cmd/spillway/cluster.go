@@ -108,5 +108,5 @@ func listClusterNodes(ctx context.Context, configFile *configFlag, selectors []s
 			return list, fmt.Errorf("node %q: %w", entry.Name, err)
 		}
 	}
-	return list, nil
+	return list, node.CheckClientMap(deployment, list.Local)
 }

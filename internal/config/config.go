@@ -32,6 +32,7 @@ type Config struct {
 	Shield   ShieldSettings   `yaml:"shield"`
 	Steering SteeringSettings `yaml:"steering"`
 	Edge     EdgeSettings     `yaml:"edge"`
+	GeoIP    GeoIPSettings    `yaml:"geoip,omitempty"`
 	Overflow OverflowSettings `yaml:"overflow,omitempty"`
 	Takeover TakeoverSettings `yaml:"takeover,omitempty"`
 }
@@ -41,9 +42,17 @@ type Region struct {
 	Name string `yaml:"name" required:"true"`
 	// ClientPrefixes are the viewer addresses that belong to the region.
 	ClientPrefixes []netip.Prefix `yaml:"client_prefixes,omitempty"`
-	Shields        []ShieldNode   `yaml:"shields,omitempty"`
-	Steering       []SteeringNode `yaml:"steering,omitempty"`
-	Edges          []EdgeNode     `yaml:"edges,omitempty"`
+	// ClientPrefixFile has more of them, one per line. Load resolves a relative path against the file's directory.
+	ClientPrefixFile string `yaml:"client_prefix_file,omitempty"`
+	// ClientASNs and then ClientCountries apply to an address that no region's prefix contains.
+	ClientASNs      []ASN     `yaml:"client_asns,omitempty,flow"`
+	ClientCountries []Country `yaml:"client_countries,omitempty,flow"`
+	// IsRestricted limits the region to those clients, as a site inside an access network needs.
+	IsRestricted bool `yaml:"restricted,omitempty"`
+
+	Shields  []ShieldNode   `yaml:"shields,omitempty"`
+	Steering []SteeringNode `yaml:"steering,omitempty"`
+	Edges    []EdgeNode     `yaml:"edges,omitempty"`
 }
 
 // OriginNode is the entry of one origin replica. Node documents the fields.
@@ -115,6 +124,14 @@ func Load(path string) (*Config, error) {
 	resolve(&config.SecretsDirectory)
 	for index := range config.Origins {
 		resolve(&config.Origins[index].DataDirectory)
+	}
+	for index := range config.Regions {
+		if path := &config.Regions[index].ClientPrefixFile; *path != "" {
+			resolve(path)
+		}
+	}
+	for index := range config.GeoIP.Databases {
+		resolve(&config.GeoIP.Databases[index])
 	}
 	return config, nil
 }

@@ -75,11 +75,20 @@ edge:
     ipv4_prefix_length: 24
     ipv6_prefix_length: 48
 
+# Countries and autonomous systems of viewers' addresses, for a region's client_countries and client_asns.
+geoip:
+  # Files in the MaxMind DB format, such as [GeoLite2-Country.mmdb, GeoLite2-ASN.mmdb]. Nodes follow their changes.
+  databases:
+  # The only countries in which a channel may be watched, such as {final: [GB, IE]}.
+  channel_countries:
+
 # A CDN for the HLS viewers that the edges have no room for. It needs cdn-signing.key and cdn-pull.key in the secrets directory.
 overflow:
   # Host and HTTPS port of the CDN, such as cdn.example.com:443. Empty means none.
   address: ""
-  # Share of HLS joins that go to the CDN even while the edges have room.
+  # Several CDNs, such as [{name: alpha, address: "alpha.example.com:443", weight: 3}], with cdn-NAME-signing.key and cdn-NAME-pull.key.
+  cdns:
+  # Share of HLS joins that go to the CDNs even while the edges have room.
   share: 0%
 
 # How the network learns that a service address has moved. The defaults suit machines that share an Ethernet link.

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,6 +40,7 @@ func (c *Config) Validate() error {
 		strictyaml.Prefix("shield", c.Shield.validate()),
 		strictyaml.Prefix("steering", c.Steering.validate()),
 		strictyaml.Prefix("edge", c.Edge.validate()),
+		strictyaml.Prefix("geoip", c.GeoIP.validate()),
 		strictyaml.Prefix("overflow", c.Overflow.validate()),
 		strictyaml.Prefix("takeover", c.Takeover.validate()),
 	)
@@ -50,44 +52,25 @@ func (c *Config) Validate() error {
 
 // CheckShields returns an error if the edges have no source of segments. Validate omits it, because the origin and the publisher need no shield.
 func (c *Config) CheckShields() error {
-	var edgeCount, shieldCount int
-	for index := range c.Regions {
-		edgeCount, shieldCount = edgeCount+len(c.Regions[index].Edges), shieldCount+len(c.Regions[index].Shields)
-	}
-	if edgeCount > 0 && shieldCount == 0 {
-		return errors.New("no region has a shield, so the edges would get no segments")
+	if slices.ContainsFunc(c.Regions, func(region Region) bool { return len(region.Edges) > 0 && len(region.Shields) == 0 }) &&
+		!slices.ContainsFunc(c.Regions, func(region Region) bool { return len(region.Shields) > 0 && !region.IsRestricted }) {
+		return errors.New("no region has a shield that all edges may use, so some would get no segments")
 	}
 	return nil
 }
 
 func (c *Config) validateRegions() error {
-	regionByPrefix := make(map[netip.Prefix]string)
+	owners := clientOwners{}
 	for index := range c.Regions {
 		region := &c.Regions[index]
 		err := cmp.Or(
 			strictyaml.Require(namePattern.MatchString(region.Name), "name", nameRequirement, region.Name),
 			strictyaml.Require(c.FindRegion(region.Name) == region, "name", "unique", region.Name),
-			claimPrefixes(regionByPrefix, region),
+			owners.claimClients(region, len(c.GeoIP.Databases) > 0),
 		)
 		if err != nil {
 			return strictyaml.Prefix(strictyaml.FormatIndex("regions", index), err)
 		}
-	}
-	return nil
-}
-
-// claimPrefixes returns an error if another region has one of the prefixes of region. Nested prefixes are valid: the longest wins.
-func claimPrefixes(regionByPrefix map[netip.Prefix]string, region *Region) error {
-	for index, prefix := range region.ClientPrefixes {
-		key, owner := strictyaml.FormatIndex("client_prefixes", index), cmp.Or(regionByPrefix[prefix.Masked()], region.Name)
-		err := cmp.Or(
-			strictyaml.Require(prefix.IsValid() && !prefix.Addr().Is4In6(), key, "an IPv4 or IPv6 prefix such as 192.0.2.0/24", prefix),
-			strictyaml.Require(owner == region.Name, key, "in one region only, but is also in "+owner, prefix),
-		)
-		if err != nil {
-			return err
-		}
-		regionByPrefix[prefix.Masked()] = region.Name
 	}
 	return nil
 }

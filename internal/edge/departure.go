@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -51,7 +52,10 @@ func (s *server) hasSlowFetches(now time.Time) bool {
 
 func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.Reply) {
 	now := time.Now()
-	s.https.handler.SetCDNFailure(reply.HasCDNFailed)
+	if reply.HasCDNFailed {
+		reply.FailedCDNs = append(reply.FailedCDNs, overflow.PathwayID)
+	}
+	s.https.handler.SetFailedCDNs(reply.FailedCDNs...)
 	s.https.handler.RecordSteeringVersion(reply)
 	s.departure.mutex.Lock()
 	s.departure.policy.HandleReply(now, report, reply)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -103,7 +104,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.sessionLog = newSessionLog(env.Logger, func() *config.SessionLogSettings { return &env.GetConfig().Edge.SessionLog })
 	s.shared = &delivery.Shared{
-		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner,
+		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner, CheckAddress: s.checkAddress,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
@@ -149,6 +150,17 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.shared.Tickets.Store(tickets)
 	s.shared.Settings.Store(&deployment.Edge)
 	return nil
+}
+
+// checkAddress implements delivery.Shared.CheckAddress.
+func (s *server) checkAddress(channel string, address netip.Addr) wire.RefusalReason {
+	switch clients := s.env.GetClientMap(); {
+	case !clients.MayWatchChannel(channel, address):
+		return wire.DenialCountry.GetRefusalReason()
+	case !clients.MayUseRegion(s.env.Region, address):
+		return wire.RefusalOutsider
+	}
+	return 0
 }
 
 func (s *server) createWorkers(entry config.Node) error {

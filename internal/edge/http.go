@@ -16,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -135,7 +136,8 @@ func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 }
 
 func (s *httpsService) GetTicketCipher() *auth.TicketCipher { return s.shared.Tickets.Load() }
-func (s *httpsService) GetCDN() *overflow.CDN               { return s.env.GetCDN() }
+func (s *httpsService) ListCDNs() overflow.List             { return s.env.ListCDNs() }
+func (s *httpsService) GetClientMap() *clientmap.Map        { return s.env.GetClientMap() }
 func (s *httpsService) GetAudience() *audience.Collector    { return &s.shared.Audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
 func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }

@@ -37,12 +37,16 @@ type peerNodes struct {
 	memberships sync.Map
 	own         config.Node
 	// edges has one random order, which keeps the number of edges that this one polls small.
-	edges, steering []config.Node
-	edgesByID       map[wire.EdgeID]config.Node
+	edges, steering    []config.Node
+	edgesByID          map[wire.EdgeID]config.Node
+	isRegionRestricted map[string]bool
 }
 
 func newPeerNodes(deployment *config.Config, ownName string) *peerNodes {
-	nodes := &peerNodes{edgesByID: map[wire.EdgeID]config.Node{}}
+	nodes := &peerNodes{edgesByID: map[wire.EdgeID]config.Node{}, isRegionRestricted: map[string]bool{}}
+	for _, region := range deployment.Regions {
+		nodes.isRegionRestricted[region.Name] = region.IsRestricted
+	}
 	nodes.own, _ = deployment.FindNode(ownName) // a node that is not listed has no region
 	for _, peer := range shuffleElements(deployment.ListNodes()) {
 		if peer.Role == pki.RoleSteering {
@@ -62,13 +66,15 @@ func shuffleElements[T any](elements []T) []T {
 	return shuffled
 }
 
-// selectByRegion returns the first count of nodes inside the region of edge, and the first count outside. It omits edge and this node.
+// selectByRegion returns the first count of nodes inside the region of edge, and the first count in other, unrestricted regions. It omits edge and this node.
 func (n *peerNodes) selectByRegion(nodes []config.Node, edge wire.EdgeID, count int) (inside, outside []*config.Node) {
 	reference := n.edgesByID[edge]
 	for index := range nodes {
 		peer, selected := &nodes[index], &outside
 		if peer.Region == reference.Region {
 			selected = &inside
+		} else if len(outside) == count || n.isRegionRestricted[peer.Region] {
+			continue
 		}
 		if len(*selected) < count && peer.Name != reference.Name && peer.Name != n.own.Name {
 			*selected = append(*selected, peer)

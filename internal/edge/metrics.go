@@ -75,7 +75,9 @@ func (s *server) registerCounterMetrics(factory promauto.Factory) {
 		addCounter("transfers_total", "Segment transfers that ended.", prometheus.Labels{"result": result}, counter)
 	}
 	for reason := wire.RefusalFull; int(reason) < len(counters.Refusals); reason++ {
-		addCounter("refusals_total", "UDP viewers refused or sent away.", prometheus.Labels{"reason": reason.String()}, &counters.Refusals[reason])
+		if reason <= wire.RefusalExpired || reason.GetDenial() != 0 || reason == wire.RefusalOutsider {
+			addCounter("refusals_total", "UDP viewers refused or sent away.", prometheus.Labels{"reason": reason.String()}, &counters.Refusals[reason])
+		}
 	}
 }
 

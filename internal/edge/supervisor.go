@@ -146,13 +146,13 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	return load.ViewerCount > limits.MaxViewers
 }
 
-// updatePullReserve tells the ledger the wire rate of all renditions and tracks of the live channels, if a CDN can pull them.
+// updatePullReserve tells the ledger the wire rate of all renditions and tracks of the live channels, for each CDN that can pull them.
 func (s *server) updatePullReserve() {
 	var bitrate int64
-	if s.env.GetConfig().Overflow.Address != "" {
+	if cdnCount := int64(len(s.env.ListCDNs())); cdnCount > 0 && !s.env.GetRegion().IsRestricted {
 		for _, entry := range s.listNewestEntries() {
 			for index := 0; index < entry.CountSegments() && !entry.IsEnd; index++ {
-				bitrate += entry.GetSegment(index).Bitrate
+				bitrate += cdnCount * entry.GetSegment(index).Bitrate
 			}
 		}
 	}

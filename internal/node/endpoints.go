@@ -41,7 +41,7 @@ type Status struct {
 	// NotReadyReason is empty if IsReady.
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	StartTime      time.Time `json:"start_time"`
-	// Warning names a fault of the node's certificates that affects only some clients.
+	// Warning names a fault of the node's certificates that affects only some clients, or else of a database.
 	Warning string `json:"warning,omitempty"`
 	// ServiceAddress is nil for a node without one.
 	ServiceAddress *loadreport.AddressStatus `json:"service_address,omitempty"`
@@ -146,7 +146,7 @@ func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
 // newStopHandler refuses to stop a node that could not work with its files at the next start.
 func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		next, err := loadState(e.options)
+		next, err := loadState(e.options, e.GetClientMap())
 		if err == nil {
 			err = e.state.Load().checkRestartable(next)
 		}

@@ -74,7 +74,7 @@ type Environment struct {
 
 // NewEnvironment loads the configuration and the secrets of the node that options names.
 func NewEnvironment(options Options) (*Environment, error) {
-	initial, err := loadState(options)
+	initial, err := loadState(options, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func (e *Environment) Reload() error {
 	e.reloadMutex.Lock()
 	defer e.reloadMutex.Unlock()
 	e.supervisor.reloadCount.Add(1)
-	next, err := loadState(e.options)
+	next, err := loadState(e.options, e.GetClientMap())
 	if err == nil {
 		err = e.state.Load().checkReloadable(next)
 	}

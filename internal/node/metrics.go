@@ -36,6 +36,14 @@ func newProcessMetrics(env *Environment) *processMetrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "spillway_node_viewer_certificate_expiry_timestamp_seconds", Help: "Unix time at which a viewer certificate or one of its issuers expires.",
 		}, func() float64 { return float64(env.state.Load().getViewerExpiryTime().Unix()) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "spillway_node_geoip_database_invalid", Help: "1 if the last change of a file of geoip.databases was rejected, otherwise 0.",
+		}, func() float64 {
+			if env.state.Load().databaseErr != nil {
+				return 1
+			}
+			return 0
+		})
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spillway_node_overload_refusals_total", Help: "New connections, and a shield's transfers, that were refused for lack of CPU time.",

@@ -82,6 +82,9 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	e.OnReload(func(deployment *config.Config) { go resolvePeers(deployment, e.Region) })
 	runCtx, cancelRun := context.WithCancel(ctx)
 	defer cancelRun()
+	if e.GetNode().ViewerAddress != "" {
+		go e.followDatabases(runCtx)
+	}
 	e.Handle("POST "+StopPath, e.newStopHandler(cancelRun), pki.RoleAdmin)
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	server := e.newServer(requestCtx)

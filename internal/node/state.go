@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -25,16 +26,21 @@ type state struct {
 	viewerCertificates []secrets.ViewerCertificate
 	tokenKeys          secrets.Keys
 	ticketKeys         secrets.Keys
-	cdn                *overflow.CDN
+	cdns               overflow.List
+	clients            *clientmap.Map
+	// databaseVersions describes the database files before they were last read. After databaseErr, clients has earlier ones.
+	databaseVersions fileVersions
+	databaseErr      error
 }
 
-// GetCDN returns the overflow CDN of an edge or steering node, or nil.
-func (e *Environment) GetCDN() *overflow.CDN { return e.state.Load().cdn }
+// ListCDNs returns the overflow CDNs of an edge or steering node.
+func (e *Environment) ListCDNs() overflow.List { return e.state.Load().cdns }
 
 // ConfigError reports a configuration file that is unreadable, is invalid or lacks the requested node.
 type ConfigError struct{ error }
 
-func loadState(options Options) (*state, error) {
+// loadState takes unchanged databases from previous, which may be nil.
+func loadState(options Options, previous *clientmap.Map) (*state, error) {
 	deployment, err := config.Load(options.ConfigPath)
 	if err != nil {
 		return nil, ConfigError{err}
@@ -46,7 +52,19 @@ func loadState(options Options) (*state, error) {
 	if options.Role != "" && entry.Role != options.Role {
 		return nil, ConfigError{fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)}
 	}
-	return loadSecrets(deployment, entry)
+	return loadFiles(deployment, entry, previous)
+}
+
+func loadFiles(deployment *config.Config, entry config.Node, previous *clientmap.Map) (*state, error) {
+	loaded, err := loadSecrets(deployment, entry)
+	if err != nil || !needsClientMap(deployment, entry) {
+		return loaded, err
+	}
+	loaded.databaseVersions = readFileVersions(deployment.GeoIP.Databases)
+	if loaded.clients, err = clientmap.Load(deployment, previous); err != nil {
+		return nil, ConfigError{err}
+	}
+	return loaded, nil
 }
 
 // CheckSecrets returns an error if a secret that entry needs is missing or invalid.
@@ -59,22 +77,27 @@ func CheckSecrets(deployment *config.Config, entry config.Node) error {
 func loadSecrets(deployment *config.Config, entry config.Node) (*state, error) {
 	loaded := &state{config: deployment, node: entry}
 	directory := secrets.Directory(deployment.SecretsDirectory)
-	var identityErr, viewerErr, ticketErr, tokenErr error
+	var identityErr, viewerErr, ticketErr, tokenErr, cdnErr error
 	loaded.identity, identityErr = directory.ReadNodeIdentity(entry.Role, entry.Name)
 	if entry.ViewerAddress != "" {
 		loaded.viewerCertificates, viewerErr = directory.ReadViewerCertificates()
 		loaded.ticketKeys, ticketErr = directory.ReadTicketKeys()
+		loaded.cdns, cdnErr = loadCDNs(directory, deployment.Overflow.ListCDNs())
 	}
 	if entry.Role == pki.RoleSteering {
 		loaded.tokenKeys, tokenErr = directory.ReadTokenKeys()
 	}
-	var signingErr, pullErr error
-	if entry.ViewerAddress != "" && deployment.Overflow.Address != "" {
-		loaded.cdn = &overflow.CDN{Address: deployment.Overflow.Address}
-		loaded.cdn.SigningKey, signingErr = directory.ReadCDNKey(secrets.CDNSigningKeyFileName)
-		loaded.cdn.PullKey, pullErr = directory.ReadCDNKey(secrets.CDNPullKeyFileName)
+	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr, cdnErr)
+}
+
+func loadCDNs(directory secrets.Directory, entries []config.CDN) (cdns overflow.List, err error) {
+	for _, entry := range entries {
+		signingKey, signingErr := directory.ReadCDNKey(entry.Name, secrets.CDNSigningKeyFileName)
+		pullKey, pullErr := directory.ReadCDNKey(entry.Name, secrets.CDNPullKeyFileName)
+		cdns = append(cdns, overflow.CDN{Name: entry.Name, Address: entry.Address, Weight: entry.Weight, SigningKey: signingKey, PullKey: pullKey})
+		err = errors.Join(err, signingErr, pullErr)
 	}
-	return loaded, errors.Join(identityErr, viewerErr, ticketErr, tokenErr, signingErr, pullErr)
+	return cdns, err
 }
 
 // checkRestartable returns an error if the node could not work with next beside the nodes that keep running.

@@ -32,7 +32,7 @@ func (s *state) checkCertificate(certificate secrets.ViewerCertificate, now time
 	return nil
 }
 
-// getWarning describes a fault for which at least some HTTPS clients would refuse the node, or returns "".
+// getWarning describes a fault for which at least some HTTPS clients would refuse the node, or an invalid database, or returns "".
 func (s *state) getWarning() string {
 	for _, certificate := range s.viewerCertificates {
 		if err := s.checkCertificate(certificate, time.Now()); err != nil {
@@ -41,6 +41,9 @@ func (s *state) getWarning() string {
 		if err := certificate.CheckIssuer(); err != nil {
 			return certificate.FileName + " " + err.Error()
 		}
+	}
+	if s.databaseErr != nil {
+		return s.databaseErr.Error() + "; the previous one stays in effect"
 	}
 	return ""
 }

@@ -66,7 +66,7 @@ func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus 
 	now := time.Since(s.startTime)
 	return AudienceStatus{
 		Playback: SummarizePlayback(edges), Joins: s.joins.ListRecent(now), Channels: s.listChannels(),
-		Changes: s.audienceLog.listChanges(now), HasCDN: s.workingCDN.Load() != nil,
+		Changes: s.audienceLog.listChanges(now), HasCDN: len(s.listWorkingCDNs().RankCDNs(0)) > 0,
 	}
 }
 

@@ -1,27 +1,32 @@
 package steering
 
 import (
+	"cmp"
+	"encoding/binary"
 	"net/netip"
-	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/owners"
 )
 
-// Without a hint, a client network is an address prefix of the longest length that BGP routes globally.
+// Without a hint or an ASN, a client network is an address prefix of the longest length that BGP routes globally.
 const (
 	ipv4NetworkBits = 24
 	ipv6NetworkBits = 48
 )
 
-// computeNetworkID identifies the client network of a viewer at address.
-func computeNetworkID(hint string, address netip.Addr) uint32 {
+// computeNetworkID identifies the client network of a viewer at address. asn is 0 if it is unknown.
+func computeNetworkID(hint string, asn config.ASN, address netip.Addr) uint32 {
 	if hint != "" {
 		return uint32(xxhash.Sum64String(hint))
+	}
+	if asn != 0 {
+		return uint32(xxhash.Sum64(binary.BigEndian.AppendUint32(make([]byte, 0, 4), uint32(asn))))
 	}
 	octets := address.As16()
 	length := ipv6NetworkBits / 8
@@ -42,41 +47,23 @@ func computeClientID(subject string, address netip.Addr) uint64 {
 	return id
 }
 
-// regionIndex finds a viewer's home region.
-type regionIndex struct {
-	byLowerCaseName map[string]string
-	byPrefix        map[netip.Prefix]string
-	// prefixLengths holds the distinct lengths in byPrefix, longest first.
-	prefixLengths []int
+// isOutsider reports whether this node's region is restricted to other viewers than the one at address. Such a viewer gets a placement, but no media.
+func (s *server) isOutsider(address netip.Addr) bool {
+	return !s.env.GetClientMap().MayUseRegion(s.env.Region, address)
 }
 
-func newRegionIndex(regions []config.Region) *regionIndex {
-	index := &regionIndex{byLowerCaseName: map[string]string{}, byPrefix: map[netip.Prefix]string{}}
-	for _, region := range regions {
-		index.byLowerCaseName[strings.ToLower(region.Name)] = region.Name
-		for _, prefix := range region.ClientPrefixes {
-			index.byPrefix[prefix.Masked()] = region.Name
-			index.prefixLengths = append(index.prefixLengths, prefix.Bits())
-		}
-	}
-	slices.Sort(index.prefixLengths)
-	index.prefixLengths = slices.Compact(index.prefixLengths)
-	slices.Reverse(index.prefixLengths)
-	return index
+// maySendMedia is for the holder of a ticket, who need not be at the address that joined.
+func (s *server) maySendMedia(channel string, address netip.Addr) bool {
+	return !s.isOutsider(address) && s.env.GetClientMap().MayWatchChannel(channel, address)
 }
 
-// findHomeRegion returns the region that hint names, or else the one with the
-// longest prefix that contains address, or else "".
-func (index *regionIndex) findHomeRegion(hint string, address netip.Addr) string {
-	if name, isKnown := index.byLowerCaseName[strings.ToLower(hint)]; isKnown {
-		return name
+// locateViewer sets the HomeRegion and IsOutsider of request. It returns the ID of the viewer's home, which is 0 for an outsider without one.
+func (s *server) locateViewer(request *placement.Request, regionHint string, address netip.Addr) wire.RegionID {
+	home := cmp.Or(s.env.GetClientMap().FindHomeRegion(regionHint, address), s.env.Region)
+	if request.IsOutsider = s.isOutsider(address); home != s.env.Region {
+		request.HomeRegion = home
+	} else if request.IsOutsider {
+		return 0
 	}
-	for _, length := range index.prefixLengths {
-		// An IPv6 length is an error for an IPv4 address, and the zero prefix matches nothing.
-		prefix, _ := address.Unmap().Prefix(length)
-		if name, isKnown := index.byPrefix[prefix]; isKnown {
-			return name
-		}
-	}
-	return ""
+	return wire.ComputeRegionID(home)
 }

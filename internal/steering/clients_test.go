@@ -3,29 +3,7 @@ package steering
 import (
 	"net/netip"
 	"testing"
-
-	"github.com/bolero-sports/spillway/internal/config"
 )
-
-func TestHomeRegionComesFromHintThenLongestPrefix(t *testing.T) {
-	index := newRegionIndex([]config.Region{
-		{Name: "North", ClientPrefixes: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("2001:db8::/48")}},
-		{Name: "south", ClientPrefixes: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}},
-	})
-	for _, test := range []struct{ hint, address, expected string }{
-		{"", "10.2.0.1", "North"},
-		{"", "10.1.0.1", "south"},
-		{"", "::ffff:10.1.0.1", "south"},
-		{"", "2001:db8::1", "North"},
-		{"nORTH", "10.1.0.1", "North"},
-		{"west", "10.1.0.1", "south"},
-		{"", "192.0.2.1", ""},
-	} {
-		if got := index.findHomeRegion(test.hint, netip.MustParseAddr(test.address)); got != test.expected {
-			t.Errorf("%+v: got %q", test, got)
-		}
-	}
-}
 
 func TestClientNetworkIsTheHintOrThePrefix(t *testing.T) {
 	for _, test := range []struct {
@@ -38,9 +16,17 @@ func TestClientNetworkIsTheHintOrThePrefix(t *testing.T) {
 		{"", "2001:db8:1::1", "2001:db8:2::1", false},
 		{"carrier", "192.0.2.1", "2001:db8::1", true},
 	} {
-		first, second := computeNetworkID(test.hint, netip.MustParseAddr(test.first)), computeNetworkID(test.hint, netip.MustParseAddr(test.second))
+		first, second := computeNetworkID(test.hint, 0, netip.MustParseAddr(test.first)), computeNetworkID(test.hint, 0, netip.MustParseAddr(test.second))
 		if (first == second) != test.isSameNetwork {
 			t.Errorf("%+v: got IDs %d and %d", test, first, second)
 		}
+	}
+}
+
+func TestClientNetworkIsTheASNIfKnown(t *testing.T) {
+	ipv4, ipv6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
+	id := computeNetworkID("", 64500, ipv4)
+	if id != computeNetworkID("", 64500, ipv6) || id == computeNetworkID("", 64501, ipv4) || id == computeNetworkID("carrier", 64500, ipv4) {
+		t.Error("expected one network for each ASN, unless the viewer has a hint")
 	}
 }

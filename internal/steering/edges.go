@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -41,7 +43,8 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	s.counters.reports.Add(1)
 	s.audienceLog.recordReport(time.Since(s.startTime), &report)
 	s.yields.recordReport(time.Now(), &report)
-	reply.HasCDNFailed, reply.HasCurrentCDNNames = s.hasCDNFailed.Load(), true
+	reply.FailedCDNs = s.selectCDNs(probeFailed).ListPathwayIDs()
+	reply.HasCDNFailed, reply.HasCurrentCDNNames = slices.Contains(reply.FailedCDNs, overflow.PathwayID), true
 	httpcall.WriteJSON(writer, reply)
 }
 

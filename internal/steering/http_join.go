@@ -22,7 +22,7 @@ import (
 )
 
 func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request, start *startServer) {
-	playlist, mayBeRefused := s.placeHLSViewer(writer, request, viewerhttp.GetRemoteAddress(request).Addr())
+	playlist, mustStartOnEdge := s.placeHLSViewer(writer, request, viewerhttp.GetRemoteAddress(request).Addr())
 	if playlist == nil {
 		return
 	}
@@ -31,7 +31,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	playlist.OfferFirstManifest(request.Host, func(id wire.EdgeID) string { return (*s.edgeHosts.Load())[id] })
 	// A player that its edges refuse before playback joins again, but one that has started fails.
 	switch startKind := request.URL.Query().Get("start"); {
-	case mayBeRefused || startKind == "edge" || playlist.ReplayOffset > 0:
+	case mustStartOnEdge || startKind == "edge" || playlist.ReplayOffset > 0:
 	case startKind == "files":
 		if start.sendFirstFiles(writer, request, playlist) {
 			return
@@ -83,7 +83,7 @@ func (s *server) servePlacement(writer http.ResponseWriter, request *http.Reques
 }
 
 // placeHLSViewer places the viewer at address. If that fails, it answers request and returns nil.
-func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Request, address netip.Addr) (playlist *hlsformat.Multivariant, mayBeRefused bool) {
+func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Request, address netip.Addr) (playlist *hlsformat.Multivariant, mustStartOnEdge bool) {
 	query := request.URL.Query()
 	join, replayOffset, err := parseHLSJoin(request.PathValue("channel"), query)
 	if err != nil {
@@ -91,13 +91,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return nil, false
 	}
-	keys := s.getKeys()
-	grant, err := keys.verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, join.Channel, time.Now())
-	handler := joinHandler{server: s}
-	isContinued := request.Pattern == hlsformat.JoinPattern && handler.continueSession(time.Now(), join.Channel, query)
-	if isContinued {
-		grant, err = chooseSessionGrant(&handler.ticket, grant, err)
-	}
+	keys, handler := s.getKeys(), joinHandler{server: s}
+	grant, isContinued, err := handler.authorizeHLSJoin(request, join.Channel, query, address)
 	if err != nil {
 		s.counters.denied.Add(1)
 		viewerhttp.WriteForbidden(writer, err)
@@ -108,12 +103,12 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return nil, false
 	}
 	now, sessionEndTime := time.Now(), handler.ticket.GetSessionEndTime()
-	cdn, prefersCDN := s.chooseCDN(join, query)
+	cdns, prefersCDN := s.chooseCDNs(join, query, address)
 	var retryAfter time.Duration
 	if !prefersCDN && !isContinued {
 		retryAfter = handler.placeViewer(now, rand.Uint64(), join, grant.Subject, address)
 	}
-	if len(handler.candidates) == 0 && cdn == nil && !handler.placeOnYieldingEdge(now, grant.Subject) {
+	if len(handler.candidates) == 0 && len(cdns) == 0 && !handler.placeOnYieldingEdge(now, grant.Subject) {
 		s.recordRefusal(now, join.Channel, wire.PlayerHLS, 0, retryAfter)
 		// Stock hls.js retries a join once after 503, and never after 429.
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, retryAfter, "all edges are full")
@@ -126,10 +121,11 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		handler.ticket.Player = uint8(hlsformat.ClassifyPlayer(request.Header))
 	}
 	handler.ticket.HandshakeDelay = viewerhttp.GetHandshakeDelay(request, now)
-	if cdn != nil {
-		playlist.OverflowURL = cdn.SignBaseURL(overflow.FormatDirectory(join.Channel, s.relay.GetStatus().TimelineID), handler.ticket.GetSessionEndTime())
+	if len(cdns) > 0 {
+		playlist.SetCDNs(cdns, overflow.FormatDirectory(join.Channel, s.relay.GetStatus().TimelineID), handler.ticket.GetSessionEndTime())
 		if len(handler.candidates) == 0 {
 			s.counters.overflowed.Add(1)
+			s.getCDNState(cdns[0]).joinCount.Add(1)
 			return playlist, true
 		}
 	}
@@ -141,7 +137,20 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 		return playlist, true
 	}
 	playlist.IssueTicket(keys.ticketCipher, &handler.ticket, s.listPathwayEdges(handler.candidates))
-	return playlist, handler.mayBeRefused
+	return playlist, handler.mayBeRefused || handler.isOutsider
+}
+
+// authorizeHLSJoin returns the grant of the viewer at address, and whether it continues a session.
+func (h *joinHandler) authorizeHLSJoin(request *http.Request, channel string, query url.Values, address netip.Addr) (grant auth.Grant, isContinued bool, err error) {
+	grant, err = h.server.getKeys().verifier.VerifyToken(request.PathValue("token"), auth.AudienceHLS, channel, time.Now())
+	isContinued = request.Pattern == hlsformat.JoinPattern && h.continueSession(time.Now(), channel, query, address)
+	if isContinued {
+		grant, err = chooseSessionGrant(&h.ticket, grant, err)
+	}
+	if err == nil && !h.server.env.GetClientMap().MayWatchChannel(channel, address) {
+		err = wire.DenialCountry
+	}
+	return grant, isContinued, err
 }
 
 // describeStream returns the playlist of a join, without its pathways. If that fails, it answers request and returns nil.
@@ -185,7 +194,7 @@ func chooseSessionGrant(ticket *auth.Ticket, grant auth.Grant, err error) (auth.
 
 // continueSession sets h.ticket and h.candidates for a player that only needs the current multivariant playlist, and names
 // the ticket and edge of its session. A new ticket would need a second slot. It returns false for any other join.
-func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values) bool {
+func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values, address netip.Addr) bool {
 	edgeHosts := *h.server.edgeHosts.Load()
 	currentID, err := hlsformat.ParsePathwayID(query.Get("edge"))
 	if err != nil || edgeHosts[currentID] == "" {
@@ -197,11 +206,11 @@ func (h *joinHandler) continueSession(now time.Time, channel string, query url.V
 	}
 	h.ticket = ticket
 	for index, id := range append([]wire.EdgeID{currentID}, ticket.Candidates...) {
-		if (index == 0 || id != currentID) && edgeHosts[id] != "" && len(h.candidates) < wire.MaxCandidateCount {
+		if (index == 0 || id != currentID) && edgeHosts[id] != "" && h.server.env.GetClientMap().MayUseEdge(id, address) && len(h.candidates) < wire.MaxCandidateCount {
 			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: edgeHosts[id]})
 		}
 	}
-	return true
+	return len(h.candidates) > 0
 }
 
 // listPathwayEdges returns the primary, the backup and the reserve, which is the third candidate unless another region has one.

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"cmp"
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
@@ -43,7 +44,7 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	handler := joinHandler{server: s, knownNetwork: ticket.Network, isHLSMove: true}
-	handler.placeViewer(now, rand.Uint64(), join, ticket.Subject, ticket.Address)
+	handler.placeViewer(now, rand.Uint64(), join, ticket.Subject, cmp.Or(move.Address, ticket.Address))
 	if move.Reason == wire.ReasonJoin && len(handler.candidates) > 0 {
 		handler.candidates = s.listPathwayEdges(handler.candidates)
 	}

@@ -99,7 +99,7 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if !isValid {
 		return
 	}
-	if now.Sub(ticket.IssuedAt) < startLifetime {
+	if now.Sub(ticket.IssuedAt) < startLifetime && s.server.maySendMedia(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
 			writeBody(writer, request, body)
 			s.recordStart(now, request, &ticket)

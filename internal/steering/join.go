@@ -69,6 +69,8 @@ type joinHandler struct {
 	retryAfter time.Duration
 	// mayBeRefused says that the candidates are nearly full.
 	mayBeRefused bool
+	// isOutsider says that this node's region is restricted to other viewers.
+	isOutsider bool
 	// isRepeat says that the request is a copy of one that was already decided.
 	isRepeat bool
 	// isBehind says that requests queue for the CPU.
@@ -111,7 +113,10 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		s.recordRefusal(now, qoe.OtherChannels, wire.PlayerNative, 0, h.retryAfter)
 		return
 	}
-	if h.status = h.responder.Verify(s.getKeys().verifier, now); h.status != wire.JoinAccepted {
+	if h.status = h.responder.Verify(s.getKeys().verifier, now); h.status == wire.JoinAccepted && !s.env.GetClientMap().MayWatchChannel(request.Channel, address) {
+		h.status = wire.DenialCountry.GetJoinStatus()
+	}
+	if h.status != wire.JoinAccepted {
 		s.counters.denied.Add(1)
 		return
 	}
@@ -134,7 +139,7 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 
 // canSendMedia reports whether the viewer of the last decideJoin may get media with its ticket.
 func (h *joinHandler) canSendMedia() bool {
-	return len(h.candidates) > 0 && !h.mayBeRefused && !h.isBehind && h.server.env.GetConfig().Steering.MediaBudget > 0
+	return len(h.candidates) > 0 && !h.mayBeRefused && !h.isOutsider && !h.isBehind && h.server.env.GetConfig().Steering.MediaBudget > 0
 }
 
 // buildReply encodes the outcome of decideJoin, with firstPart unless that is nil.

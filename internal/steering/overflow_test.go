@@ -42,13 +42,14 @@ func TestProbeFollowsARotationOfTheAuthority(t *testing.T) {
 	cdn.StartTLS()
 	t.Cleanup(cdn.Close)
 	s := startProbes(t, deployment, cdn.Listener)
-	isWorking := func() bool { return s.workingCDN.Load() == s.env.GetCDN() }
+	isWorking := func() bool { return len(s.listWorkingCDNs()) == 1 }
 	testutil.WaitUntil(t, "a probe succeeds", isWorking)
 	for _, step := range []secrets.Step{secrets.StepAdd, secrets.StepPromote, secrets.StepRetire} {
 		testutil.RequireSuccess(t, deployment.Secrets.Rotate(secrets.KindAuthority, step, []string{"127.0.0.1"}))
 	}
 	certificate.Store(testutil.RequireValue(deployment.Secrets.ReadViewerCertificate()))
 	testutil.RequireSuccess(t, deployment.Secrets.RenewCertificates(s.env.GetConfig().ListViewerHosts()))
+	testutil.WaitUntil(t, "a probe fails with the previous authority", func() bool { return !isWorking() })
 	testutil.RequireSuccess(t, s.env.Reload())
 	testutil.WaitUntil(t, "a probe succeeds after the rotation", isWorking)
 }
@@ -73,7 +74,7 @@ func startProbes(t *testing.T, deployment *nodetest.Deployment, cdn net.Listener
 	deployment.UpdateConfig(func(c *config.Config) { c.Overflow.Address = cdn.Addr().String() })
 	s := &server{env: deployment.NewEnvironment("steering-1")}
 	var group sync.WaitGroup
-	group.Go(func() { s.probeCDN(t.Context()) })
+	group.Go(func() { s.probeCDNs(t.Context()) })
 	t.Cleanup(group.Wait)
 	return s
 }

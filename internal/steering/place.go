@@ -22,7 +22,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		WaitTime:    join.WaitTime,
 		Channel:     join.Channel,
 		Bitrate:     join.Bitrate,
-		Network:     cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, address)),
+		Network:     cmp.Or(h.knownNetwork, computeNetworkID(join.NetworkHint, s.env.GetClientMap().FindASN(address), address)),
 		Excluded:    join.Excluded,
 		Reason:      join.Reason,
 		CurrentEdge: join.CurrentEdge,
@@ -34,14 +34,12 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	} else {
 		request.IsChannelUnknown = !s.relay.GetStatus().IsStale(now)
 	}
-	home := cmp.Or(s.regions.Load().findHomeRegion(join.RegionHint, address), s.env.Region)
-	if home != s.env.Region {
-		request.HomeRegion = home
-	}
+	home := s.locateViewer(&request, join.RegionHint, address)
+	h.isOutsider = request.IsOutsider
 	s.mutex.Lock()
 	decision := s.placer.Place(now.Sub(s.startTime), &request)
 	h.candidates = decision.AppendCandidates(h.candidates[:0], address)
-	if join.Reason == wire.ReasonRebalance && len(h.candidates) > 0 && !h.isHLSMove {
+	if join.Reason == wire.ReasonRebalance && len(h.candidates) > 0 && !h.isHLSMove && !h.isOutsider {
 		h.candidates = s.placer.AppendFailoverCandidates(h.candidates, address)
 	}
 	isUnreachable := decision.HasOnlyUnreachableEdges()
@@ -57,7 +55,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 	h.ticket = auth.Ticket{
 		Session: join.Session, Channel: join.Channel, Address: address.Unmap(), IssuedAt: now,
 		Network: request.Network, Demand: decision.Demand, Candidates: h.ticket.Candidates[:0],
-		HomeRegion: wire.ComputeRegionID(home), Reason: join.Reason,
+		HomeRegion: home, Reason: join.Reason,
 	}
 	for i := range h.candidates {
 		h.ticket.Candidates = append(h.ticket.Candidates, h.candidates[i].ID)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -20,7 +21,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
@@ -40,15 +40,12 @@ type server struct {
 	// startTime is the origin of the placer's clock.
 	startTime time.Time
 	keys      atomic.Pointer[keySet]
-	regions   atomic.Pointer[regionIndex]
 	counters  counters
 	yields    yieldTable
 	// edgeHosts holds the viewer address of every configured edge.
 	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
-	// workingCDN is nil unless the overflow CDN has answered its latest probe.
-	workingCDN atomic.Pointer[overflow.CDN]
-	// hasCDNFailed is set if that probe has failed, and so not before the first.
-	hasCDNFailed atomic.Bool
+	// cdnStates maps the result of getCDNKey to a *cdnState.
+	cdnStates sync.Map
 	// joins holds the refusals and starts of this node, for operators.
 	joins qoe.Table
 
@@ -119,6 +116,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.SetStatusSource(func() any { return s.getFullStatus() })
 	s.registerMetrics(sockets.ListSockets())
 	s.registerAudienceMetrics()
+	env.Metrics.MustRegister(prometheus.CollectorFunc(s.collectCDNMetrics))
 
 	group, ctx := errgroup.WithContext(ctx)
 	s.startCatalog = newStartCatalog(ctx, s)
@@ -129,7 +127,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group.Go(func() error { return s.serveHTTPViewers(ctx, overload.NewListener(listener, &env.ViewerGate)) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
-	group.Go(func() error { s.probeCDN(ctx); return nil })
+	group.Go(func() error { s.probeCDNs(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)
 	env.SetReady(true)
 	return group.Wait()
@@ -148,7 +146,6 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	}
 	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
 	s.mediaBudget.SetCapacity(max(float64(deployment.Steering.MediaBudget), 1))
-	s.regions.Store(newRegionIndex(deployment.Regions))
 
 	edgeHosts := map[wire.EdgeID]string{}
 	for _, region := range deployment.Regions {

@@ -37,7 +37,7 @@ func listRemoteRegions(deployment *config.Config, localName string) (regions []p
 	for _, region := range deployment.Regions {
 		if region.Name != localName && len(region.Steering) > 0 {
 			hasOrigin := slices.ContainsFunc(deployment.Origins, func(replica config.OriginNode) bool { return replica.Region == region.Name })
-			regions = append(regions, placement.Region{Name: region.Name, HasOrigin: hasOrigin})
+			regions = append(regions, placement.Region{Name: region.Name, HasOrigin: hasOrigin, IsRestricted: region.IsRestricted})
 		}
 	}
 	return regions

@@ -70,6 +70,9 @@ func (t *yieldTable) appendCandidates(now time.Time, candidates []wire.Candidate
 
 // placeOnYieldingEdge follows a placeViewer that found no room, and reports whether the viewer has candidates now.
 func (h *joinHandler) placeOnYieldingEdge(now time.Time, subject string) bool {
+	if h.isOutsider {
+		return false
+	}
 	h.candidates = h.server.yields.appendCandidates(now, h.candidates[:0], subject, h.ticket.Address)
 	for _, candidate := range h.candidates {
 		h.ticket.Candidates = append(h.ticket.Candidates, candidate.ID)

@@ -191,9 +191,9 @@ groups:
         labels: {severity: info}
         annotations: {summary: "{{ $labels.node }} has restarted. Unless you restarted it, read its log."}
       - alert: SpillwayReloadFailed
-        expr: spillway_node_last_reload_failed == 1
+        expr: spillway_node_last_reload_failed == 1 or spillway_node_geoip_database_invalid == 1
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.node }} rejected its configuration or secrets and may not start again."}
+        annotations: {summary: "{{ $labels.node }} rejected its configuration, secrets or GeoIP database and may not start again."}
       - alert: SpillwayCertificateExpires
         expr: spillway_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

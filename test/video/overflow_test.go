@@ -19,8 +19,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/cluster"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/video"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -240,4 +243,83 @@ func TestReplayPlaylistOfCDNHasTheViewersStart(t *testing.T) {
 		playlist := d.fetchWithCacheControl(listURIs([]byte(multivariant))[0], "max-age=1")
 		expectMatch(t, "the CDN's playlist", string(playlist), "^#EXTM3U\n#EXT-X-START:TIME-OFFSET=-"+seconds+".000\n")
 	}
+}
+
+// addCDN starts another nginx beside first, writes its keys, and returns a function that reloads the nodes with new weights of the two.
+func (d *deployment) addCDN(first *testCDN) (second *testCDN, setWeights func(firstWeight, secondWeight float64)) {
+	listener := testutil.RequireValue(net.Listen("tcp", net.JoinHostPort(d.GetHost().String(), "0")))
+	second = &testCDN{CDN: overflow.CDN{Address: listener.Addr().String(), SigningKey: rand.Text(), PullKey: rand.Text()}, directory: d.t.TempDir()}
+	for name, key := range map[string]string{"cdn-second-signing.key": second.SigningKey, "cdn-second-pull.key": second.PullKey} {
+		testutil.RequireSuccess(d.t, os.WriteFile(filepath.Join(string(d.GetSecrets()), name), []byte(key), 0o600))
+	}
+	testutil.RequireSuccess(d.t, listener.Close())
+	second.startNginx(d.t, d.GetSecrets(), d.ViewerAddresses[0].String())
+	return second, func(firstWeight, secondWeight float64) {
+		for _, path := range append(testutil.RequireValue(filepath.Glob(d.GetDirectory()+"/regions/*.yaml")), d.GetConfigPath()) {
+			changed := testutil.RequireValue(config.Load(path))
+			changed.Overflow.Address = ""
+			changed.Overflow.CDNs = []config.CDN{{Address: first.Address, Weight: firstWeight}, {Name: "second", Address: second.Address, Weight: secondWeight}}
+			testutil.RequireSuccess(d.t, config.Write(path, changed))
+		}
+		deployed := testutil.RequireValue(config.Load(d.GetConfigPath()))
+		admin := testutil.RequireValue(node.NewClient(deployed, pki.RoleAdmin, nil))
+		defer admin.CloseIdleConnections()
+		for _, entry := range deployed.ListNodes() {
+			if status, body := testutil.SendRequest(admin, testutil.RequireValue(http.NewRequest(http.MethodPost, "https://"+entry.Address+node.ReloadPath, nil))); status != http.StatusNoContent {
+				d.t.Fatalf("reload of %s: status %d: %s", entry.Name, status, body)
+			}
+		}
+	}
+}
+
+// countJoins returns how many of 400 joins go to cdn.
+func (d *deployment) countJoins(cdn *testCDN) (count int) {
+	for range 400 {
+		if strings.Contains(listURIs(d.fetchWithCacheControl(d.JoinURL, "no-store"))[0], cdn.Address) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSeveralCDNsFollowWeightsAndHealth(t *testing.T) {
+	reserveCores(t)
+	d, first := startDeploymentWithCDN(t, 100, "overflow.share=100%")
+	second, setWeights := d.addCDN(first)
+	setWeights(0, 1)
+	testutil.WaitUntil(t, "steering lists the second CDN", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		playlist, _, _ := d.fetchURL(d.JoinURL)
+		return strings.Contains(string(playlist), second.Address)
+	})
+	setWeights(4, 1)
+	// The bounds are 6 standard deviations.
+	if count := d.countJoins(second); count < 32 || count > 128 {
+		t.Errorf("%d of 400 joins went to the CDN with a fifth of the weight", count)
+	}
+
+	setWeights(1e-12, 1)
+	viewers, page := d.openStockViewers(), d.openApplication(d.PageURL, "")
+	videoJS := &stockViewer{Page: viewers[0].Page, variable: "viewers.at(-1)"}
+	videoJS.RunScript(fmt.Sprintf("startViewer(%q, %q)", `const player = videojs(video, {html5: {vhs: {overrideNative: true}}}); player.src({src: url, type: "application/x-mpegURL"})`, d.JoinURL))
+	waitForVideoJS := func(cdn *testCDN) {
+		videoJS.WaitUntil(videoJS.expandScript(fmt.Sprintf("$.video.played.length > 0 && $.player.tech(true).vhs.playlists.media().resolvedUri.includes(%q)", cdn.Address)))
+	}
+	waitUntilAllPlay(viewers, 3)
+	waitForVideoJS(second)
+	page.WaitUntil(fmt.Sprintf("video.played.length > 0 && player.getStatus().edge === %q", second.Address))
+	for _, v := range viewers {
+		if hosts := v.getText("[...new Set($.segments.map(({host}) => host))].join()"); hosts != second.Address {
+			t.Errorf("%s has played from %s, expected only its first CDN at %s", v.name, hosts, second.Address)
+		}
+	}
+
+	second.nginx.Kill()
+	testutil.WaitUntil(t, "all joins go to the remaining CDN", func() bool { return d.countJoins(first) == 400 })
+	page.WaitUntil(fmt.Sprintf("player.getStatus().edge === %q", first.Address))
+	waitForVideoJS(first)
+	for _, v := range viewers {
+		v.WaitUntil(v.expandScript(fmt.Sprintf("$.segments.at(-1).host === %q && $.errors.length === 0", first.Address)))
+	}
+	waitUntilAllPlay(viewers, 1)
 }

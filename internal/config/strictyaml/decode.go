@@ -214,7 +214,9 @@ func (d *decoder) decodeMap(node *yaml.Node, target reflect.Value) error {
 	if err := requireKind(node, yaml.MappingNode); err != nil {
 		return err
 	}
-	target.Set(reflect.MakeMap(target.Type()))
+	if target.SetZero(); !isNull(node) {
+		target.Set(reflect.MakeMap(target.Type()))
+	}
 	for keyNode, valueNode := range iterateMapping(node) {
 		key, value := reflect.New(target.Type().Key()).Elem(), reflect.New(target.Type().Elem()).Elem()
 		if err := d.decodeValue(keyNode, key); err != nil {

@@ -69,7 +69,7 @@ func listReplicas(deployment *config.Config, regionName string) []Upstream {
 }
 
 // ListShields returns the shields of regionName in configuration order, then one
-// shield of each of the next regions. edgeName selects that shield, so that a
+// shield of each of the next unrestricted regions. edgeName selects that shield, so that a
 // region that fails over spreads its edges.
 func ListShields(deployment *config.Config, regionName, edgeName string) []Upstream {
 	regions := deployment.Regions
@@ -80,8 +80,8 @@ func ListShields(deployment *config.Config, regionName, edgeName string) []Upstr
 	}
 	maxCount := len(upstreams) + fallbackShieldCount
 	for offset := 1; offset < len(regions) && len(upstreams) < maxCount; offset++ {
-		if shields := regions[(homeIndex+offset)%len(regions)].Shields; len(shields) > 0 {
-			shield := shields[xxhash.Sum64String(edgeName)%uint64(len(shields))]
+		if region := &regions[(homeIndex+offset)%len(regions)]; len(region.Shields) > 0 && !region.IsRestricted {
+			shield := region.Shields[xxhash.Sum64String(edgeName)%uint64(len(region.Shields))]
 			upstreams = append(upstreams, newUpstream(shield.Name, shield.Address, TierFallback))
 		}
 	}

@@ -86,6 +86,21 @@ func (e *Engine) countRefusal(now time.Duration, channel string, reason wire.Ref
 
 // admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
 func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
+	if reason := e.checkAddress(ticket.Channel, from); reason != 0 {
+		return reason
+	}
+	return e.openSession(now, ticket, sealer, nonce, from)
+}
+
+func (e *Engine) checkAddress(channel string, address netip.AddrPort) wire.RefusalReason {
+	if e.shared.CheckAddress == nil {
+		return 0
+	}
+	return e.shared.CheckAddress(channel, address.Addr())
+}
+
+// openSession is admitViewer for a viewer that the edge may serve.
+func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
 	channel, err := e.getChannel(ticket.Channel)
 	if errors.Is(err, media.ErrUnknownChannel) {
 		return wire.RefusalUnknownChannel

@@ -52,6 +52,11 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if !e.followAddress(now, s, from, feedback.Cookie) {
 		return nil
 	}
+	// The address or the rules may have changed.
+	if reason := e.checkAddress(newest.Channel, from); reason != 0 {
+		e.endSession(now, s, reason)
+		return nil
+	}
 
 	e.applyArrivals(now, s, &feedback.Arrivals, hasNewPath)
 	e.applyPosition(now, s, feedback)

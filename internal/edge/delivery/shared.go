@@ -26,6 +26,8 @@ type Shared struct {
 	ObserveJoin func(time.Duration)
 	// SetOwner, if not nil, receives each address at which a session is served, with the session's subject.
 	SetOwner func(address netip.AddrPort, subject string)
+	// CheckAddress, if not nil, returns why the edge must not send channel to address, or 0.
+	CheckAddress func(channel string, address netip.Addr) wire.RefusalReason
 
 	Tickets  atomic.Pointer[auth.TicketCipher]
 	Settings atomic.Pointer[config.EdgeSettings]

@@ -73,16 +73,43 @@ func TestPlayerLeavesAFailedCDN(t *testing.T) {
 		reserve, ticket := startReserveEdge(t)
 		reserve.cdn = &overflow.CDN{}
 		cdnID, _ := hlsformat.ParsePathwayID(overflow.PathwayID)
-		reserve.SetCDNFailure(false)
-		reserve.SetCDNFailure(true)
+		reserve.SetFailedCDNs()
+		reserve.SetFailedCDNs(overflow.PathwayID)
 		manifest := reserve.reloadManifest(ticket, hlsformat.Manifest{}, cdnID)
 		expectFirstPathways(t, manifest, cdnID)
 		time.Sleep(2 * cdnSuccessLifetime)
 		failureTime := time.Now()
-		reserve.SetCDNFailure(true)
+		reserve.SetFailedCDNs(overflow.PathwayID)
 		manifest = reserve.reloadManifest(ticket, manifest, cdnID)
 		if elapsed := time.Since(failureTime); manifest.Priority[0] == overflow.PathwayID || elapsed > 3*time.Second {
 			t.Errorf("the priority is %v after %v, expected an edge first within 3 s", manifest.Priority, elapsed)
+		}
+	})
+}
+
+func TestManifestRanksSeveralCDNs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reserve, ticket := startReserveEdge(t)
+		reserve.namedCDNs = overflow.List{{Name: "failed", Weight: 1e9}, {Name: "working", Weight: 1}, {Name: "closed"}}
+		ids := reserve.namedCDNs.ListPathwayIDs()
+		failed, working, closed := ids[0], ids[1], ids[2]
+		reserve.SetFailedCDNs(failed)
+		for pathway, expected := range map[string][]string{
+			hlsformat.FormatPathwayID(primaryID): {"edges", working, failed},
+			failed:                               {"edges", working, failed},
+			overflow.PathwayID:                   {"edges", working, failed},
+			working:                              {working, "edges", failed},
+			closed:                               {closed, working, "edges", failed},
+		} {
+			priority := reserve.getManifest(ticket, "_HLS_pathway="+pathway).Priority
+			for index, id := range priority {
+				if !overflow.IsPathwayID(id) {
+					priority[index] = "edges"
+				}
+			}
+			if priority = slices.Compact(priority); !slices.Equal(priority, expected) {
+				t.Errorf("on pathway %s: got the priority %v, expected %v", pathway, priority, expected)
+			}
 		}
 	})
 }

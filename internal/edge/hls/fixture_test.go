@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -61,12 +62,14 @@ type testEdge struct {
 	otherEdges, remoteEdges   []wire.Candidate
 	hasInvalidPeerCertificate bool
 	cdn                       *overflow.CDN
+	clients                   *clientmap.Map
+	namedCDNs                 overflow.List
 	// retransmittedLength is what TCP retransmits for each write.
 	retransmittedLength int
 }
 
 func (e *testEdge) GetTicketCipher() *auth.TicketCipher          { return e.cipher }
-func (e *testEdge) GetCDN() *overflow.CDN                        { return e.cdn }
+func (e *testEdge) GetClientMap() *clientmap.Map                 { return e.clients }
 func (e *testEdge) GetAudience() *audience.Collector             { return &e.audience }
 func (e *testEdge) GetTime() time.Duration                       { return time.Since(e.startTime) }
 func (e *testEdge) ShouldViewersMove() bool                      { return e.isDraining.Load() }
@@ -75,6 +78,14 @@ func (e *testEdge) RecordEgress(byteCount int)                   { e.sentBytes.A
 func (e *testEdge) RecordQuality(uint32, time.Duration, float64) {}
 func (e *testEdge) ListPeers(wire.EdgeID) (outside, inside []wire.Candidate) {
 	return e.remoteEdges, e.otherEdges
+}
+
+// ListCDNs returns e.cdn with weight 1, and e.namedCDNs.
+func (e *testEdge) ListCDNs() overflow.List {
+	if e.cdn == nil {
+		return e.namedCDNs
+	}
+	return append(overflow.List{{Address: e.cdn.Address, PullKey: e.cdn.PullKey, Weight: 1}}, e.namedCDNs...)
 }
 
 // SharesRegion puts the edges up to spareEdge in one region, and all others in a second.

@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -49,8 +50,9 @@ const (
 type Edge interface {
 	GetTicketCipher() *auth.TicketCipher
 	GetAudience() *audience.Collector
-	// GetCDN returns nil without an overflow CDN.
-	GetCDN() *overflow.CDN
+	ListCDNs() overflow.List
+	// GetClientMap returns nil if no viewer is refused for its address.
+	GetClientMap() *clientmap.Map
 	// GetTime reads a monotonic clock.
 	GetTime() time.Duration
 	// ShouldViewersMove reports whether the edge is draining or behind its peers.
@@ -118,9 +120,7 @@ type Handler struct {
 	lastManifestTime atomic.Int64
 	// manifestCount manifest requests are being answered.
 	manifestCount atomic.Int64
-	// SetCDNFailure sets these two.
-	cdnSuccessTime atomic.Pointer[time.Time]
-	hasCDNFailed   atomic.Bool
+	cdnHealth     cdnHealthTable
 	// RecordSteeringVersion sets these two.
 	hasLegacySteering atomic.Bool
 	legacyReplyTime   atomic.Pointer[time.Time]
@@ -168,7 +168,17 @@ func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !h.mayUseEdge(request, h.options.ID) {
+		h.writeError(writer, request, errOutsider)
+		return
+	}
 	h.mux.ServeHTTP(writer, request)
+}
+
+// mayUseEdge is false if the edge with id is in a region that is restricted to other clients than the sender of request.
+func (h *Handler) mayUseEdge(request *http.Request, id wire.EdgeID) bool {
+	clients := h.options.Edge.GetClientMap()
+	return clients == nil || clients.MayUseEdge(id, viewerhttp.GetRemoteAddress(request).Addr())
 }
 
 // Run ends idle sessions and finds those that should move, until ctx is done.
@@ -232,7 +242,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return errNotFound
 	}
 	// An open session ends too when its ticket's key is retired.
-	ticket, err := h.openTicket(request.PathValue("ticket"))
+	ticket, err := h.openRequestTicket(request)
 	if err != nil {
 		return err
 	}
@@ -327,6 +337,15 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 	return s, nil
 }
 
+// openRequestTicket returns the ticket in the path of request, if its sender may use it.
+func (h *Handler) openRequestTicket(request *http.Request) (auth.Ticket, error) {
+	ticket, err := h.openTicket(request.PathValue("ticket"))
+	if clients := h.options.Edge.GetClientMap(); err == nil && clients != nil && !clients.MayWatchChannel(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
+		return auth.Ticket{}, wire.DenialCountry
+	}
+	return ticket, err
+}
+
 // openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.
 func (h *Handler) openTicket(text string) (auth.Ticket, error) {
 	ticket, err := hlsformat.OpenTicket(h.options.Edge.GetTicketCipher(), text, time.Now())
@@ -351,7 +370,8 @@ func (e *statusError) Error() string { return e.message }
 var (
 	errForbidden   = &statusError{http.StatusForbidden, "invalid_ticket", "the ticket is invalid"}
 	errExpired     = &statusError{http.StatusForbidden, "token_expired", "the session has ended because its token expired"}
-	errPullKey     = &statusError{http.StatusForbidden, "invalid_pull_key", "Spillway-Pull-Key must be the content of cdn-pull.key, and overflow.address must be set"}
+	errPullKey     = &statusError{http.StatusForbidden, "invalid_pull_key", "Spillway-Pull-Key must be the pull key of a CDN in the section overflow"}
+	errOutsider    = &statusError{http.StatusForbidden, "outsider", "this edge serves only the clients of its own network; join again"}
 	errNotFound    = &statusError{http.StatusNotFound, "not_found", "no such playlist or segment"}
 	errBadSequence = &statusError{http.StatusBadRequest, "invalid_sequence", "_HLS_msn must be a number at most 2 above the newest sequence number"}
 	errBadQuery    = &statusError{http.StatusBadRequest, "invalid_query", "replay must be a duration such as 10m"}
@@ -365,6 +385,11 @@ var (
 )
 
 func (h *Handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	if denial, isDenial := errors.AsType[wire.Denial](err); isDenial {
+		h.metrics.errors.WithLabelValues(denial.GetCode()).Inc()
+		viewerhttp.WriteForbidden(writer, denial)
+		return
+	}
 	var response *statusError
 	switch {
 	case errors.As(err, &response):

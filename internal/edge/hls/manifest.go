@@ -40,8 +40,8 @@ type manifestRequest struct {
 	self, server wire.Candidate
 	// moveReason is set if the viewer moves. After a failover, its edge may never answer its open requests.
 	moveReason wire.JoinReason
-	// hasCDN is set if an overflow CDN is configured and works.
-	hasCDN bool
+	// cdnPathways is the result of rankCDNPathways.
+	cdnPathways []string
 }
 
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
@@ -81,15 +81,14 @@ func (r *manifestRequest) getHandoverDelay() time.Duration {
 
 func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
 	r = &manifestRequest{Request: request, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
-	r.hasCDN = h.getWorkingCDN() != nil
-	if r.ticket, err = h.openTicket(request.PathValue("ticket")); err != nil {
+	if r.ticket, err = h.openRequestTicket(request); err != nil {
 		return nil, err
 	}
 	query := request.URL.Query()
 	if r.route, err = hlsformat.ParseRoute(request.PathValue("ticket"), query); err != nil {
 		return nil, errBadQuery
 	}
-	r.route.Secret = r.ticket.Secret
+	r.route.Secret, r.cdnPathways = r.ticket.Secret, h.rankCDNPathways(r.ticket.Session, r.route.Pathway)
 	if !r.route.ReadPrimary(query) {
 		return nil, errForbidden
 	}
@@ -124,7 +123,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	// The connection may have carried media, and a manifest must not keep that session admitted.
 	h.options.Meter.SetPathObserver(request, nil)
-	pathway, isFirst := r.route.Pathway, r.route.Primary.ID == 0
+	isFirst := r.route.Primary.ID == 0
 	r.server = r.self
 	r.adoptPathway()
 	for _, id := range r.listPlacedEdges() {
@@ -136,7 +135,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	handoverDelay, ttl := r.getHandoverDelay(), manifestTTL
 	isStarting := handoverDelay > manifestHoldDuration+peerPollInterval && (status == nil || status.Reason == wire.ReasonJoin)
 	switch {
-	case pathway == overflow.PathwayID && r.hasCDN:
+	case r.isOnWorkingCDN():
 		ttl = overflowTTL
 	case isStarting:
 		ttl = handoverDelay - manifestTTL
@@ -162,11 +161,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
 		addInterruptPathway(manifest, r, renditionCount, tracks)
 	}
-	if r.route.Pathway == overflow.PathwayID && r.hasCDN {
-		manifest.Priority = slices.Insert(manifest.Priority, 0, overflow.PathwayID)
-	} else if h.options.Edge.GetCDN() != nil {
-		manifest.Priority = append(manifest.Priority, overflow.PathwayID)
-	}
+	manifest.Priority = h.addCDNPathways(r, manifest.Priority)
 	if isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
 	}
@@ -183,6 +178,9 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 		candidates = slices.Concat(candidates[len(placed):], placed)
 	}
 	for _, id := range candidates {
+		if !h.mayUseEdge(r.Request, id) {
+			continue
+		}
 		group := &working
 		// Another reserve is not polled, because every viewer has a different one.
 		if id == r.self.ID || slices.Contains(r.listPlacedEdges(), id) {
@@ -211,7 +209,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, holdDuration)
 		defer cancel()
-	} else if !isFirst && r.route.Pathway != overflow.PathwayID {
+	} else if !isFirst && !overflow.IsPathwayID(r.route.Pathway) {
 		holdDuration = manifestHoldDuration
 	}
 	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
@@ -219,12 +217,15 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 		if !shouldMove && status.lacksArrival(&r.ticket) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
 		}
+		if !h.mayUseEdge(r.Request, r.route.Primary.ID) { // The viewer has left that edge's network.
+			move, shouldMove = Move{Reason: wire.ReasonLeave}, true
+		}
 		if shouldMove {
 			if primary, isFound := h.choosePrimary(r, move, status); isFound {
 				r.route.Primary, r.moveReason = primary, move.Reason
 				h.metrics.moves.WithLabelValues(move.Reason.String()).Inc()
-			} else if move.Reason != wire.ReasonRebalance && r.hasCDN {
-				r.route.Pathway = overflow.PathwayID
+			} else if move.Reason != wire.ReasonRebalance && r.hasCDN() {
+				r.route.Pathway = r.cdnPathways[0]
 			}
 			break
 		}
@@ -245,7 +246,7 @@ func (r *manifestRequest) isArrivalOverdue(requestTime time.Time) bool {
 // Steering decides only if the edges of the join cannot, because it may be down too.
 func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *polledStatus) (wire.Candidate, bool) {
 	if r.route.IgnoresClones && move.Reason != wire.ReasonRebalance {
-		if listed, isFound := h.findListedEdge(r, primaryStatus); isFound || r.hasCDN {
+		if listed, isFound := h.findListedEdge(r, primaryStatus); isFound || r.hasCDN() {
 			return listed, isFound
 		}
 	}
@@ -260,12 +261,12 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		if status.Reason == wire.ReasonJoin && backup.ID != r.route.Primary.ID && h.pendingMoves.reserveRoom(backup.ID, &status, r.newPendingMove(), directMoveFraction) {
 			return backup, true
 		}
-		if !r.hasCDN {
+		if !r.hasCDN() {
 			fullEdges = []wire.Candidate{backup, r.self}
 		}
 	}
 	placed, _ := h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
-		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate,
+		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate, Address: viewerhttp.GetRemoteAddress(r.Request).Addr(),
 	})
 	if r.route.IgnoresClones && move.Reason == wire.ReasonRebalance {
 		placed = slices.DeleteFunc(placed, func(candidate wire.Candidate) bool { return !r.isListed(candidate.ID) })
@@ -288,7 +289,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 // findListedEdge returns the first edge of the viewer's multivariant playlist, other than the primary, that works and has room.
 func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus) (wire.Candidate, bool) {
 	for _, id := range r.ticket.Candidates {
-		if id == r.route.Primary.ID {
+		if id == r.route.Primary.ID || !h.mayUseEdge(r.Request, id) {
 			continue
 		}
 		if status := h.peers.waitForStatus(r.Context(), id, primaryStatus.getSilenceTime()); status.canServe(r.ticket.Session) && !status.IsFull {
@@ -302,7 +303,7 @@ func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus
 func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (backup wire.Candidate, status Status) {
 	status.Reason = wire.ReasonFailover
 	for _, id := range r.listPlacedEdges() {
-		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin {
+		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin || !h.mayUseEdge(r.Request, id) {
 			continue
 		}
 		backup, status = r.self, h.GetStatus()
@@ -331,6 +332,7 @@ func (h *Handler) updateServer(r *manifestRequest) {
 	if h.needsOtherServer(r) || slices.Contains(r.listPlacedEdges(), r.self.ID) {
 		peers = append(peers, inside...)
 	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Candidate) bool { return !h.mayUseEdge(r.Request, peer.ID) })
 	if r.moveReason == wire.ReasonRebalance && len(peers) > 0 {
 		h.peers.waitForStatus(r.Context(), peers[0].ID, time.Time{})
 	}

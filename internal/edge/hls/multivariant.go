@@ -21,7 +21,7 @@ const placementLifetime = 2 * loadreport.Interval
 // used late, so that URLs from a quiet hour cannot herd at kickoff, or if it is a fallback, whose primary has not answered.
 // Without an answer from steering, the first placement stands and the edges' admission protects them. A full edge then uses the CDN.
 func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Request) error {
-	ticket, err := h.openTicket(request.PathValue("ticket"))
+	ticket, err := h.openRequestTicket(request)
 	if err != nil {
 		return err
 	}
@@ -37,11 +37,11 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	if playlist.Recent, err = h.store.listRecent(ticket.Channel); err != nil {
 		return err
 	}
-	move := hlsformat.MoveRequest{Ticket: playlist.Ticket, Reason: wire.ReasonJoin}
+	move := hlsformat.MoveRequest{Ticket: playlist.Ticket, Reason: wire.ReasonJoin, Address: viewerhttp.GetRemoteAddress(request).Addr()}
 	if ticket.Candidates[0] != h.options.ID || h.options.Edge.ShouldViewersMove() {
 		move.CurrentEdge = ticket.Candidates[0]
 	}
-	cdn := h.getWorkingCDN()
+	cdns := h.listWorkingCDNs().RankCDNs(ticket.Session)
 	if move.CurrentEdge != 0 || time.Since(ticket.IssuedAt) > placementLifetime {
 		edges, isRevoked := h.options.Edge.RequestPlacement(request.Context(), h.options.ID, move)
 		if isRevoked {
@@ -50,7 +50,7 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 		if len(edges) > 0 {
 			ticket.Session, ticket.IssuedAt = wire.SessionID(rand.Uint64()), time.Now()
 			playlist.IssueTicket(h.options.Edge.GetTicketCipher(), &ticket, edges)
-		} else if cdn != nil && (h.GetStatus().IsFull || h.options.Edge.ShouldViewersMove()) && !h.IsAdmitted(playlist.Ticket) {
+		} else if len(cdns) > 0 && (h.GetStatus().IsFull || h.options.Edge.ShouldViewersMove()) && !h.IsAdmitted(playlist.Ticket) {
 			playlist.Edges = nil
 		}
 	}
@@ -66,12 +66,12 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 		playlist.ReplayOffset, playlist.LiveEnd = playlist.ReplayOffset+delay, playlist.LiveEnd+delay
 		playlist.SetReplayStream(history, newest)
 	}
-	if cdn != nil {
+	if len(cdns) > 0 {
 		directory := overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID)
 		if playlist.UsesLegacyOverflowNames = h.hasLegacySteering.Load(); playlist.UsesLegacyOverflowNames {
 			directory = ticket.Channel
 		}
-		playlist.OverflowURL = cdn.SignBaseURL(directory, ticket.GetSessionEndTime())
+		playlist.SetCDNs(cdns.RankCDNs(ticket.Session), directory, ticket.GetSessionEndTime())
 	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))
 	playlist.OfferFirstManifest(request.Host, h.options.Edge.GetViewerAddress)
@@ -81,13 +81,13 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 }
 
 func (h *Handler) serveFirstManifest(writer http.ResponseWriter, request *http.Request) error {
-	ticket, err := h.openTicket(request.PathValue("ticket"))
+	ticket, err := h.openRequestTicket(request)
 	if err != nil {
 		return err
 	}
 	viewerhttp.SetOwner(request, ticket.Subject)
 	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.getWorkingCDN() != nil, func() bool {
+	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
 		ctx, cancel := context.WithTimeout(request.Context(), hlsformat.FirstManifestTimeout)
 		defer cancel()
 		return h.peers.waitForStatus(ctx, listed[0], time.Time{}).Reason == wire.ReasonJoin && ctx.Err() == nil

@@ -26,10 +26,11 @@ const substituteLookbackCount = feed.WindowLength - 6
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
 // Each segment has one path, with its own version or none, so that no viewer can make the CDN pull it more than twice.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
-	if !h.options.Edge.GetCDN().IsPull(request.Header) {
+	cdn := h.options.Edge.ListCDNs().FindPuller(request.Header)
+	if cdn == nil {
 		return errPullKey
 	}
-	viewerhttp.SetOwner(request, overflow.PathwayID)
+	viewerhttp.SetOwner(request, cdn.GetPathwayID())
 	if h.options.Edge.ShouldViewersMove() {
 		return errLeaving
 	}

@@ -47,7 +47,7 @@ func (t *sessionTable) getFirstRefusalTime(id wire.SessionID) time.Time {
 // milliseconds and then stops for good, before its manifest can add an edge with room. A change of pathway cancels ctx.
 func (h *Handler) holdRefusal(ctx context.Context, ticket *auth.Ticket) {
 	listed := ticket.Candidates
-	if len(listed) > 1 && listed[len(listed)-1] == h.options.ID && h.getWorkingCDN() == nil && time.Since(ticket.IssuedAt) > maxJoinTicketAge {
+	if len(listed) > 1 && listed[len(listed)-1] == h.options.ID && len(h.listWorkingCDNs().RankCDNs(ticket.Session)) == 0 && time.Since(ticket.IssuedAt) > maxJoinTicketAge {
 		_ = wait.SleepUntil(ctx, h.sessions.getFirstRefusalTime(ticket.Session).Add(refusalHoldDuration)) // The refusal follows in either case.
 	}
 }

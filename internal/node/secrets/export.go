@@ -1,6 +1,7 @@
 package secrets
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,8 @@ import (
 func (d Directory) listRoleFiles(role pki.Role) []string {
 	fileNames := []string{trustFileName, string(role) + certificateExtension, string(role) + privateKeyExtension}
 	if role == pki.RoleEdge || role == pki.RoleSteering {
-		fileNames = append(fileNames, ticketKeysFileName, CDNSigningKeyFileName, CDNPullKeyFileName)
+		cdnKeyNames, _ := fs.Glob(os.DirFS(string(d)), "cdn-*.key") // The pattern is valid.
+		fileNames = append(append(fileNames, ticketKeysFileName), cdnKeyNames...)
 		for _, name := range d.listViewerNames() {
 			fileNames = append(fileNames, name+certificateExtension, name+privateKeyExtension)
 		}
@@ -55,9 +57,7 @@ func (d Directory) Export(destination Directory, roles []pki.Role, edgeNames ...
 	slices.Sort(fileNames)
 	for _, fileName := range slices.Compact(fileNames) {
 		data, err := os.ReadFile(d.getPath(fileName))
-		if os.IsNotExist(err) && (fileName == CDNSigningKeyFileName || fileName == CDNPullKeyFileName) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		writeFile := writePrivateFile

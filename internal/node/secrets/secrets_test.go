@@ -88,6 +88,17 @@ func TestExportCopiesOnlyTheFilesOfARole(t *testing.T) {
 	}
 }
 
+func TestExportCopiesTheKeysOfEachCDN(t *testing.T) {
+	directory, destination, key := createDirectory(t), Directory(t.TempDir()), strings.Repeat("k", minCDNKeyLength)
+	for cdnName, fileName := range map[string]string{"": "cdn-pull.key", "alpha": "cdn-alpha-pull.key"} {
+		testutil.RequireSuccess(t, os.WriteFile(directory.getPath(fileName), []byte(key+cdnName), 0o600))
+		testutil.RequireSuccess(t, directory.Export(destination, []pki.Role{pki.RoleEdge}))
+		if exported, err := destination.ReadCDNKey(cdnName, CDNPullKeyFileName); exported != key+cdnName {
+			t.Errorf("%s: got the key %q and the error %v", fileName, exported, err)
+		}
+	}
+}
+
 func TestKeyRotationSteps(t *testing.T) {
 	directory := createDirectory(t)
 	rotate := func(step Step) Keys {

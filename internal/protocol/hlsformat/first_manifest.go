@@ -20,7 +20,7 @@ const FirstManifestTimeout = 250 * time.Millisecond
 // ServeFirstManifest answers a request of FirstManifestPattern. listed holds the ticket's edges, and serverHost is the address of the last.
 // hls.js and Media3 repeat a failed request after 300 s until a manifest has given them a TTL, so the first one must not depend on another node.
 // Shaka Player plays nothing before it has a manifest, and is slow to leave a dead primary. If that does not work, it is redirected to serverHost.
-func ServeFirstManifest(writer http.ResponseWriter, request *http.Request, listed []wire.EdgeID, serverHost string, hasCDN bool, isPrimaryWorking func() bool) {
+func ServeFirstManifest(writer http.ResponseWriter, request *http.Request, listed []wire.EdgeID, serverHost string, cdns overflow.List, isPrimaryWorking func() bool) {
 	ticket := request.PathValue("ticket")
 	route, err := ParseRoute(ticket, request.URL.Query())
 	switch {
@@ -32,12 +32,12 @@ func ServeFirstManifest(writer http.ResponseWriter, request *http.Request, liste
 	default:
 		// The second manifest ends the start pathway, and should not wait for a handshake.
 		setPreconnectLink(writer.Header(), serverHost)
-		route.buildFirstManifest(listed, serverHost, hasCDN).WriteResponse(writer)
+		route.buildFirstManifest(listed, serverHost, cdns).WriteResponse(writer)
 	}
 }
 
 // buildFirstManifest keeps the player on its pathway, and ranks the others as its multivariant playlist does.
-func (r *Route) buildFirstManifest(listed []wire.EdgeID, serverHost string, hasCDN bool) *Manifest {
+func (r *Route) buildFirstManifest(listed []wire.EdgeID, serverHost string, cdns overflow.List) *Manifest {
 	var edges []wire.Candidate
 	for _, id := range listed {
 		edges = append(edges, wire.Candidate{ID: id})
@@ -46,9 +46,7 @@ func (r *Route) buildFirstManifest(listed []wire.EdgeID, serverHost string, hasC
 		slices.Reverse(edges[1:]) // That retry goes to the reserve, which is in another region.
 	}
 	manifest := r.BuildManifest(edges, serverHost, listed, 0, nil, time.Second)
-	if hasCDN {
-		manifest.Priority = append(manifest.Priority, overflow.PathwayID)
-	}
+	manifest.Priority = append(manifest.Priority, cdns.ListPathwayIDs()...)
 	if r.Pathway == StartPathwayID || slices.Contains(manifest.Priority, r.Pathway) {
 		others := slices.DeleteFunc(manifest.Priority, func(pathwayID string) bool { return pathwayID == r.Pathway })
 		manifest.Priority = slices.Insert(others, 0, r.Pathway)

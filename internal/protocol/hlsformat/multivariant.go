@@ -60,9 +60,9 @@ type Multivariant struct {
 	StartPosition time.Duration
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
-	// OverflowURL, unless empty, is the directory of a last pathway on the CDN. Edges may then be empty.
-	OverflowURL string
-	// UsesLegacyOverflowNames limits that pathway to the playlists and track directories that an edge of 0.5.0 serves.
+	// CDNs are the last pathways. With one, Edges may be empty.
+	CDNs []CDNPathway
+	// UsesLegacyOverflowNames limits those pathways to the playlists and track directories that an edge of 0.5.0 serves.
 	UsesLegacyOverflowNames bool
 
 	// secret is the ticket's.
@@ -77,6 +77,17 @@ type Multivariant struct {
 	firstManifestHost string
 }
 
+// CDNPathway is one viewer's pathway on a CDN.
+type CDNPathway struct{ ID, BaseURL string }
+
+// SetCDNs gives the playlist a pathway on each of cdns. directory and endTime are those of overflow.CDN.SignBaseURL.
+func (m *Multivariant) SetCDNs(cdns overflow.List, directory string, endTime time.Time) {
+	m.CDNs = nil
+	for _, cdn := range cdns {
+		m.CDNs = append(m.CDNs, CDNPathway{cdn.GetPathwayID(), cdn.SignBaseURL(directory, endTime)})
+	}
+}
+
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.player = player
@@ -89,7 +100,11 @@ func (m *Multivariant) SetPlayer(player Player) {
 		}
 	}
 	if player.IsPinned() && len(m.Edges) > 0 {
-		m.Edges, m.OverflowURL = m.Edges[:1], ""
+		m.Edges, m.CDNs = m.Edges[:1], nil
+	}
+	// Without an edge there is no steering manifest. Only the script players are known to prefer the first pathway then.
+	if len(m.Edges) == 0 && len(m.CDNs) > 1 && player != PlayerScript {
+		m.CDNs = m.CDNs[:1]
 	}
 }
 
@@ -118,14 +133,14 @@ func (m *Multivariant) Render() []byte {
 	if len(m.Edges) > 0 {
 		text = m.appendEdgePathways(text)
 	}
-	if m.OverflowURL != "" {
-		text = m.appendPathway(text, overflow.PathwayID, m.formatOverflowURL)
+	for _, cdn := range m.CDNs {
+		text = m.appendPathway(text, cdn.ID, func(directory string) string { return cdn.BaseURL + m.formatOverflowPath(directory) })
 	}
 	return text
 }
 
-// formatOverflowURL returns the URL of the CDN's media playlist in directory.
-func (m *Multivariant) formatOverflowURL(directory string) string {
+// formatOverflowPath returns the path of a CDN's media playlist in directory, relative to its BaseURL.
+func (m *Multivariant) formatOverflowPath(directory string) string {
 	target := m.formatOverflowTarget()
 	if m.UsesLegacyOverflowNames {
 		directory, _, _ = strings.Cut(directory, ".")
@@ -133,7 +148,7 @@ func (m *Multivariant) formatOverflowURL(directory string) string {
 			target = string(ReplayPlaylist)
 		}
 	}
-	return m.OverflowURL + directory + "/" + target
+	return directory + "/" + target
 }
 
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.

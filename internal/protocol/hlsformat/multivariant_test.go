@@ -13,6 +13,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil/media3test"
 )
 
+var pathwayCDNs = []CDNPathway{{"ffffffffffffffff", "https://cdn.test/final/"}, {"ffffffff00000001", "https://second.test/final/"}}
+
 var pathwayEdges = []wire.Candidate{{ID: 1, HTTPSHost: "a.test"}, {ID: 2, HTTPSHost: "b.test"}, {ID: 3, HTTPSHost: "c.test"}}
 
 func TestMedia3AcceptsEveryMultivariantPlaylist(t *testing.T) {
@@ -41,7 +43,7 @@ func TestMedia3AcceptsEveryMultivariantPlaylist(t *testing.T) {
 			})
 		}
 		if len(playlist.Edges) == 0 || rapid.Bool().Draw(t, "hasCDN") {
-			playlist.OverflowURL = "https://cdn.test/final/"
+			playlist.CDNs = pathwayCDNs
 		}
 		if rapid.Bool().Draw(t, "isReplay") {
 			playlist.ReplayOffset, playlist.LiveEnd = time.Minute, time.Hour
@@ -57,7 +59,7 @@ func TestMedia3AcceptsEveryMultivariantPlaylist(t *testing.T) {
 
 func TestPlayerThatOpensEveryVariantGetsOnePathway(t *testing.T) {
 	for _, userAgent := range []string{"Lavf/59.27.100", "libmpv", "VLC/3.0.21 LibVLC/3.0.21", "Kodi/20.1 (X11; Linux x86_64) App_Bitness/64"} {
-		playlist := Multivariant{Edges: pathwayEdges, Renditions: []media.Rendition{{Bitrate: 1e6}}, OverflowURL: "https://cdn.test/final/"}
+		playlist := Multivariant{Edges: pathwayEdges, Renditions: []media.Rendition{{Bitrate: 1e6}}, CDNs: pathwayCDNs}
 		playlist.SetPlayer(ClassifyPlayer(http.Header{"User-Agent": {userAgent}}))
 		if variantCount := strings.Count(string(playlist.Render()), "#EXT-X-STREAM-INF"); variantCount != 1 {
 			t.Errorf("%s gets %d variants of one rendition, expected 1", userAgent, variantCount)

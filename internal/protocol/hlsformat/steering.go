@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
@@ -250,6 +251,8 @@ type MoveRequest struct {
 	Reason         wire.JoinReason `json:"reason"`
 	CurrentEdge    wire.EdgeID     `json:"current_edge"`
 	CurrentBitrate int64           `json:"current_bitrate,omitempty"`
+	// Address is the viewer's current one, which can differ from that of its ticket.
+	Address netip.Addr `json:"address,omitzero"`
 }
 
 // MembershipPath and the pathway ID of an edge form the versioned path at which a steering node

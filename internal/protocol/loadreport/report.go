@@ -147,7 +147,9 @@ type Reply struct {
 	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.
 	MeanDemand int64     `json:"mean_demand"`
 	Moves      MoveOffer `json:"moves,omitzero"`
-	// HasCDNFailed is set while the overflow CDN fails the steering node's probes.
+	// FailedCDNs holds the pathway IDs of the CDNs that fail the steering node's probes.
+	FailedCDNs []string `json:"failed_cdns,omitempty"`
+	// HasCDNFailed says the same of the CDN without a name. Version 0.5 has only this field.
 	HasCDNFailed bool `json:"cdn_failed,omitempty"`
 	// HasCurrentCDNNames is set by every steering node after version 0.5.0. It lists CDN paths that an edge of 0.5.0 does not serve.
 	HasCurrentCDNNames bool `json:"current_cdn_names,omitempty"`

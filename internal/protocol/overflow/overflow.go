@@ -1,18 +1,16 @@
-// Package overflow defines what steering nodes and edges share with a third-party CDN: its signed URLs, and its pulls from edges.
+// Package overflow defines what steering nodes and edges share with third-party CDNs: their signed URLs, and their pulls from edges.
 package overflow
 
 import (
 	"crypto/md5"
-	"crypto/subtle"
 	"encoding/base64"
 	"fmt"
-	"net/http"
 	"regexp"
 	"time"
 )
 
 const (
-	// PathwayID is the CDN's Content Steering pathway. It has the form of an edge's, so that a player can exclude it.
+	// PathwayID is that of the CDN without a name.
 	PathwayID = "ffffffffffffffff"
 	// PullPrefix begins the paths at which the CDN pulls from an edge. The channel follows it.
 	PullPrefix = "/cdn/"
@@ -22,9 +20,10 @@ const (
 	ProbeFile = "health"
 )
 
-// CDN holds the address and the keys of the deployment's CDN.
+// CDN holds the address and the keys of one CDN.
 type CDN struct {
-	Address string
+	Name, Address string
+	Weight        float64
 	// SigningKey signs viewers' URLs. PullKey is the CDN's credential at edges.
 	SigningKey, PullKey string
 }
@@ -52,9 +51,4 @@ func ParseDirectory(directory string, timelineID uint64) (channel string, isCurr
 func (c *CDN) SignBaseURL(channel string, endTime time.Time) string {
 	signature := md5.Sum(fmt.Appendf(nil, "%d %s %s", endTime.Unix(), channel, c.SigningKey))
 	return fmt.Sprintf("https://%s/hls/%d.%s.%s/", c.Address, endTime.Unix(), base64.RawURLEncoding.EncodeToString(signature[:]), channel)
-}
-
-// IsPull reports whether header has the CDN's credential. c may be nil.
-func (c *CDN) IsPull(header http.Header) bool {
-	return c != nil && subtle.ConstantTimeCompare([]byte(header.Get("Spillway-Pull-Key")), []byte(c.PullKey)) == 1
 }

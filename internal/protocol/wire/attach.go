@@ -117,6 +117,8 @@ const (
 	RefusalOutsideWindow
 	// RefusalExpired: the session has outlived its token. The viewer needs a ticket for a renewed token.
 	RefusalExpired
+	// RefusalOutsider: the edge's region is restricted to other addresses. The values before it are for denials.
+	RefusalOutsider RefusalReason = 16
 )
 
 var refusalReasonNames = map[RefusalReason]string{
@@ -126,6 +128,7 @@ var refusalReasonNames = map[RefusalReason]string{
 	RefusalUnknownChannel: "unknown_channel",
 	RefusalOutsideWindow:  "outside_window",
 	RefusalExpired:        "token_expired",
+	RefusalOutsider:       "outsider",
 }
 
 // String returns the reason as a metric label.

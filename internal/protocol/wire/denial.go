@@ -16,7 +16,7 @@ const (
 )
 
 // MaxRefusalReason is the highest RefusalReason that an edge sends.
-const MaxRefusalReason = RefusalExpired + RefusalReason(maxDenial)
+const MaxRefusalReason = RefusalOutsider
 
 var denialTexts = [maxDenial + 1]struct{ code, message string }{
 	DenialRevoked:      {"revoked", "access of the token's subject is revoked"},

@@ -34,8 +34,10 @@ type Request struct {
 	// Bitrate is the highest rendition that the viewer will play, in bit/s; 0 means no limit.
 	Bitrate int64
 	Network uint32
-	// HomeRegion is the viewer's region, if it is known and not the local one.
+	// HomeRegion is the viewer's region, if it is known and not the local one. The viewer is sent to no other restricted region.
 	HomeRegion string
+	// IsOutsider is set if the local region is restricted to other viewers.
+	IsOutsider bool
 	// Excluded lists edges that failed the viewer, most recent last.
 	Excluded []wire.EdgeID
 	Reason   wire.JoinReason
@@ -109,12 +111,12 @@ func (p *Placer) Place(now time.Duration, request *Request) Decision {
 	*entry = repeatEntry{requestID: request.ID, expiryTime: now + repeatTimeout}
 	request.isFirstAttempt = p.recordAttempt(now, request)
 	request.UsesTLS = request.UsesTLS && p.requiresValidCertificates()
-	choice := regionChoice{Placer: p, now: now, request: request}
+	choice := p.newRegionChoice(now, request)
 	if request.Reason == wire.ReasonRebalance {
 		choice.chooseBetterEdges(&entry.decision)
 		return entry.decision
 	}
-	if len(request.Excluded) > 0 && request.Reason != wire.ReasonLeave {
+	if len(request.Excluded) > 0 && request.Reason != wire.ReasonLeave && !request.IsOutsider {
 		p.recordFailureReport(now, request.Excluded[len(request.Excluded)-1], cmp.Or(request.Client, request.ID))
 	}
 	if choice.chooseCandidates(&entry.decision); entry.decision.edgeCount == 0 {
@@ -339,7 +341,9 @@ func (p *Placer) chargeFirstCandidate(now time.Duration, pool *pool, request *Re
 // because this node may be the one that is cut off, and those of regions that it no longer reaches.
 // A viewer that has tried a whole ticket of them gets none, and so an explicit refusal.
 func (c regionChoice) addLastResortCandidates(decision *Decision) {
-	if c.local.usable.capacity > 0 && !c.progress.isCutOff || len(c.request.Excluded) >= wire.MaxCandidateCount {
+	hasUsableRegion := c.local.usable.capacity > 0 ||
+		c.request.IsOutsider && slices.ContainsFunc(c.remotes, func(r *remoteRegion) bool { return r.wasAvailableAt(c.now) })
+	if hasUsableRegion && !c.progress.isCutOff || len(c.request.Excluded) >= wire.MaxCandidateCount {
 		return
 	}
 	addEdgeOf := func(source *pool) {

@@ -33,6 +33,12 @@ type Placer struct {
 	massFailureEndTime time.Duration
 	// remotes is in ascending order of RTT.
 	remotes []*remoteRegion
+	// unrestrictedRemotes has the same order, and restrictedRemotes holds the others by name.
+	unrestrictedRemotes []*remoteRegion
+	restrictedRemotes   map[string]*remoteRegion
+	// emptyPool and choiceRemotes serve newRegionChoice.
+	emptyPool     *pool
+	choiceRemotes []*remoteRegion
 	// searchEndTime ends the fetches from all regions that follow a request from an unknown edge.
 	searchEndTime time.Duration
 	// stream is this node's own timeline.
@@ -52,7 +58,7 @@ func NewPlacer(settings Settings, seed uint64) *Placer {
 		clients:   make([]clientEntry, clientTableSize),
 		isRemoved: map[wire.EdgeID]bool{},
 	}
-	p.local = newPool(&p.settings)
+	p.local, p.emptyPool = newPool(&p.settings), newPool(&p.settings)
 	p.SetSettings(settings)
 	return p
 }

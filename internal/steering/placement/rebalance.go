@@ -60,7 +60,9 @@ func (p *Placer) buildMoveOffer(now time.Duration, reporter *edge) (offer loadre
 		if !r.isFresh(now) || r.pool.room < 1 {
 			continue
 		}
-		room += r.pool.room
+		if !r.IsRestricted {
+			room += r.pool.room
+		}
 		if isHome {
 			offer.Returns = append(offer.Returns, loadreport.ReturnOffer{Region: r.id, Count: divideRoom(r.pool.room)})
 		}

@@ -40,6 +40,8 @@ type Region struct {
 	Name string
 	// HasOrigin is set if the region has an origin replica, and so shows whether the stream continues.
 	HasOrigin bool
+	// IsRestricted is set if the region serves only the viewers whose home it is.
+	IsRestricted bool
 }
 
 // remoteRegion is another region, known through its summaries.
@@ -94,7 +96,12 @@ func (p *Placer) SetRemoteRegions(regions []Region) {
 	for index, r := range remotes {
 		r.isReference = r.HasOrigin || !hasOrigin && index < minNeighborCount
 	}
-	p.remotes = remotes
+	p.remotes, p.restrictedRemotes = remotes, map[string]*remoteRegion{}
+	for _, r := range remotes {
+		if r.IsRestricted {
+			p.restrictedRemotes[r.Name] = r
+		}
+	}
 	p.sortRemotes()
 }
 
@@ -107,6 +114,7 @@ func (p *Placer) findRemote(name string) *remoteRegion {
 
 func (p *Placer) sortRemotes() {
 	slices.SortStableFunc(p.remotes, func(a, b *remoteRegion) int { return cmp.Compare(a.rtt, b.rtt) })
+	p.unrestrictedRemotes = slices.DeleteFunc(append(p.unrestrictedRemotes[:0], p.remotes...), func(r *remoteRegion) bool { return r.IsRestricted })
 }
 
 // isShortOfCapacity reports whether the local region spills or is about to.
@@ -132,6 +140,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 		}
 	}
 	p.trackNeighbors(now, fetchIfDue)
+	p.trackRestrictedRegions(now, fetchIfDue)
 	for _, r := range p.remotes {
 		if r.isReference && p.isHeartbeatOverdue(now) {
 			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
@@ -156,7 +165,7 @@ func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest)
 func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
 	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
 	unplacedCount, targetCount := p.local.viewerCount, 0
-	for _, r := range p.remotes {
+	for _, r := range p.unrestrictedRemotes {
 		isAvailable := r.wasAvailableAt(now)
 		isBetter := isAvailable && (r.pool.room >= 1 || r.pool.getPressure() < maxPressure)
 		r.isSpillTarget = isAvailable && (isBusy && isBetter && targetCount < minNeighborCount || r.pool.usable.pending.count > 0)
@@ -172,6 +181,19 @@ func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion
 		}
 		if isBetter {
 			unplacedCount, targetCount = unplacedCount-max(r.pool.room, 0), targetCount+1
+		}
+	}
+}
+
+// trackRestrictedRegions passes the nearest ones to fetchIfDue, so that the first of their viewers to ask this node need not return by rebalancing.
+func (p *Placer) trackRestrictedRegions(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
+	trackedCount := 0
+	for _, r := range p.remotes {
+		if r.IsRestricted && r.rtt > 0 {
+			r.isSpillTarget = r.wasAvailableAt(now) && r.pool.usable.pending.count > 0
+			if trackedCount++; trackedCount <= minNeighborCount {
+				fetchIfDue(r, idleSummaryInterval)
+			}
 		}
 	}
 }

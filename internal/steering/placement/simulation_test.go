@@ -70,8 +70,8 @@ type simulatedRegion struct {
 	edges []*simulatedEdge
 	nodes []*placement.Placer
 	// firstNodeShare is the fraction of joins that go to the first node on top of its even share.
-	firstNodeShare float64
-	isDown         bool
+	firstNodeShare       float64
+	isDown, isRestricted bool
 	// isCutOff separates the region's servers from all other servers.
 	isCutOff          bool
 	lastHeartbeatTime time.Duration
@@ -180,7 +180,7 @@ func (s *simulation) hasStream(region *simulatedRegion) bool {
 func (s *simulation) listOtherRegions(region *simulatedRegion) (regions []placement.Region) {
 	for _, other := range s.regions {
 		if other != region {
-			regions = append(regions, placement.Region{Name: other.name, HasOrigin: other.index < 3})
+			regions = append(regions, placement.Region{Name: other.name, HasOrigin: other.index < 3, IsRestricted: other.isRestricted})
 		}
 	}
 	return regions
@@ -337,7 +337,7 @@ func (s *simulation) askSteering(viewer *simulatedViewer) (candidates []wire.Can
 			node = region.nodes[0]
 		}
 		if region != viewer.region {
-			request.HomeRegion = viewer.region.name
+			request.HomeRegion, request.IsOutsider = viewer.region.name, region.isRestricted
 		}
 		s.requestCount++
 		decision := node.Place(s.now, &request)

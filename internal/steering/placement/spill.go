@@ -22,6 +22,22 @@ type regionChoice struct {
 	*Placer
 	now     time.Duration
 	request *Request
+	// local and remotes hide those of the Placer, and hold only the regions that the viewer may use.
+	local   *pool
+	remotes []*remoteRegion
+}
+
+// newRegionChoice returns a choice that is valid until the next call. To an outsider, the local region has no edges.
+func (p *Placer) newRegionChoice(now time.Duration, request *Request) regionChoice {
+	c := regionChoice{Placer: p, now: now, request: request, local: p.local, remotes: p.unrestrictedRemotes}
+	if request.IsOutsider {
+		c.local = p.emptyPool
+	}
+	if home := p.restrictedRemotes[request.HomeRegion]; home != nil {
+		p.choiceRemotes = append(append(p.choiceRemotes[:0], home), c.remotes...)
+		c.remotes = p.choiceRemotes
+	}
+	return c
 }
 
 // canServe reports whether the summary of r can be trusted for this viewer. A region in which an edge has just

@@ -52,6 +52,10 @@ type Options struct {
 	Duration time.Duration
 	// Concurrency is the number of requests in flight.
 	Concurrency int
+	// ComparesPrefixes replaces HAProxy by steering with a million client prefixes, and sends each join from a random one.
+	ComparesPrefixes bool
+	// Databases are MaxMind DB files for a third contender of that comparison.
+	Databases []string
 }
 
 // comparison is the state that all runs share.
@@ -65,7 +69,7 @@ type comparison struct {
 // Run measures the contenders alternately and prints the figures.
 func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 	for _, program := range []string{"haproxy", "taskset"} {
-		if _, err := exec.LookPath(program); err != nil {
+		if _, err := exec.LookPath(program); err != nil && (program != "haproxy" || !options.ComparesPrefixes) {
 			return fmt.Errorf("the comparison needs %s: %w", program, err)
 		}
 	}
@@ -83,6 +87,13 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, c.cluster.Close()) }()
 	fmt.Fprintf(output, "server on core %d, %d requests in flight\n", c.serverCores[0], c.Concurrency)
+	if c.ComparesPrefixes {
+		contenders, err := c.listClientMapContenders()
+		if err != nil {
+			return err
+		}
+		return testbed.Compare(ctx, output, c.RoundCount, contenders...)
+	}
 	return testbed.Compare(ctx, output, c.RoundCount,
 		testbed.Contender{Name: "haproxy without token check", Measure: func(ctx context.Context) (testbed.Figures, error) { return c.measureHAProxy(ctx, false) }},
 		testbed.Contender{Name: "haproxy", Measure: func(ctx context.Context) (testbed.Figures, error) { return c.measureHAProxy(ctx, true) }},
@@ -146,9 +157,14 @@ func (c *comparison) measureServer(ctx context.Context, server *process.Process,
 	if placedCount == 0 {
 		return nil, errors.New("the server placed no request")
 	}
+	footprint, err := usage.GetFootprint(server.GetID())
+	if err != nil {
+		return nil, err
+	}
 	seconds := end.time.Sub(start.time).Seconds()
 	return testbed.Figures{
 		"placements/CPU-second": placedCount / (end.cpuTime - start.cpuTime).Seconds(),
+		"resident MiB":          float64(footprint.ProportionalBytes) / (1 << 20),
 		"placements/s":          placedCount / seconds,
 		"failures/s":            float64(end.failedCount-start.failedCount) / seconds,
 	}, nil

@@ -109,7 +109,11 @@ func (r *steeringRun) newReporter(edge config.EdgeNode, steeringAddress string) 
 
 // runClient keeps window joins in flight on one socket, each with a new session ID.
 func (r *steeringRun) runClient(ctx context.Context, counts *outcomeCounts, window int) error {
-	socket, err := udp.Listen(netip.AddrPortFrom(r.address.Addr(), 0), udp.Options{ReceiveBufferSize: clientBufferSize})
+	localAddress := r.address.Addr()
+	if r.ComparesPrefixes {
+		localAddress = netip.IPv4Unspecified()
+	}
+	socket, err := udp.Listen(netip.AddrPortFrom(localAddress, 0), udp.Options{ReceiveBufferSize: clientBufferSize})
 	if err != nil {
 		return err
 	}
@@ -123,6 +127,9 @@ func (r *steeringRun) runClient(ctx context.Context, counts *outcomeCounts, wind
 				return err
 			}
 			sender.Add(r.address, joins[session].AppendCopy(nil, 0, 0))
+			if r.ComparesPrefixes {
+				sender.SetSource(getLoopbackAddress(rand.N(prefixCount)))
+			}
 		}
 		sender.Flush()
 		deadline := time.Now().Add(replyTimeout)
