@@ -1,7 +1,7 @@
-# An HLS player that joins a busy edge trails beyond the lag limit (open)
+# An HLS player that joined a busy edge trailed beyond the lag limit
 
-- **Found by** a model. In `matchday.yaml`, up to 2 of about 1,900 HLS viewers miss the limit. They were not traced; the test shows this cause.
-- **Cause.** `EXT-X-START` leaves 0.2 s for the player's start. Its first segment shares the edge with the other viewers' downloads, and a stock player keeps that wait as lag.
-- **Why it is open.** The edge cannot make a stock player jump. A later start leaves less buffer, and [raised the stall ratio from 0.0003 to 0.0007](hls-start-position.md). Sending a whole first segment ahead of the others
-  would delay playing viewers throughout a kickoff. This is from reasoning and those measurements; no fix was built.
-- **Test.** `TestPlayerThatJoinsABusyEdgeStaysWithinTheLagLimit`, which is expected to fail.
+- **Found by** a model. In `matchday.yaml`, up to 2 of about 1,900 HLS viewers missed the limit. Those on mobile links had [other causes](hls-deadlines.md).
+- **Cause.** `EXT-X-START` leaves 0.2 s for the player's start. Its first segment shared the edge with the other viewers' downloads, and a stock player keeps that wait as lag.
+- **Fix.** A first segment in the lowest rendition goes ahead of the other HLS viewers, as a native viewer's does. The ledger's backlog bounds the sum of such segments.
+- **Failed attempt.** Priority for each chunk. The others then only queue at the edge's pacer instead, so the whole segment is charged at once.
+- **Test.** `TestPlayerThatJoinsABusyEdgeStaysWithinTheLagLimit`.

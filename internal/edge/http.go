@@ -66,7 +66,8 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		GetCapacity: func() float64 { return float64(env.GetNode().Capacity) },
 	})
 	s.handler = hls.NewHandler(hls.Options{
-		ID: shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
+		RadioLinks: &s.shared.Networks.RadioLinks,
+		ID:         shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
 		IsAdopted: func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})

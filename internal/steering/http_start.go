@@ -32,6 +32,8 @@ const (
 	climbByteRate = 40_000_000
 	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
+	// maxSecondBitrate lets a slow radio link load the second segment within half of the first (journal/hls-deadlines.md).
+	maxSecondBitrate = 1_200_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )
@@ -44,8 +46,38 @@ type startServer struct {
 
 	playlists hlsformat.Cache[viewerhttp.Text]
 	started   recentSessions[struct{}]
-	// startTags holds the EXT-X-START line of each session's first playlist.
-	startTags recentSessions[string]
+	// An entry can be saved between a player's first playlists of a rendition and of a track, so each has its own start.
+	renditionStarts, trackStarts recentSessions[playlistStart]
+}
+
+// playlistStart is what a session's first playlist has fixed. Section 6.2.1 of RFC 8216 does not let a reload change it.
+type playlistStart struct {
+	// tag is the EXT-X-START line.
+	tag string
+	// limitedSequence is the entry that has at most maxSecondBitrate, or 0.
+	limitedSequence uint64
+}
+
+// fixStart returns the start of the session's playlists like playlist, which is at position if this is the first. It sets the Substitutes of playlist.
+func (s *startServer) fixStart(ticket *auth.Ticket, player hlsformat.Player, playlist *hlsformat.MediaPlaylist, position, roundTrip time.Duration) playlistStart {
+	start := playlistStart{tag: hlsformat.FormatPositionTag(playlist.GetLastEntry(), position)}
+	if playlist.Track.TrackID != "" {
+		start, _ = s.trackStarts.addSession(time.Now(), ticket.Session, start)
+		return start
+	}
+	if first := findEntryAt(playlist.Entries, position+positionOffset); first != nil && roundTrip >= hlsformat.MinRadioRTT && player.CanSubstitute(first.Container) && !player.IsPinned() {
+		start.limitedSequence = first.Sequence + 1
+	}
+	start, _ = s.renditionStarts.addSession(time.Now(), ticket.Session, start)
+	variantIndex := playlist.Track.RenditionIndex
+	for _, entry := range playlist.Entries {
+		maxIndex := presentation.ClampRenditionIndex(entry, variantIndex)
+		for entry.Sequence == start.limitedSequence && maxIndex > 0 && entry.Renditions[maxIndex].Bitrate > maxSecondBitrate {
+			maxIndex--
+		}
+		playlist.Substitutes = append(playlist.Substitutes, uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex)))
+	}
+	return start
 }
 
 func newStartServer(s *server) *startServer {
@@ -156,6 +188,8 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	} else if track.IsAudio() && viewerhttp.IsFromScript(request) {
 		version.FirstEntry = entry
 	}
+	start := s.fixStart(ticket, player, &playlist, position, viewerhttp.GetMinRTT(request))
+	version.Substitutes = string(playlist.Substitutes)
 	// The timeout includes the wait for a concurrent request.
 	ctx, cancel := context.WithTimeout(request.Context(), startFetchTimeout)
 	defer cancel()
@@ -169,13 +203,11 @@ func (s *startServer) encodePlaylist(header http.Header, request *http.Request, 
 	if err != nil {
 		return nil
 	}
-	startTag := ""
-	if !player.IsApple() {
-		// Section 6.2.1 of RFC 8216 does not let a reload change the tag.
-		startTag, _ = s.startTags.addSession(time.Now(), ticket.Session, hlsformat.FormatPositionTag(newest, position))
+	if player.IsApple() {
+		start.tag = ""
 	}
 	hlsformat.SetPlaylistHeaders(header)
-	return text.Encode(header, request, hlsplaylist.Header+startTag)
+	return text.Encode(header, request, hlsplaylist.Header+start.tag)
 }
 
 func (s *startServer) getSegment(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {

@@ -3,6 +3,7 @@ package steering
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -94,4 +96,25 @@ func TestReplayJoinFindsAContainerChangeBeyondOnePage(t *testing.T) {
 			t.Errorf("expected a start 4900 s before the change in\n%s", text)
 		}
 	})
+}
+
+func TestStartPathwayLimitsOnlyTheSecondSegmentOfALongPath(t *testing.T) {
+	source, start := feedtest.NewSource(), newStartServer(&server{})
+	var entries []*media.Entry
+	for range 4 {
+		entries = append(entries, source.Append(media.Entry{
+			Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerSynthetic,
+			Renditions: []media.Rendition{{Bitrate: 400e3}, {Bitrate: 1e6}, {Bitrate: 2.5e6}},
+		}, []byte("low"), []byte("middle"), []byte("high")))
+	}
+	for roundTrip, expected := range map[time.Duration][]uint8{10 * time.Millisecond: {2, 2, 2, 2}, 60 * time.Millisecond: {2, 2, 1, 2}} {
+		ticket := &auth.Ticket{Session: wire.SessionID(roundTrip)}
+		// The second position is that of a reload.
+		for _, position := range []time.Duration{entries[1].Start, entries[2].Start} {
+			playlist := hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{RenditionIndex: 2}}
+			if start.fixStart(ticket, hlsformat.PlayerScript, &playlist, position, roundTrip); !slices.Equal(playlist.Substitutes, expected) {
+				t.Errorf("roundTrip %s, position %s: got the renditions %v, expected %v", roundTrip, position, playlist.Substitutes, expected)
+			}
+		}
+	}
 }

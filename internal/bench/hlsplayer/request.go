@@ -69,7 +69,7 @@ type request struct {
 	cancel    context.CancelCauseFunc
 	startTime time.Time
 	// firstByteDelay is 0 until the response's header has arrived.
-	firstByteDelay, loadedLength atomic.Int64
+	firstByteDelay, loadedLength, contentLength atomic.Int64
 }
 
 // response is the result of a request. A callback that retains its body sets that field to nil.
@@ -184,6 +184,7 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 	if err == nil {
 		defer httpResponse.Body.Close()
 		result.firstByteDelay.Store(max(1, int64(time.Since(result.startTime))))
+		result.contentLength.Store(httpResponse.ContentLength)
 		timer.Reset(policy.timeout - time.Since(result.startTime))
 		recordProgress(0)
 		if httpResponse.StatusCode == http.StatusOK {

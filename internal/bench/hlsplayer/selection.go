@@ -93,6 +93,9 @@ func (p *player) checkSlowDownload() {
 	bandwidth, bitCount := estimator.getEstimate(), duration*p.levels.list[stream.levelIndex].averageBitrate
 	remainingSeconds := firstByteSeconds + bitCount/bandwidth
 	if loadedBits := 8 * float64(stream.request.loadedLength.Load()); loadedBits > 0 {
+		if length := stream.request.contentLength.Load(); length > 0 { // Fragment.bitrate has it from the first progress event.
+			bitCount = 8 * float64(length)
+		}
 		bandwidth = loadedBits / max(elapsed-time.Duration(stream.request.firstByteDelay.Load()).Seconds(), 1e-3)
 		remainingSeconds = max(0, bitCount-loadedBits) / bandwidth
 	}

@@ -43,6 +43,8 @@ type NetworkTable struct {
 	networks map[uint32]*networkState
 	// period counts the calls of Rotate, and wraps.
 	period uint16
+	// RadioLinks covers all networks.
+	RadioLinks RadioLinks
 }
 
 type networkState struct {
@@ -69,6 +71,9 @@ func (t *NetworkTable) GetPrior(network uint32) Prior {
 
 // Record replaces what network knows of session. The session counts once per period in the network's quality.
 func (t *NetworkTable) Record(network uint32, session wire.SessionID, summary PathSummary) {
+	if summary.Loss > RadioLoss && summary.LostCount > 0 {
+		t.RadioLinks.RecordRate(session, summary.Rate)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.touchNetwork(network)

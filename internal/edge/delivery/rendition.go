@@ -19,8 +19,6 @@ const (
 	gapRendition = -1
 	// A link carries a new rendition up to raiseLinkFraction of its rate, and keeps one up to keepLinkFraction.
 	raiseLinkFraction, keepLinkFraction = 0.88, 0.95
-	// A link with more than radioLoss is taken for a radio link. Its rate can fall just before a move, unknown to the new edge.
-	radioLoss = 0.01
 	// lateHoldCount is the number of segments for which a rendition lowered by a deadline does not rise.
 	lateHoldCount = 2
 	// sizeAllowance is the segment size, relative to the mean, for which the next transfer is planned.
@@ -156,7 +154,8 @@ func (e *Engine) requestGrant(s *session, segment *Segment) (rendition int, next
 	rendition = e.shared.Ledger.Grant(s.admission, wireRates)
 	// The rendition can rise between the request to move and the move.
 	raisedWireRate := e.computeWireRate(segment, min(rendition+1, len(segment.Renditions)-1), s.controller.GetLoss())
-	fillsRadioLink := s.controller.GetLoss() > radioLoss && rendition == int(s.linkRendition)
+	// A radio link's rate can fall just before a move, unknown to the new edge.
+	fillsRadioLink := s.controller.GetLoss() > congestion.RadioLoss && rendition == int(s.linkRendition)
 	s.admission.IsLinkBusy.Store(fillsRadioLink || raisedWireRate > admission.BusyLinkFraction*float64(s.controller.GetSustainedRate()))
 	return rendition, wireRates[min(rendition+1, len(wireRates)-1)]
 }

@@ -34,7 +34,7 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 	shareIndex = ledger.Grant(s.admission, wireRates)
 	s.grantedIndex = shareIndex
 	raisedRate := getWireRate(entry, presentation.ClampRenditionIndex(entry, shareIndex+1))
-	s.admission.IsLinkBusy.Store(s.path.bestRate > 0 && raisedRate > admission.BusyLinkFraction*s.path.bestRate)
+	s.admission.IsLinkBusy.Store(s.path.goodput.totalLength > 0 && raisedRate > admission.BusyLinkFraction*s.getLowestRate())
 	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
@@ -75,13 +75,19 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	if isLimited {
 		maxIndex = min(maxIndex, shareIndex)
 	}
-	maxIndex = s.path.ceiling.limitRendition(s.options.Edge.GetTime(), window[len(window)-1].Renditions, maxIndex)
+	plan := s.planDownloads(window[len(window)-1])
 	l := &s.listings[variantIndex]
 	playlist.Substitutes = make([]uint8, len(window))
 	for index, entry := range window {
 		slot := entry.Sequence % maxLiveWindowLength
 		if entry.Sequence > l.newestSequence {
 			l.newestSequence, l.substitutes[slot], l.grants[slot] = entry.Sequence, uint8(variantIndex), uint8(s.grantedIndex)
+			maxIndex := maxIndex
+			if entry.Sequence > s.requestedSequence {
+				maxIndex = plan.addEntry(entry, maxIndex)
+			} else if entry.Sequence == s.requestedSequence { // The player requests it only if it has abandoned its download.
+				maxIndex = new(plan).addEntry(entry, maxIndex)
+			}
 			if s.canSubstitute && player == hlsformat.PlayerScript {
 				// hls.js takes a gap for an error of its variant, and never returns to that.
 				l.substitutes[slot] = uint8(hlsformat.ChooseGapSubstitute(window[:index+1], variantIndex, maxIndex))
@@ -108,6 +114,7 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.requestedSequence, s.lastSegmentTime = entry.Sequence, now
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
+	s.path.pendingLength = entry.Renditions[renditionIndex].Length
 	if renditionIndex > s.grantedIndex {
 		s.renewGrant(entry, renditionIndex)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -92,6 +93,8 @@ type Options struct {
 	Meter        Meter
 	ReplayWindow time.Duration
 	Metrics      prometheus.Registerer
+	// RadioLinks is optional.
+	RadioLinks *congestion.RadioLinks
 	// IsAdopted, if not nil, reports whether a request has arrived at the service address of another edge.
 	IsAdopted func(*http.Request) bool
 }
@@ -132,6 +135,9 @@ type Handler struct {
 
 // NewHandler returns a Handler, whose Run must be called.
 func NewHandler(options Options) *Handler {
+	if options.RadioLinks == nil {
+		options.RadioLinks = &congestion.RadioLinks{}
+	}
 	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())

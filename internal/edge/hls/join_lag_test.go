@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"sync"
@@ -47,11 +46,7 @@ func TestPlayerThatJoinsABusyEdgeStaysWithinTheLagLimit(t *testing.T) {
 	if lag := measurePeakJoinLag(t, ampleCapacity); lag > maxLag {
 		t.Errorf("the lag on an idle edge is %s, expected at most %s", lag, maxLag)
 	}
-	lag := measurePeakJoinLag(t, 1.25e6)
-	testutil.ExpectFailure(t, "hls-join-on-busy-edge-exceeds-lag-limit", `the lag is [67]\.`, func() error {
-		if lag > maxLag {
-			return fmt.Errorf("the lag is %s, expected at most %s", lag, maxLag)
-		}
-		return nil
-	})
+	if lag := measurePeakJoinLag(t, 1.25e6); lag > maxLag {
+		t.Errorf("the lag on a busy edge is %s, expected at most %s", lag, maxLag)
+	}
 }

@@ -52,6 +52,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
 	}
+	h.holdEarlyReload(ctx, r)
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
 	if r.file.Profile == hlsformat.ProfileScript && h.isLateReload(r) {
 		if h.serveLateReload(writer, route, maxIndex) != nil {
@@ -78,6 +79,9 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
 	if r.file.TrackID == "" {
+		if playlist.Kind == hlsformat.LivePlaylist {
+			h.getStartTag(r, &playlist, route) // The grant plans from the start position.
+		}
 		h.applyGrant(r, &playlist, maxIndex)
 		h.setAgeHeader(r)
 		if route.IsBlocking {
@@ -252,7 +256,8 @@ func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, 
 		w.Header().Set(HeaderMaxRendition, strconv.Itoa(grantedIndex))
 		return errRendition
 	}
-	w.hasPriority = isFirst
+	// A player that begins with the newest entry has a buffer from another node.
+	w.hasPriority, w.keepsPriority = isFirst, isFirst && renditionIndex == 0 && entry.Sequence < r.getNewestEntry().Sequence
 	milliseconds := min(entry.Duration, 2*entry.TargetDuration).Milliseconds()
 	if viewerhttp.HasRange(r.Request) {
 		w.millisecondsPerByte = float64(milliseconds) / float64(entry.Renditions[renditionIndex].Length)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -15,6 +17,8 @@ const (
 	sharedRateFraction = 0.5
 	// bestRateDecay, per measurement, forgets a link's earlier rate after about 7 s of sending.
 	bestRateDecay = 0.995
+	// A connection that paces under minPacingFraction of the viewer's goodput has forgotten the link's rate.
+	minPacingFraction = 0.5
 	// minQualityPacketCount is the fewest packets in one sample of a network's loss.
 	minQualityPacketCount = 32
 	// HeaderLoss needs minLossPacketCount packets, and the weight of each falls by lossDecay with every later sample.
@@ -27,12 +31,20 @@ type PathEstimator struct {
 	bestRate  float64
 	isStalled bool
 	ceiling   rateCeiling
+	goodput   goodputFilter
 	silence   silenceDetector
+	// pendingLength is the part of the latest requested segment that is not acknowledged yet.
+	pendingLength int
 	// The next fields cover the measurements without a queue since the last report of the network's quality.
 	sentCount, lostCount float64
 	lowestRTT            time.Duration
 	// recentSentCount and recentLostCount sum the reported samples.
 	recentSentCount, recentLostCount float64
+}
+
+// isBulk is false for a playlist, which is one packet, and whose RTT includes a delayed acknowledgement.
+func isBulk(measurement *viewerhttp.PathMeasurement) bool {
+	return measurement.AcknowledgedLength > 2*measurement.PacketLength
 }
 
 // AddMeasurement returns the sample for measurement.
@@ -45,8 +57,7 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 	if p.lowestRTT == 0 || measurement.RTT < p.lowestRTT {
 		p.lowestRTT = measurement.RTT
 	}
-	// A playlist is one packet, whose RTT includes a delayed acknowledgement.
-	isBulk := measurement.AcknowledgedLength > 2*measurement.PacketLength
+	isBulk := isBulk(measurement)
 	if isBulk {
 		p.bestRate = max(bestRateDecay*p.bestRate, measurement.DeliveryRate)
 	}
@@ -80,6 +91,8 @@ func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 		s.path.bestRate, ceiling.voteEndTime = ceiling.linkRate, 0
 	}
 	s.path.ceiling.addMeasurement(now, &measurement, measurement.RTT-s.path.minRTT > queueThreshold, s.path.bestRate)
+	s.path.goodput.addMeasurement(&measurement)
+	s.path.pendingLength = max(s.path.pendingLength-measurement.AcknowledgedLength, 0)
 	s.path.silence.addMeasurement(measurement.AcknowledgedLength, measurement.RetransmittedLength-measurement.SpuriousLength)
 }
 
@@ -90,6 +103,16 @@ func (s *session) GetMaxPacingRate() float64 {
 	return s.path.ceiling.getRate(s.options.Edge.GetTime())
 }
 
+// GetMinPacingRate implements viewerhttp.PathObserver.
+func (s *session) GetMinPacingRate() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.path.ceiling.getRate(s.options.Edge.GetTime()) > 0 {
+		return minPacingFraction * minCeilingRate
+	}
+	return minPacingFraction * s.path.goodput.getRate()
+}
+
 // reportQuality gives the viewer's network one sample per segment, as a UDP session does.
 func (s *session) reportQuality() {
 	if p := &s.path; p.sentCount >= minQualityPacketCount {
@@ -97,11 +120,28 @@ func (s *session) reportQuality() {
 		p.recentSentCount, p.recentLostCount = lossDecay*p.recentSentCount+p.sentCount, lossDecay*p.recentLostCount+p.lostCount
 		p.sentCount, p.lostCount, p.lowestRTT = 0, 0, 0
 	}
+	if s.path.isRadioLink() {
+		s.options.RadioLinks.RecordRate(s.ticket.Session, congestion.Rate(s.path.goodput.getRate()))
+	}
 }
 
 func (s *session) getLoss() (loss float64, isKnown bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sentCount := s.path.recentSentCount + s.path.sentCount
-	return (s.path.recentLostCount + s.path.lostCount) / max(sentCount, 1), sentCount >= minLossPacketCount
+	return s.path.getLoss()
+}
+
+func (p *PathEstimator) getLoss() (loss float64, isKnown bool) {
+	sentCount := p.recentSentCount + p.sentCount
+	return (p.recentLostCount + p.lostCount) / max(sentCount, 1), sentCount >= minLossPacketCount
+}
+
+// hasLoss reports whether the goodput is known, and at least half of congestion.RadioLoss is lost at random or in a queue.
+func (p *PathEstimator) hasLoss() bool {
+	return p.goodput.isMeasured() && p.silence.lostLength > congestion.RadioLoss/2*p.silence.acknowledgedLength
+}
+
+func (p *PathEstimator) isRadioLink() bool {
+	loss, isKnown := p.getLoss()
+	return p.hasLoss() && p.minRTT >= hlsformat.MinRadioRTT && (!isKnown || loss > congestion.RadioLoss/2)
 }

@@ -84,7 +84,7 @@ func TestSlowedLinkGetsALowerRateAndRendition(t *testing.T) {
 			}
 		}
 		expectNextSegment("4.ts")
-		overflow := viewerhttp.PathMeasurement{AcknowledgedLength: 6000, RetransmittedLength: 40_000, DeliveryRate: slowRate, RTT: queueDelay}
+		overflow := viewerhttp.PathMeasurement{AcknowledgedLength: 6000, RetransmittedLength: 40_000, DeliveryRate: slowRate, RTT: queueDelay, BacklogDuration: 100 * time.Millisecond}
 		if rate := edge.observePath(2*overflowMeasurementCount, overflow); rate < slowRate || rate > 1.2*slowRate {
 			t.Errorf("the limit is %.0f bit/s, expected just above %.0f", rate, slowRate)
 		}

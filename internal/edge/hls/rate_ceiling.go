@@ -3,7 +3,6 @@ package hls
 import (
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -23,8 +22,6 @@ const (
 	uplinkVoteDuration = 2500 * time.Millisecond
 	// slowdownLifetime outlasts the player's estimate from before its link slowed.
 	slowdownLifetime = 20 * time.Second
-	// A slowed link gets renditions up to refillRateFraction of its rate for ceilingLifetime, so that the buffer refills, and then up to steadyRateFraction.
-	refillRateFraction, steadyRateFraction = 0.45, 0.75
 )
 
 // rateCeiling limits the pacing rate of a viewer's connections after they have overflowed a queue. BBR ignores loss: when a link slows,
@@ -70,16 +67,4 @@ func (c *rateCeiling) getRate(now time.Duration) float64 {
 		return 0
 	}
 	return c.rate
-}
-
-// limitRendition returns maxIndex, or a lower index of renditions if the link has just slowed. The player's own estimate is then still too high.
-func (c *rateCeiling) limitRendition(now time.Duration, renditions []media.Rendition, maxIndex int) int {
-	maxBitrate := steadyRateFraction * c.linkRate
-	if now < c.slowdownEndTime-slowdownLifetime+ceilingLifetime {
-		maxBitrate = refillRateFraction * c.linkRate
-	}
-	for now < c.slowdownEndTime && maxIndex > 0 && float64(renditions[min(maxIndex, len(renditions)-1)].Bitrate) > maxBitrate {
-		maxIndex--
-	}
-	return maxIndex
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -35,6 +34,8 @@ type responseWriter struct {
 	request *mediaRequest
 	// hasPriority is set for what a player waits for with an empty buffer. Its first write does not queue behind other HLS viewers.
 	hasPriority bool
+	// keepsPriority extends that to the whole of a first segment in the lowest rendition, whose delay the player keeps as lag.
+	keepsPriority bool
 	// millisecondsPerByte is the cost in the session's mediaLimiter, if the request has not paid in advance.
 	millisecondsPerByte float64
 	// bodyDelay is the wait after the first byte of a whole body.
@@ -98,7 +99,12 @@ func (h *Handler) reservePull(writer *responseWriter, length int) bool {
 
 func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {
 	h := w.handler
-	for chunk := range slices.Chunk(data, min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength)) {
+	if w.keepsPriority { // The other HLS viewers wait behind all of data.
+		h.pacer.Charge(h.options.Edge.GetTime(), int(float64(len(data))*wireOverheadFactor))
+	}
+	for writtenLength < len(data) {
+		// The capacity can fall during a response. A chunk of the former length would then hold the pacer for other viewers' whole segments.
+		chunk := data[writtenLength:min(writtenLength+min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength), len(data))]
 		if err := w.writeChunk(chunk); err != nil {
 			h.metrics.abortedResponses.Inc()
 			w.request.isAborted = true
@@ -120,7 +126,7 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 	}
 	wireLength, now := int(float64(len(chunk))*wireOverheadFactor), h.options.Edge.GetTime()
 	// Many viewers wait for one response to the CDN.
-	if r.session != nil {
+	if r.session != nil && !w.keepsPriority {
 		if sendTime := h.pacer.Charge(now, wireLength); !w.hasPriority {
 			time.Sleep(sendTime - now)
 		}

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
@@ -65,8 +67,8 @@ type session struct {
 	replayClock    replayClock
 	// isReplay is set while the latest playlist is that of a replay.
 	isReplay atomic.Bool
-	// startTag is nil before the first playlist.
-	startTag atomic.Pointer[startTag]
+	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.
+	startTag, trackStartTag atomic.Pointer[startTag]
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 
@@ -166,6 +168,16 @@ func (s *session) recordRequest(now time.Time) bool {
 	}
 	s.lastRequestTime, s.path.isStalled = now, false
 	return true
+}
+
+// getMinRTT returns the path's round trip. Before the first measurement, it records that of the connection of request.
+func (s *session) getMinRTT(request *http.Request) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.path.minRTT == 0 {
+		s.path.minRTT = viewerhttp.GetMinRTT(request)
+	}
+	return s.path.minRTT
 }
 
 // countRequest adds 1 when a response begins, and -1 when it ends.

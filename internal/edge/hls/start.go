@@ -2,11 +2,11 @@ package hls
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // startTag is the EXT-X-START line of the session's playlists whose URLs have replayOffset and liveEnd.
@@ -15,13 +15,19 @@ type startTag struct {
 	line                  string
 	// position is the media time at which a replay starts.
 	position time.Duration
+	// joinLag is how far behind the stream a built-in player has started, or 0 for another player.
+	joinLag time.Duration
 }
 
 // getStartTag returns the EXT-X-START line of playlist, or "". It counts from the end of the first playlist
 // that the player loads, and then stays, because section 6.2.1 of RFC 8216 does not let a reload change it.
 func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist, route hlsformat.Route) string {
+	slot := &r.session.startTag
+	if r.file.TrackID != "" && route.ReplayOffset == 0 {
+		slot = &r.session.trackStartTag
+	}
 	for {
-		stored := r.session.startTag.Load()
+		stored := slot.Load()
 		if stored != nil && stored.replayOffset == route.ReplayOffset && stored.liveEnd == route.LiveEnd {
 			return stored.line
 		}
@@ -31,12 +37,26 @@ func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist
 			tag.position = max(position, playlist.Entries[0].Start)
 			tag.line = hlsformat.FormatStartTag(max(playlist.GetEnd()-position, time.Millisecond))
 		} else if !r.player.IsApple() {
-			tag.line = hlsformat.FormatLiveStartTag(newest, time.Since(h.options.Timeline.GetDueTime(newest)), viewerhttp.GetMinRTT(r.Request))
+			age, roundTrip := time.Since(h.options.Timeline.GetDueTime(newest)), r.session.getMinRTT(r.Request)
+			position := hlsformat.ChooseLivePosition(newest, age, roundTrip)
+			if r.isBuiltInJoin() {
+				// Such a player loads separate audio on a connection of its own.
+				if roundTrip >= hlsformat.MinRadioRTT && slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && !track.IsEmbedded }) {
+					position = hlsformat.ChooseColdPosition(newest, age)
+				}
+				tag.joinLag = age + newest.GetEnd() - position
+			}
+			tag.line = hlsformat.FormatPositionTag(newest, position)
 		}
-		if tag.line == "" || r.session.startTag.CompareAndSwap(stored, tag) {
+		if tag.line == "" || slot.CompareAndSwap(stored, tag) {
 			return tag.line
 		}
 	}
+}
+
+// isBuiltInJoin reports whether r may be the first playlist of a built-in player that starts on this edge.
+func (r *mediaRequest) isBuiltInJoin() bool {
+	return r.player == hlsformat.PlayerUnknown && r.file.RenditionIndex == 0 && time.Since(r.session.ticket.IssuedAt) < maxJoinTicketAge
 }
 
 // hasStartedElsewhere reports whether entry, the first that a player requests from the edge, follows segments from another node.

@@ -122,7 +122,7 @@ func TestLiveStartIsInsideLagLimit(t *testing.T) {
 	newest := &media.Entry{TargetDuration: 2 * time.Second}
 	for age := time.Duration(0); age <= newest.TargetDuration; age += 50 * time.Millisecond {
 		var offset float64
-		_, err := fmt.Sscanf(FormatLiveStartTag(newest, age, 0), "#EXT-X-START:TIME-OFFSET=%f,PRECISE=YES\n", &offset)
+		_, err := fmt.Sscanf(FormatPositionTag(newest, ChooseLivePosition(newest, age, 0)), "#EXT-X-START:TIME-OFFSET=%f,PRECISE=YES\n", &offset)
 		if peakLag := age.Seconds() - offset; err != nil || peakLag > 6 || peakLag < 4.75 {
 			t.Errorf("age %s: the lag at the next save is %.2f s with error %v, expected 4.75 to 6 s", age, peakLag, err)
 		}

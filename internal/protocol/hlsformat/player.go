@@ -23,7 +23,7 @@ const (
 	// error of its variant, and the second reports a critical error if no media is listed after the gap.
 	PlayerScript
 	// PlayerApple is AVPlayer, and PlayerSafari the same in a browser. Their authoring rules allow a change
-	// of encoding only at a discontinuity, and they reject FormatLiveStartTag.
+	// of encoding only at a discontinuity, and they reject FormatPositionTag.
 	PlayerApple
 	PlayerSafari
 	// PlayerChromium is that browser's own player. If a pause, or the time before playback starts, has outlasted its unrequested segments, it reloads

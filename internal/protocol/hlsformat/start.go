@@ -8,6 +8,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
+// MinRadioRTT is the shortest round trip over a mobile network. On a shorter path, TCP repairs a loss before a player notices it.
+const MinRadioRTT = 30 * time.Millisecond
+
 const (
 	// A player keeps the time from its join to its first frame as lag. On a lossy link that takes up to startRoundTripCount round trips.
 	startRoundTripCount = 20
@@ -17,6 +20,8 @@ const (
 	minStartSegments, maxStartSegments = 0.1, 0.5
 	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
 	minStartFraction = 0.5
+	// coldStartSegments cover the 1 s after which a lost SYN is repeated, and the round trips that follow it.
+	coldStartSegments = 0.65
 )
 
 // FormatStartTag returns the line that starts playback replayOffset behind the live point.
@@ -24,14 +29,8 @@ func FormatStartTag(replayOffset time.Duration) string {
 	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
 }
 
-// FormatLiveStartTag returns the line that starts a live player at ChooseLivePosition.
-// Without it a player starts three target durations before the end of the playlist, and so passes the lag limit by age.
-func FormatLiveStartTag(newest *media.Entry, age, roundTrip time.Duration) string {
-	return FormatPositionTag(newest, ChooseLivePosition(newest, age, roundTrip))
-}
-
 // ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
-// roundTrip is that of the player's connection, or 0 if it is unknown.
+// roundTrip is that of the player's connection, or 0 if it is unknown. By itself, a player would pass the limit by age.
 func ChooseLivePosition(newest *media.Entry, age, roundTrip time.Duration) time.Duration {
 	return newest.GetEnd() - time.Duration(CountLiveStartSegments(newest, age, roundTrip)*float64(newest.TargetDuration))
 }
@@ -39,11 +38,25 @@ func ChooseLivePosition(newest *media.Entry, age, roundTrip time.Duration) time.
 // CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
 func CountLiveStartSegments(newest *media.Entry, age, roundTrip time.Duration) float64 {
 	startSegments := min(max((startRoundTripCount*roundTrip-lagGracePeriod).Seconds()/newest.TargetDuration.Seconds(), minStartSegments), maxStartSegments)
+	return countStartSegments(newest, age, startSegments)
+}
+
+// ChooseColdPosition is ChooseLivePosition for a player on a radio link whose first frame also waits for a second connection, that of its audio.
+func ChooseColdPosition(newest *media.Entry, age time.Duration) time.Duration {
+	return newest.GetEnd() - time.Duration(countStartSegments(newest, age, coldStartSegments)*float64(newest.TargetDuration))
+}
+
+func countStartSegments(newest *media.Entry, age time.Duration, startSegments float64) float64 {
 	segmentCount := media.MaxLiveLagSegments - startSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
-	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction {
+	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction && whole > 1 {
 		return whole
 	}
 	return segmentCount
+}
+
+// GetMaxLag returns how far a player may be behind the end of entry when that is saved.
+func GetMaxLag(entry *media.Entry) time.Duration {
+	return media.MaxLiveLagSegments*entry.TargetDuration + lagGracePeriod
 }
 
 // FormatPositionTag returns the line that starts a live player at position, in a playlist that ends with newest.

@@ -78,8 +78,12 @@ type pathState struct {
 	hasKernelTimeout bool
 	// maxPacingRate is the socket's limit in bytes/s, or 0 for none.
 	maxPacingRate int
+	// pacingRate is the kernel's, in bit/s.
+	pacingRate float64
 	// progressTime is when the data in flight last made progress, or zero if there is none.
 	progressTime time.Time
+	// backlogTime is that of the previous measurement if data waited for the path, and otherwise zero.
+	backlogTime time.Time
 }
 
 func (c *viewerConnection) Read(buffer []byte) (int, error) {

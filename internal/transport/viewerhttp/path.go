@@ -12,6 +12,12 @@ import (
 // minStallDuration without an acknowledgement, beyond two round trips, takes about five losses in a row on a working path.
 const minStallDuration = 800 * time.Millisecond
 
+// bbrDrainGain is the lowest ratio of BBR's pacing rate to its estimate.
+const bbrDrainGain = 0.35
+
+// minBacklogLossCount lost packets take the path long enough to count as unsent data.
+const minBacklogLossCount = 10
+
 // PathMeasurement is what the kernel has learned of a connection's path since the previous measurement.
 type PathMeasurement struct {
 	// Lengths are IP bytes, and PacketLength is that of a full packet.
@@ -24,6 +30,8 @@ type PathMeasurement struct {
 	RTT, MinRTT time.Duration
 	// DeliveryRate is the kernel's latest sample, in bit/s.
 	DeliveryRate float64
+	// BacklogDuration is the time since the previous measurement if data has waited for the path throughout, and otherwise 0.
+	BacklogDuration time.Duration
 	// IsStalled is set while the peer acknowledges nothing of what is in flight.
 	IsStalled bool
 }
@@ -33,6 +41,8 @@ type PathObserver interface {
 	ObservePath(measurement PathMeasurement)
 	// GetMaxPacingRate returns the limit for the connection in bit/s, or 0 for none.
 	GetMaxPacingRate() float64
+	// GetMinPacingRate returns the rate in bit/s below which the kernel has forgotten what the path carries.
+	GetMinPacingRate() float64
 }
 
 // SetPathObserver replaces the observer of the request's connection.
@@ -42,6 +52,22 @@ func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
 	defer connection.path.mutex.Unlock()
 	connection.path.observer = observer
 	connection.applyMaxPacingRate()
+	if rate := connection.path.pacingRate; observer != nil && rate > 0 && rate < observer.GetMinPacingRate() {
+		connection.restartCongestionControl()
+	}
+}
+
+// restartCongestionControl returns BBR to its startup. After ten round trips of playlists and audio, its estimate can be
+// a hundredth of the link's rate, and it would raise that by a quarter in eight round trips. The caller holds c.path.mutex.
+func (c *viewerConnection) restartCongestionControl() {
+	c.path.pacingRate = 0
+	_ = c.socket.Control(func(descriptor uintptr) {
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+			// Every process may select Reno, and this one has selected BBR before.
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+		}
+	})
 }
 
 // applyMaxPacingRate passes the observer's limit to the kernel. The caller holds c.path.mutex.
@@ -89,7 +115,19 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, uncharg
 	}
 	measurement.UnchargedLength = int(unchargedFraction * float64(measurement.RetransmittedLength))
 	measurement.IsStalled = info.Unacked > 0 && now.Sub(path.progressTime) > minStallDuration+2*measurement.RTT
+	// Without packets in flight, unsent data waits for a peer that does not read.
+	hasBacklog := info.Unacked > 0 && (info.Notsent_bytes > 0 || info.Lost > minBacklogLossCount)
+	if hasBacklog && !path.backlogTime.IsZero() {
+		measurement.BacklogDuration = now.Sub(path.backlogTime)
+	}
+	if path.backlogTime = now; !hasBacklog {
+		path.backlogTime = time.Time{}
+	}
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered
+	path.pacingRate = 8 * float64(info.Pacing_rate)
 	path.observer.ObservePath(measurement)
 	c.applyMaxPacingRate()
+	if info.Notsent_bytes > 0 && path.pacingRate < bbrDrainGain*path.observer.GetMinPacingRate() {
+		c.restartCongestionControl()
+	}
 }

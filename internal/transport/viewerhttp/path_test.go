@@ -3,6 +3,7 @@ package viewerhttp
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -13,8 +14,8 @@ import (
 )
 
 type summingObserver struct {
-	acknowledgedLength, retransmittedLength, spuriousLength, maxRate atomic.Int64
-	latest                                                           atomic.Pointer[PathMeasurement]
+	acknowledgedLength, retransmittedLength, spuriousLength, minRate, maxRate atomic.Int64
+	latest                                                                    atomic.Pointer[PathMeasurement]
 }
 
 func (o *summingObserver) ObservePath(measurement PathMeasurement) {
@@ -25,6 +26,8 @@ func (o *summingObserver) ObservePath(measurement PathMeasurement) {
 }
 
 func (o *summingObserver) GetMaxPacingRate() float64 { return float64(o.maxRate.Load()) }
+
+func (o *summingObserver) GetMinPacingRate() float64 { return float64(o.minRate.Load()) }
 
 func TestObserverGetsEachAcknowledgedByteOnce(t *testing.T) {
 	const bodyLength = 200_000
@@ -59,6 +62,31 @@ func TestObserverSetsAndLiftsThePacingLimit(t *testing.T) {
 		response := sendRequest(t, client, address)
 		if actual := string(testutil.RequireValue(io.ReadAll(response.Body))); actual != step.expected {
 			t.Errorf("SO_MAX_PACING_RATE is %s for a limit of %d bit/s, expected %s", actual, step.rate, step.expected)
+		}
+	}
+}
+
+func TestBBRRestartsOnlyBelowTheObserversRate(t *testing.T) {
+	t.Parallel()
+	meter, observer, estimates := newTestMeter(), &summingObserver{}, make(chan *unix.TCPBBRInfo, 1)
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(_ http.ResponseWriter, request *http.Request) {
+		meter.SetPathObserver(request, observer)
+		_ = getConnection(request).socket.Control(func(descriptor uintptr) {
+			estimates <- testutil.RequireValue(unix.GetsockoptTCPCCBBRInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CC_INFO))
+		})
+	})
+	getEstimate := func(minRate int64) *unix.TCPBBRInfo {
+		observer.minRate.Store(minRate)
+		testutil.RequireSuccess(t, sendRequest(t, client, address).Body.Close())
+		return <-estimates
+	}
+	if getEstimate(1).Pacing_gain == 0 {
+		t.Skip("the test needs BBR")
+	}
+	testutil.WaitUntil(t, "the connection has been measured", func() bool { return observer.latest.Load() != nil })
+	for _, minRate := range []int64{1, math.MaxInt64} {
+		if estimate := getEstimate(minRate); (estimate.Bw_lo|estimate.Bw_hi == 0) != (minRate > 1) {
+			t.Errorf("got %+v with minRate %d, expected no bandwidth only after a restart", *estimate, minRate)
 		}
 	}
 }

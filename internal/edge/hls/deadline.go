@@ -1,0 +1,100 @@
+package hls
+
+import (
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+// A stock player keeps each stall as lag, and some never abandon a download. So a live playlist
+// lists only segments that the viewer's link delivers in time. See journal/hls-deadlines.md for these values.
+const (
+	// A download takes requestRoundTripCount round trips, plus its bits at plannedRateFraction of the link's goodput.
+	requestRoundTripCount, plannedRateFraction = 3, 0.8
+	// A radio link can fall to slowRateFraction of the rate of the edge's slow radio links, or to minFallFraction of its own if that is more.
+	slowRateFraction, minFallFraction = 0.7, 1.0 / 6
+	// minSlowRate, in bit/s, is assumed of a radio link that has not been measured. It bounds what slow viewers can take from the others' renditions.
+	minSlowRate = 2.5e6
+	// maxDownloadSegments target durations keep the time between two segments under 2.5 of them.
+	maxDownloadSegments = 1.8
+	// raiseMargin times a higher rendition must fit, so that the choice does not oscillate.
+	raiseMargin = 1.1
+)
+
+// downloadPlan chooses the renditions of consecutive entries. Its times count from when the newest entry was due. The zero value sets no limit.
+type downloadPlan struct {
+	newest *media.Entry
+	// Playback does not stall at expectedRate, and stays within the lag limit at lowestRate. Both are in bit/s.
+	expectedRate, lowestRate float64
+	// The player starts its next download at startTime, and plays the beginning of newest at playTime.
+	startTime, playTime time.Duration
+	roundTrip           time.Duration
+	previousIndex       int
+}
+
+// addEntry returns the highest rendition up to maxIndex that arrives in time, and adds its download to the plan.
+func (p *downloadPlan) addEntry(entry *media.Entry, maxIndex int) int {
+	if p.newest == nil {
+		return maxIndex
+	}
+	distance, startTime := p.newest.Start-entry.Start, p.startTime+requestRoundTripCount*p.roundTrip
+	stallSeconds := (p.playTime - distance - startTime).Seconds()
+	lagSeconds := min((hlsformat.GetMaxLag(entry) - entry.Duration - distance - startTime).Seconds(), maxDownloadSegments*entry.TargetDuration.Seconds())
+	maxBitrate := min(p.expectedRate*stallSeconds, p.lowestRate*lagSeconds) / entry.Duration.Seconds()
+	highestIndex := presentation.ClampRenditionIndex(entry, maxIndex)
+	index := highestIndex
+	for ; index > 0; index-- {
+		bitrate := float64(entry.Renditions[index].Bitrate)
+		if index > p.previousIndex {
+			bitrate *= raiseMargin
+		}
+		if bitrate <= maxBitrate {
+			break
+		}
+	}
+	if p.playTime-distance > p.startTime { // An earlier entry has been played.
+		p.startTime += p.roundTrip + congestion.Rate(p.expectedRate).GetDuration(congestion.ByteCount(entry.Renditions[index].Length))
+		p.previousIndex = index
+	}
+	if index == highestIndex {
+		return maxIndex
+	}
+	return index
+}
+
+// planDownloads returns the plan for a live playlist that ends with newest. The caller holds s.mutex.
+func (s *session) planDownloads(newest *media.Entry) downloadPlan {
+	path, now, joinTime := &s.path, time.Now(), s.ticket.IssuedAt
+	plan := downloadPlan{newest: newest, expectedRate: plannedRateFraction * path.goodput.getRate(), roundTrip: path.minRTT, previousIndex: s.segmentIndex}
+	switch {
+	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && path.minRTT >= hlsformat.MinRadioRTT:
+		plan.expectedRate, plan.lowestRate = minSlowRate, minSlowRate
+	case path.hasLoss():
+		plan.lowestRate = s.getLowestRate()
+	default:
+		return downloadPlan{}
+	}
+	dueTime := s.options.Timeline.GetDueTime(newest)
+	// The time by which an entry is late is the stream's, and no rendition recovers it.
+	plan.startTime = min(now.Sub(dueTime), now.Sub(s.options.Timeline.GetSavedTime(newest)), newest.TargetDuration) +
+		congestion.Rate(plan.expectedRate).GetDuration(congestion.ByteCount(path.pendingLength))
+	joinAge := (joinTime.Sub(dueTime)%newest.TargetDuration + newest.TargetDuration) % newest.TargetDuration
+	lag := joinAge + newest.GetEnd() - hlsformat.ChooseLivePosition(newest, joinAge, path.minRTT)
+	if tag := s.startTag.Load(); tag != nil && tag.joinLag > 0 {
+		lag = tag.joinLag
+	}
+	plan.playTime = lag + requestRoundTripCount*path.minRTT - newest.TargetDuration
+	return plan
+}
+
+// getLowestRate returns the goodput in bit/s to which the viewer's link may fall during a download. The caller holds s.mutex.
+func (s *session) getLowestRate() float64 {
+	rate := s.path.goodput.getRate()
+	if !s.path.isRadioLink() {
+		return rate
+	}
+	return min(rate, max(minFallFraction*rate, slowRateFraction*float64(s.options.RadioLinks.GetSlowRate()), minSlowRate))
+}

@@ -1,0 +1,139 @@
+package hls
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/edge/congestion"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// broadcastViewer has joined a channel of 0.4, 1, 2.5 and 8 Mbit/s with separate audio, 1 s after the save of entry 4.
+type broadcastViewer struct {
+	*testEdge
+	source *feedtest.Source
+	ticket string
+}
+
+func joinBroadcast(t *testing.T, roundTrip time.Duration) *broadcastViewer {
+	v := &broadcastViewer{source: feedtest.NewSource()}
+	v.testEdge = startTestEdge(t, v.source, ampleCapacity)
+	for range 4 {
+		time.Sleep(feedtest.SegmentDuration)
+		v.saveEntry()
+	}
+	time.Sleep(time.Second)
+	v.ticket = v.issueTicket()
+	v.sendRequest(v.ticket, "0/99.ts") // It opens the session.
+	(*v.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{RTT: roundTrip, MinRTT: roundTrip, PacketLength: 1500})
+	return v
+}
+
+func (v *broadcastViewer) saveEntry() {
+	entry := media.Entry{
+		Channel: testChannel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Container: media.ContainerMPEGTS,
+		Program: media.Program{Tracks: []media.Track{{Name: "English"}}},
+	}
+	var segments [][]byte
+	for _, bitrate := range []int64{400e3, 1e6, 2.5e6, 8e6} {
+		entry.Renditions, segments = append(entry.Renditions, media.Rendition{Bitrate: bitrate}), append(segments, make([]byte, bitrate/4))
+	}
+	v.source.Append(entry, append(segments, []byte("audio"))...)
+	synctest.Wait()
+}
+
+// playEntry4 downloads that entry at goodput, in bit/s, and at loss.
+func (v *broadcastViewer) playEntry4(goodput, loss float64) {
+	v.getText(v.ticket, "3/live.m3u8")
+	v.getText(v.ticket, "0/4.ts")
+	v.observePath(40, viewerhttp.PathMeasurement{
+		AcknowledgedLength: int(goodput / 8 / 20), RetransmittedLength: int(loss * goodput / 8 / 20), DeliveryRate: goodput, BacklogDuration: time.Second / 20,
+	})
+}
+
+func TestUnmeasuredLongPathGetsASmallSecondSegment(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]string{10 * time.Millisecond: "\n4.ts\n", 80 * time.Millisecond: "\n../1/4.ts\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, roundTrip)
+			time.Sleep(300 * time.Millisecond)
+			if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, expected) {
+				t.Errorf("roundTrip %s: expected %q at the end of\n%s", roundTrip, expected, text)
+			}
+		})
+	}
+}
+
+func TestRadioLinkGetsWhatTheSlowRadioLinksDeliverWithinTheLagLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		loss      float64
+		otherRate congestion.Rate
+		expected  string
+	}{"clean link": {0, 3e6, "\n5.ts\n"}, "slow neighbors": {0.04, 3e6, "\n../2/5.ts\n"}, "fast neighbors": {0.04, 15e6, "\n5.ts\n"}} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 80*time.Millisecond)
+			for id := range wire.SessionID(20) {
+				v.options.RadioLinks.RecordRate(id, test.otherRate)
+			}
+			v.playEntry4(15e6, test.loss)
+			time.Sleep(time.Second)
+			v.saveEntry()
+			if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, test.expected) {
+				t.Errorf("%s: expected %q at the end of\n%s", name, test.expected, text)
+			}
+		})
+	}
+}
+
+func TestOnlyARadioLinksReloadWaitsForTheNextEntry(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	for name, test := range map[string]struct {
+		loss          float64
+		isSaved       bool
+		expectedDelay time.Duration
+	}{"clean link": {0, true, 0}, "radio link": {0.04, true, delay}, "late stream": {0.04, false, delay + saveJitter}} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 80*time.Millisecond)
+			v.playEntry4(15e6, test.loss)
+			time.Sleep(time.Second - delay)
+			if test.isSaved {
+				time.AfterFunc(delay, v.saveEntry)
+			}
+			startTime := time.Now()
+			hasNextEntry := strings.HasSuffix(v.getText(v.ticket, "3/live.m3u8"), "5.ts\n")
+			if actual := time.Since(startTime); (actual-test.expectedDelay).Abs() > 10*time.Millisecond || hasNextEntry != (test.expectedDelay == delay) {
+				t.Errorf("%s: hasNextEntry is %t after %s, expected an answer after %s", name, hasNextEntry, actual, test.expectedDelay)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+func TestBuiltInPlayerOnALongPathStartsWithTimeForALostSYN(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]string{10 * time.Millisecond: "TIME-OFFSET=-3.900,", 40 * time.Millisecond: "TIME-OFFSET=-2.800,"} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, roundTrip)
+			time.Sleep(900 * time.Millisecond)
+			if text := v.getText(v.ticket, "0/live.m3u8", "Origin", ""); !strings.Contains(text, expected) {
+				t.Errorf("roundTrip %s: expected %s in\n%s", roundTrip, expected, text)
+			}
+		})
+	}
+}
+
+func TestSaveAfterTheAudioPlaylistDoesNotMoveTheStartOfTheVideo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := joinBroadcast(t, 10*time.Millisecond)
+		time.Sleep(time.Second)
+		v.getText(v.ticket, presentation.FormatTrackID(&media.Track{Name: "English"})+"/live.m3u8")
+		v.saveEntry()
+		if text := v.getText(v.ticket, "0/live.m3u8"); !strings.Contains(text, "TIME-OFFSET=-5.800,") {
+			t.Errorf("expected a start 5.8 s before the end of\n%s", text)
+		}
+	})
+}
