@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,29 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
+
+// The kernel acts on a signal that precedes the program's first instructions, so this test sends its signals from the first package that it can observe.
+func TestStartingNodeSurvivesSIGHUP(t *testing.T) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP) // See the next test.
+	defer signal.Stop(signals)
+	w := newWorkspace(t)
+	for _, nodeCommand := range append(newNodeCommands(), newClusterCommand()) {
+		command := w.newCommand(nodeCommand.Name(), "--help")
+		command.Env = append(command.Environ(), "GODEBUG=inittrace=1")
+		trace := bufio.NewScanner(testutil.RequireValue(command.StderrPipe()))
+		testutil.RequireSuccess(t, command.Start())
+		var isInModule bool
+		for trace.Scan() {
+			if isInModule = isInModule || strings.Contains(trace.Text(), "/spillway/"); isInModule {
+				testutil.RequireSuccess(t, command.Process.Signal(syscall.SIGHUP))
+			}
+		}
+		if err := command.Wait(); err != nil || !isInModule {
+			t.Errorf("%s ended with %v; it got a signal: %t", nodeCommand.Name(), err, isInModule)
+		}
+	}
+}
 
 func TestProcessThatStartsAsInTheUnitSurvivesSIGHUP(t *testing.T) {
 	// Without a handler here, the child would inherit an ignored SIGHUP from nohup.

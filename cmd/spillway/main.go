@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	_ "github.com/bolero-sports/spillway/internal/system/earlysignal"
 )
 
 func main() {
