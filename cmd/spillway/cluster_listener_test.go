@@ -99,21 +99,25 @@ func TestClusterRefusesViewersWhileARestartIsBlocked(t *testing.T) {
 	testutil.SkipIfShort(t)
 	d := initDeployment(t)
 	d.startCommand("cluster")
-	d.requireCommand("status", "--wait", "1m")
-	// Opening a FIFO blocks like a file system that hangs.
-	path := d.getPath("spillway.yaml")
-	testutil.RequireSuccess(t, errors.Join(os.Rename(path, path+".saved"), syscall.Mkfifo(path, 0o600)))
-	defer func() {
-		writer := testutil.RequireValue(os.OpenFile(path, os.O_RDWR, 0))
-		testutil.RequireSuccess(t, errors.Join(os.Rename(path+".saved", path), writer.Close()))
-	}()
-	d.signalWhenReady("edge-1", 0, syscall.SIGKILL)
-	testutil.ExpectFailure(t, "blocked-restart-queues-viewers", "still accepts", func() error {
-		if time.Sleep(4 * time.Second); !d.isFirstEdgeRefusing() {
-			return errors.New("the viewer port still accepts connections 4 s after the exit")
-		}
-		return nil
-	})
+	// The first file blocks the supervisor, and the second the node.
+	for index, name := range []string{"spillway.yaml", "secrets/ca.crt"} {
+		d.requireCommand("status", "--wait", "1m")
+		// Opening a FIFO blocks like a file system that hangs.
+		path, content := d.getPath(name), d.readFile(name)
+		testutil.RequireSuccess(t, errors.Join(os.Rename(path, path+".saved"), syscall.Mkfifo(path, 0o600)))
+		d.signalWhenReady("edge-1", index, syscall.SIGKILL)
+		var writer *os.File
+		testutil.WaitUntil(t, "the restart reads "+name, func() bool {
+			writer, _ = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0) // It fails without a reader.
+			return writer != nil
+		})
+		testutil.WaitUntil(t, "the viewer port is closed", d.isFirstEdgeRefusing)
+		testutil.RequireSuccess(t, os.Rename(path+".saved", path))
+		testutil.RequireValue(writer.WriteString(content))
+		testutil.RequireSuccess(t, writer.Close())
+		d.requireCommand("status", "--wait", "1m")
+		testutil.RequireValue(tls.Dial("tcp", d.config.Regions[0].Edges[0].ViewerAddress, d.newViewerTLSConfig())).Close()
+	}
 }
 
 func TestFileCapabilitiesReachNoNodeAndLeaveNoOrphan(t *testing.T) {

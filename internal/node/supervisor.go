@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -71,6 +72,7 @@ func (e *Environment) ListenForViewers(ctx context.Context, listenConfig *net.Li
 	link.inheritedListeners = slices.DeleteFunc(link.inheritedListeners, func(listener net.Listener) bool {
 		isObsolete := !slices.Contains(addresses, dualstack.GetLocalAddress(listener))
 		if isObsolete {
+			_ = supervision.SetListening(listener.(syscall.Conn), false) // It fails if the supervisor has done so.
 			listener.Close()
 		}
 		return isObsolete
@@ -99,7 +101,8 @@ func (o inheritingOpener) Listen(ctx context.Context, network, address string) (
 		listener = o.link.inheritedListeners[index]
 		// The previous process may have been another version, with other socket options.
 		socket, _ := listener.(syscall.Conn).SyscallConn() // It fails only for a nil listener.
-		err = o.listenConfig.Control(network, address, socket)
+		// The supervisor shuts the listener down if this process starts slowly.
+		err = errors.Join(supervision.SetListening(listener.(syscall.Conn), true), o.listenConfig.Control(network, address, socket))
 	}
 	if err == nil && o.link.channel != nil {
 		_ = o.link.channel.SendMessage(supervision.Heartbeat{}, listener.(syscall.Conn)) // If the supervisor has exited, the kernel kills this process.

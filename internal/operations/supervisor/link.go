@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"io"
 	"os"
 	"os/exec"
 	"reflect"
@@ -14,8 +13,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
-// maxListenerCount is one for IPv4 and one for IPv6.
-const maxListenerCount = 2
+const (
+	// maxListenerCount is one for IPv4 and one for IPv6.
+	maxListenerCount = 2
+	// maxQueueDuration is how long viewers wait for the next process. A refusal lets them fail over before their buffers drain.
+	maxQueueDuration = 3 * time.Second
+)
 
 // nodeLink is what the supervisor keeps for a node that serves viewers, across its processes.
 type nodeLink struct {
@@ -26,7 +29,9 @@ type nodeLink struct {
 	mutex sync.Mutex
 	// listeners queue the viewers' connections while no process runs.
 	listeners []*os.File
-	current   processState
+	// queueTimer is set from a process's exit until another has sent a listener.
+	queueTimer *time.Timer
+	current    processState
 	// heartbeatTime is that of the last heartbeat from a process that has been ready.
 	heartbeatTime time.Time
 }
@@ -39,21 +44,17 @@ type processState struct {
 	hasBeenReady   bool
 }
 
-// attachProcess gives command the channel and the listeners. After the start, the caller closes inherited, so that only those
-// listeners stay open that the new process sends back. After the exit, it calls detachProcess.
-func (l *nodeLink) attachProcess(command *exec.Cmd) (inherited []io.Closer, err error) {
+// attachProcess gives command the channel and the listeners. The caller closes childFiles after the start, and calls detachProcess after the exit.
+func (l *nodeLink) attachProcess(command *exec.Cmd) (childFiles []*os.File, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	channel, childEnd, err := supervision.AttachChannel(command, l.listeners)
+	channel, childFiles, err := supervision.AttachChannel(command, l.listeners)
 	if err != nil {
 		return nil, err
 	}
-	for _, listener := range l.listeners {
-		inherited = append(inherited, listener)
-	}
-	l.listeners, l.current = nil, processState{channel: channel}
+	l.current = processState{channel: channel}
 	l.receiver.Go(func() { l.receiveHeartbeats(channel) })
-	return append(inherited, childEnd), nil
+	return childFiles, nil
 }
 
 func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
@@ -76,6 +77,9 @@ func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
 func (l *nodeLink) recordHeartbeat(heartbeat supervision.Heartbeat, listener *os.File) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if listener != nil && l.queueTimer != nil {
+		l.releaseListeners()
+	}
 	switch {
 	case listener == nil:
 		l.current.Heartbeat = heartbeat
@@ -106,13 +110,31 @@ func (l *nodeLink) detachProcess() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.current = processState{}
+	var timer *time.Timer
+	timer = time.AfterFunc(maxQueueDuration, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.queueTimer == timer {
+			// A process that hangs in its start has inherited the listeners, so closing them would not suffice.
+			for _, listener := range l.listeners {
+				_ = supervision.SetListening(listener, false) // It fails if that process has done so.
+			}
+			l.releaseListeners()
+		}
+	})
+	l.queueTimer = timer
 }
 
 func (l *nodeLink) closeListeners() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.releaseListeners()
+}
+
+// releaseListeners requires l.mutex.
+func (l *nodeLink) releaseListeners() {
 	for _, listener := range l.listeners {
 		listener.Close()
 	}
-	l.listeners = nil
+	l.listeners, l.queueTimer = nil, nil
 }

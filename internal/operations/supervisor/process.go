@@ -3,7 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
-	"io"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -20,7 +20,7 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 	default:
 	}
 	command := s.NewCommand(child.node)
-	var inherited []io.Closer
+	var inherited []*os.File
 	if child.node.ViewerAddress != "" {
 		err := s.prepareAgent(child)
 		if err == nil {

@@ -20,8 +20,6 @@ import (
 const (
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 5 * time.Second
-	// maxQueuedDelay is the longest restart delay through which viewers wait. A refusal lets them fail over before their buffers drain.
-	maxQueuedDelay = 2 * time.Second
 	// stableRunDuration is the run time after which an exit is not part of a crash loop.
 	stableRunDuration   = 10 * time.Second
 	lookupRetryInterval = 5 * time.Second
@@ -176,7 +174,7 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 		}
 		delay = computeRestartDelay(delay, time.Since(startTime))
 		s.Logger.Warn("node exited; restarting it", "node", child.node.Name, "error", err, "delay", delay)
-		if delay > maxQueuedDelay {
+		if delay > maxQueueDuration {
 			child.link.closeListeners()
 		}
 		if s.HandleExit != nil {

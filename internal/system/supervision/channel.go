@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -41,8 +41,27 @@ func newChannel(file *os.File) (*Channel, error) {
 	return &Channel{connection: unixConnection}, nil
 }
 
-// AttachChannel makes command inherit listeners and childEnd, which the caller closes after the start.
-func AttachChannel(command *exec.Cmd, listeners []*os.File) (channel *Channel, childEnd io.Closer, err error) {
+// SetListening makes a bound TCP socket accept or refuse connections, in every process that has it.
+func SetListening(socket syscall.Conn, isListening bool) error {
+	return controlSocket(socket, func(descriptor int) error {
+		if isListening {
+			return os.NewSyscallError("listen", unix.Listen(descriptor, math.MaxInt32)) // The kernel lowers it to net.core.somaxconn.
+		}
+		return os.NewSyscallError("shutdown", unix.Shutdown(descriptor, unix.SHUT_RD))
+	})
+}
+
+func controlSocket(socket syscall.Conn, control func(descriptor int) error) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
+
+// AttachChannel makes command inherit childFiles, which the caller closes after the start: the channel's other end, and duplicates of listeners.
+func AttachChannel(command *exec.Cmd, listeners []*os.File) (channel *Channel, childFiles []*os.File, err error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, os.NewSyscallError("socketpair", err)
@@ -51,13 +70,24 @@ func AttachChannel(command *exec.Cmd, listeners []*os.File) (channel *Channel, c
 	if channel, err = newChannel(os.NewFile(uintptr(pair[0]), "node")); err != nil {
 		return nil, nil, errors.Join(err, childFile.Close())
 	}
+	childFiles = []*os.File{childFile}
+	for _, listener := range listeners {
+		// After a failure, the child cannot bind its port, and reports that.
+		_ = controlSocket(listener, func(descriptor int) error {
+			duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+			if err == nil {
+				childFiles = append(childFiles, os.NewFile(uintptr(duplicate), "listener"))
+			}
+			return err
+		})
+	}
 	var descriptors []string
-	for _, file := range append([]*os.File{childFile}, listeners...) {
+	for _, file := range childFiles {
 		command.ExtraFiles = append(command.ExtraFiles, file)
 		descriptors = append(descriptors, strconv.Itoa(syscall.Stderr+len(command.ExtraFiles)))
 	}
 	command.Env = append(command.Environ(), descriptorsVariable+"="+strings.Join(descriptors, " "))
-	return channel, childFile, nil
+	return channel, childFiles, nil
 }
 
 // InheritChannel returns what the parent has passed to AttachChannel. channel is nil without such a parent, and in a second call.
@@ -96,14 +126,10 @@ func (c *Channel) SendMessage(message any, socket syscall.Conn) error {
 		_, err = c.connection.Write(data)
 		return err
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
+	return controlSocket(socket, func(descriptor int) error {
+		_, _, err := c.connection.WriteMsgUnix(data, unix.UnixRights(descriptor), nil)
 		return err
-	}
-	controlErr := raw.Control(func(descriptor uintptr) {
-		_, _, err = c.connection.WriteMsgUnix(data, unix.UnixRights(int(descriptor)), nil)
 	})
-	return errors.Join(controlErr, err)
 }
 
 // ReceiveMessage decodes the next message into message. The caller closes socket, which is nil if the message has none.
