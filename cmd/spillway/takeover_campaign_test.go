@@ -1,14 +1,11 @@
 package main
 
 import (
-	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net"
-	"os"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -19,12 +16,9 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/bench/lan"
-	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -33,42 +27,28 @@ var (
 	takeoverSeed       = flag.Uint64("takeover-seed", 1, "seed of that campaign")
 )
 
-// watchHolders asks the whole link for each IPv4 service address every 5 ms. It fails the test if two machines answer one request.
+// watchHolders fails the test if two machines answer one ARP request.
 func (d *linkDeployment) watchHolders() (replyCount *atomic.Int64) {
-	const arpLength, operationOffset, senderOffset, addressOffset, targetEnd = 28, 7, 8, 14, 24
-	broadcast := &unix.SockaddrLinklayer{Protocol: binary.NativeEndian.Uint16([]byte{8, 6}), Halen: 6, Addr: [8]byte{255, 255, 255, 255, 255, 255}}
-	var descriptor int
-	testutil.RequireSuccess(d.t, d.router.CallInside(func() error {
-		bridge := testutil.RequireValue(netlink.LinkByName(lan.InterfaceName))
-		descriptor, broadcast.Ifindex = testutil.RequireValue(unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)), bridge.Attrs().Index
-		return errors.Join(netlink.SetPromiscOn(bridge), unix.Bind(descriptor, broadcast))
-	}))
-	socket, replyCount := os.NewFile(uintptr(descriptor), "arp"), new(atomic.Int64)
+	var addresses []netip.Addr
+	for _, node := range d.config.ListNodes() {
+		if node.HasServiceAddress() {
+			addresses = append(addresses, node.ServiceAddresses.IPv4)
+		}
+	}
+	senders, replyCount := map[lan.HolderReply]string{}, new(atomic.Int64)
 	var group sync.WaitGroup
 	d.t.Cleanup(group.Wait)
 	group.Go(func() {
-		defer socket.Close()
-		for number := uint32(0); wait.Sleep(d.t.Context(), 5*time.Millisecond) == nil; number++ {
-			for _, node := range slices.DeleteFunc(d.config.ListNodes(), func(node config.Node) bool { return !node.HasServiceAddress() }) {
-				// The sender's IP address 0.0.0.0 changes no cache, and the reply repeats its hardware address, which is the request's number.
-				request := binary.BigEndian.AppendUint32([]byte{0, 1, 8, 0, 6, 4, 0, 1, 2, 1}, number)
-				_ = unix.Sendto(descriptor, slices.Concat(request, make([]byte, 10), node.ServiceAddresses.IPv4.AsSlice()), 0, broadcast) // replyCount shows a failure.
+		if err := d.router.WatchHolders(d.t.Context(), addresses, func(reply lan.HolderReply) {
+			request := lan.HolderReply{Address: reply.Address, RequestNumber: reply.RequestNumber}
+			if other, isAnswered := senders[request]; isAnswered && other != reply.HardwareAddress && !d.t.Failed() {
+				d.t.Errorf("both %s and %s hold %s", other, reply.HardwareAddress, reply.Address)
 			}
-		}
-	})
-	group.Go(func() {
-		senders, reply := map[string]string{}, make([]byte, arpLength)
-		for _, err := socket.Read(reply); err == nil; _, err = socket.Read(reply) {
-			if reply[operationOffset] != 2 || reply[targetEnd-6] != 2 || reply[targetEnd-5] != 1 {
-				continue
-			}
-			request, sender := string(reply[addressOffset:targetEnd]), net.HardwareAddr(reply[senderOffset:addressOffset]).String()
-			if other, isAnswered := senders[request]; isAnswered && other != sender && !d.t.Failed() {
-				d.t.Errorf("both %s and %s hold %s", other, sender, net.IP(request[:4]))
-			}
-			if senders[request] = sender; replyCount.Add(1)%100_000 == 0 {
+			if senders[request] = reply.HardwareAddress; replyCount.Add(1)%100_000 == 0 {
 				clear(senders)
 			}
+		}); err != nil {
+			d.t.Error(err)
 		}
 	})
 	return replyCount
@@ -166,7 +146,7 @@ func TestServiceAddressCampaign(t *testing.T) {
 		}
 	}
 	acquisitionCount := strings.Count(d.readFile("cluster.log"), "acquired service address")
-	if t.Logf("%d ARP replies and %d acquisitions", replyCount.Load(), acquisitionCount); replyCount.Load() == 0 || acquisitionCount <= machineCount+3 {
+	if t.Logf("%d ARP replies and %d acquisitions", replyCount.Load(), acquisitionCount); replyCount.Load() == 0 || acquisitionCount <= 2*(machineCount+3) {
 		t.Error("the campaign has observed no takeover")
 	}
 }

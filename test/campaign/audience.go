@@ -66,7 +66,7 @@ type audience struct {
 }
 
 // drawViewer returns, of 20 viewers: 2 on HLS, 1 on the HTTPS tunnel, 3 in replay, 4 on a lossy link, and 10 others.
-// Half of those that use the client package play parts.
+// Half of those that use the client package play parts. With service addresses, HLS players that keep their URLs replace a quarter of all.
 func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 	viewer := workload.Viewer{Channel: a.channels[random.IntN(len(a.channels))], Transport: "udp", Choice: random.IntN(1 << 16)}
 	viewer.PlaysParts = viewer.Choice >= 1<<15
@@ -83,6 +83,9 @@ func (a *audience) drawViewer(random *rand.Rand) workload.Viewer {
 	}
 	if a.withAllHosts {
 		drawHost(random, &viewer)
+	}
+	if a.workload.FindServingEdge != nil && random.IntN(4) == 0 {
+		return workload.Viewer{Channel: viewer.Channel, Transport: record.TransportHLS, Choice: viewer.Choice, KeepsURLs: true}
 	}
 	return viewer
 }

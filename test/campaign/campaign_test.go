@@ -39,17 +39,18 @@ const (
 )
 
 var (
-	seed              = flag.Uint64("seed", 1, "seed of the faults and the audience")
-	faultCount        = flag.Int("faults", 0, "run the long form, with at least this many faults")
-	soakDuration      = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
-	roundGroup        = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, publisher or external")
-	outputDirectory   = flag.String("output", "", "keep the logs and record.json in this new directory")
-	previousDirectory = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
-	isRollingUpgrade  = flag.Bool("rolling", false, "with -upgrade-from, restart one node at a time, as the steps for 0.5.0 or later do")
-	playerDirectory   = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
-	isMachineIdle     = flag.Bool("idle-machine", false, "no other test runs beside the short form, so a saturated machine excuses nothing")
-	recordPath        = flag.String("record", "", "check this record.json again, in place of a run")
-	observedDirectory = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
+	seed                = flag.Uint64("seed", 1, "seed of the faults and the audience")
+	faultCount          = flag.Int("faults", 0, "run the long form, with at least this many faults")
+	soakDuration        = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
+	roundGroup          = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, machine, publisher or external")
+	outputDirectory     = flag.String("output", "", "keep the logs and record.json in this new directory")
+	previousDirectory   = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
+	isRollingUpgrade    = flag.Bool("rolling", false, "with -upgrade-from, restart one node at a time, as the steps for 0.5.0 or later do")
+	playerDirectory     = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
+	hasServiceAddresses = flag.Bool("service-addresses", false, "give each edge and steering node a service address and a supervisor")
+	isMachineIdle       = flag.Bool("idle-machine", false, "no other test runs beside the short form, so a saturated machine excuses nothing")
+	recordPath          = flag.String("record", "", "check this record.json again, in place of a run")
+	observedDirectory   = flag.String("observe", "", "directory with the spillway, spillway.yaml and publisher.events of a running deployment, for TestObserve")
 )
 
 func isLongForm() bool {
@@ -96,6 +97,7 @@ func TestObserve(t *testing.T) {
 func newSandboxOptions(directory string) sandbox.Options {
 	options := sandbox.Options{
 		Executable: filepath.Join(directory, "spillway"), Directory: directory, Retention: retention, IsSoak: *soakDuration > 0, IsLongForm: isLongForm(),
+		HasServiceAddresses: *hasServiceAddresses,
 	}
 	if *previousDirectory != "" {
 		options.PreviousExecutable, options.IsRollingUpgrade = filepath.Join(directory, "spillway-previous"), *isRollingUpgrade
@@ -190,6 +192,9 @@ func listRequiredChecks() []string {
 	names := []string{check.Durability, check.Integrity, check.Order, check.SilentStall, check.LiveLag, check.Progress}
 	if *recordPath == "" { // A record of TestObserve has no video.
 		names = append(names, check.Ingest)
+	}
+	if *hasServiceAddresses && (*roundGroup == "machine" || *roundGroup == "" && *faultCount >= fullFaultCount) {
+		names = append(names, check.OneHolder, check.Takeover)
 	}
 	if *roundGroup != "" {
 		return names

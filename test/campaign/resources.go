@@ -46,7 +46,8 @@ func (r *runner) sampleResources(ctx context.Context) error {
 }
 
 func (r *runner) measureNode(ctx context.Context, node *sandbox.Node) (map[string]float64, error) {
-	directory := fmt.Sprintf("/proc/%d/", node.GetProcessID())
+	processIDs := node.ListProcessIDs()
+	directory := fmt.Sprintf("/proc/%d/", processIDs[len(processIDs)-1])
 	descriptors, err := os.ReadDir(directory + "fd")
 	if err != nil {
 		return nil, err

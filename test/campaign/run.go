@@ -81,8 +81,11 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	if r.workload, err = workload.New(r.sandbox.GetExecutable(), r.sandbox.GetConfigPath(), r.recorder); err != nil {
 		return run, err
 	}
+	if options.HasServiceAddresses {
+		r.workload.FindServingEdge = r.sandbox.FindServingEdge
+	}
 	followUploads := func(ctx context.Context) { r.workload.FollowUploads(ctx, r.sandbox.ListEventPaths()...) }
-	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, r.sampleEgress)
+	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, r.sampleEgress, r.sandbox.RecordHolders)
 	defer stopProbes()
 	if options.PreviousExecutable != "" {
 		if err := r.runUpgrade(ctx); err != nil {

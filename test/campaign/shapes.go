@@ -108,6 +108,12 @@ var (
 		{faults: []faultShape{edgeFault, originFault, shieldFault, steeringFault}},
 		{faults: []faultShape{edgeFault, originFault, shieldFault, steeringFault}, surge: fittingSurge},
 	}
+	// machineRounds strike only the machines that can have a service address.
+	machineRounds = []roundShape{
+		{faults: []faultShape{edgeFault}, surge: fittingSurge},
+		{faults: []faultShape{edgeFault, steeringFault}, surge: fittingSurge},
+		{faults: []faultShape{edgeFault, edgeFault, edgeFault, steeringFault, steeringFault}},
+	}
 	publisherRounds = []roundShape{{faults: []faultShape{publisherFault, publisherFault, originFault, edgeFault}}}
 	foreignRounds   = []roundShape{
 		// No running replica vouches for the current log.
@@ -141,7 +147,7 @@ var (
 
 	roundGroups = map[string][]roundShape{
 		"outage": outageRounds, "cpu": cpuRounds, "foreign": foreignRounds, "rebalancing": rebalancingRounds, "server": serverRounds, "publisher": publisherRounds,
-		"external": externalRounds,
+		"external": externalRounds, "machine": machineRounds,
 	}
 )
 

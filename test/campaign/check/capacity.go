@@ -21,6 +21,7 @@ func (c *checker) checkCapacity() {
 	for _, session := range c.run.Sessions {
 		for index := 1; index < len(session.Events) && !session.ReadsSlowly; index++ {
 			previous, next := session.Events[index-1], session.Events[index]
+			previous.Edge, next.Edge = cmp.Or(previous.Machine, previous.Edge), cmp.Or(next.Machine, next.Edge)
 			isSameEdge := previous.Edge == next.Edge && next.Edge != record.SourceSteering
 			if isSameEdge && previous.Type == record.EventSegment && next.Type == record.EventSegment && next.Time-previous.Time < maxSessionSilence {
 				changesByEdge[next.Edge] = append(changesByEdge[next.Edge], change{previous.Time, 1}, change{next.Time, -1})

@@ -38,6 +38,8 @@ const (
 	Picture     = "picture"
 	Tracks      = "tracks"
 	Upgrade     = "upgrade"
+	OneHolder   = "one_holder"
+	Takeover    = "takeover"
 )
 
 // Violation is one breach of a promise.
@@ -131,6 +133,8 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkEgress()
 	c.checkResources()
 	c.checkUpgrade()
+	c.checkHolders()
+	c.checkTakeovers()
 	for _, session := range run.Sessions {
 		c.checkSession(session)
 	}

@@ -39,7 +39,7 @@ func (c *checker) checkFailover(session *record.Session) {
 			}
 			// The destination of a rebalancing move can fail before it has sent a segment.
 			beforeRepair := record.Interval{Start: previous.Time - c.run.SegmentDuration, End: min(next.Time, repairTime)}
-			if previous.Edge != fault.Node && followRebalancing(session, previous.Edge, beforeRepair) != fault.Node {
+			if previous.Edge != fault.Node && previous.Machine != fault.Node && followRebalancing(session, previous.Edge, beforeRepair) != fault.Node {
 				continue
 			}
 			// An edge that drains, or only hears nothing, can still send some segments.
@@ -66,7 +66,7 @@ func (c *checker) isFailoverPossible(session *record.Session, deathTime time.Dur
 func (c *checker) checkResumption(session *record.Session, fault record.Fault, deathTime time.Duration, next record.Event) {
 	period := record.Interval{Start: deathTime, End: next.Time}
 	failoverTime := period.End - period.Start
-	if next.Edge != fault.Node {
+	if cmp.Or(next.Machine, next.Edge) != fault.Node {
 		c.CaseCounts[Failover]++
 		c.failoverTimes = append(c.failoverTimes, failoverTime)
 	}

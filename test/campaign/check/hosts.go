@@ -17,6 +17,7 @@ const (
 	groupOperations   = "reused_stream"
 	groupSlowReader   = "slow_reader"
 	groupBackend      = "placed_by_backend"
+	groupPinned       = "pinned"
 	groupSpeed        = "adjusted_speed"
 	groupWebTransport = "browser_webtransport"
 	groupBrowser      = "browser_auto"
@@ -54,6 +55,9 @@ func listHostGroups(session *record.Session) []string {
 	}
 	if session.IsPlacedByBackend {
 		groups = append(groups, groupBackend)
+	}
+	if session.IsPinned {
+		groups = append(groups, groupPinned)
 	}
 	if session.ReadsSlowly {
 		groups = append(groups, groupSlowReader)
@@ -125,7 +129,7 @@ func (c *checker) checkSession(session *record.Session) {
 
 func (c *checker) checkPlayback(session *record.Session) {
 	c.checkProgress(session)
-	if session.Transport != record.TransportHLS || session.Host == record.HostSteeredHLS {
+	if session.Transport != record.TransportHLS || session.Host == record.HostSteeredHLS || session.IsPinned {
 		c.checkFailover(session)
 		c.checkContinuity(session)
 		c.checkBystander(session)
@@ -142,9 +146,9 @@ func (c *checker) checkPlayback(session *record.Session) {
 }
 
 // exceedsHostLimits reports whether the manual excludes faults for this host alone: a wall clock that
-// expires its short-lived token.
+// expires its short-lived token, or a fault that no takeover repairs.
 func exceedsHostLimits(session *record.Session, faults []record.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault record.Fault) bool {
-		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering
+		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering || session.IsPinned && strandsPinnedPlayer(fault)
 	})
 }

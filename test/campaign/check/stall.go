@@ -71,7 +71,7 @@ func (c *checker) measureUnexcusedWait(session *record.Session, pause record.Int
 func (c *checker) isServiceExpected(session *record.Session, period record.Interval) bool {
 	faults := c.listFaults(period)
 	isIntolerable := func(fault record.Fault) bool {
-		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && session.Host != record.HostSteeredHLS
+		return fault.Role == record.RolePublisher || session.Transport == record.TransportHLS && session.Host != record.HostSteeredHLS && !session.IsPinned
 	}
 	return !c.isOverloaded(period) && !hasRepeatedRole(faults) && !exceedsHostLimits(session, faults) && !slices.ContainsFunc(faults, isIntolerable)
 }

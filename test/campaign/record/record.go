@@ -59,6 +59,8 @@ type Record struct {
 	SampleDigests map[string]string `json:",omitempty"`
 	// StartTimestamps maps the digest of a clear video segment to the timestamp of its first frame.
 	StartTimestamps map[string]time.Duration `json:",omitempty"`
+	// Holdings is empty without service addresses.
+	Holdings []Holding `json:",omitempty"`
 	// EdgeRegions maps the name of each edge to its region.
 	EdgeRegions map[string]string `json:",omitempty"`
 }
@@ -246,7 +248,7 @@ func (r *Recorder) CopyRecord() *Record {
 	defer r.mutex.Unlock()
 	run := *r.run
 	run.EgressSamples, run.SampleDigests = maps.Clone(run.EgressSamples), maps.Clone(run.SampleDigests)
-	run.StartTimestamps = maps.Clone(run.StartTimestamps)
+	run.StartTimestamps, run.Holdings = maps.Clone(run.StartTimestamps), slices.Clone(run.Holdings)
 	return &run
 }
 

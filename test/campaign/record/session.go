@@ -23,6 +23,8 @@ type Session struct {
 	Subtitles        string `json:",omitempty"`
 	// IsPlacedByBackend is set if an HLS player gets the URL of its edge from the backend's request to steering.
 	IsPlacedByBackend bool `json:",omitempty"`
+	// IsPinned is set for a plain HTTP player that keeps its URLs, in a deployment with service addresses.
+	IsPinned bool `json:",omitempty"`
 	// ReusesStream is set if the session began with a seek, or a change of channel or tracks, on the stream of an earlier one.
 	ReusesStream bool `json:",omitempty"`
 	// ReadsSlowly is set if the application pauses between two reads. The times of its events then say nothing about their delivery.
@@ -115,8 +117,10 @@ const MoveRebalance = "rebalance"
 
 // Event is something that a viewer received. Fields that its type does not have are zero.
 type Event struct {
-	Time time.Duration
-	Type EventType
+	// Machine is the edge that has sent an HLS segment from the service address of Edge.
+	Machine string `json:",omitempty"`
+	Time    time.Duration
+	Type    EventType
 	// Edge names the edge that serves the session.
 	Edge string `json:",omitempty"`
 	// Sequence is that of a segment, the first of a skip, or the target of a jump.

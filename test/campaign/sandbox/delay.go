@@ -97,12 +97,16 @@ func (l delayLine) forwardPackets(device *os.File) {
 	}
 }
 
-// delayAddress routes the packets from and to address through the line.
-func (l delayLine) delayAddress(address string) (undoFunc, error) {
+// delayAddresses routes the packets from and to addresses through the line.
+func (l delayLine) delayAddresses(addresses ...string) (undoFunc, error) {
 	changeRules := func(action string) error {
-		return runBatch(exec.Command,
-			fmt.Sprintf("rule %s priority %d from %s lookup %d", action, delayPriority, address, l.table),
-			fmt.Sprintf("rule %s priority %d to %s lookup %d", action, delayPriority, address, l.table))
+		var commands []string
+		for _, address := range addresses {
+			commands = append(commands,
+				fmt.Sprintf("rule %s priority %d from %s lookup %d", action, delayPriority, address, l.table),
+				fmt.Sprintf("rule %s priority %d to %s lookup %d", action, delayPriority, address, l.table))
+		}
+		return runBatch(exec.Command, commands...)
 	}
 	return func() error { return changeRules("delete") }, changeRules("add")
 }

@@ -75,7 +75,7 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 	case record.FaultPacketLoss:
 		return n.dropBothWays(testPrefix, formatLoss(faultLossPercent))
 	case record.FaultDelay:
-		return faultDelay.delayAddress(n.Host)
+		return faultDelay.delayAddresses(strings.Fields(n.Host + " " + n.serviceHost)...)
 	case record.FaultAddressChange:
 		return translateViewerAddress()
 	case record.FaultEncoderEnd:

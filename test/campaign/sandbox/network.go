@@ -44,7 +44,7 @@ func createRouter() error {
 		},
 		startDelayLines,
 		func() error {
-			_, delayErr := mobileDelay.delayAddress(LossyViewerAddress)
+			_, delayErr := mobileDelay.delayAddresses(LossyViewerAddress)
 			_, lossErr := addFilter(exec.Command, "iifname "+mobileDelay.name+formatLoss(lossyViewerPercent))
 			return errors.Join(delayErr, lossErr, runBatch(exec.Command,
 				fmt.Sprintf("route add %s dev %s src %s table %d", testPrefix, mobileDelay.name, LossyViewerAddress, lossyUserTable),
@@ -90,11 +90,12 @@ func (n *Node) newCommand(program string, arguments ...string) *exec.Cmd {
 }
 
 func (n *Node) connectToRouter() error {
-	err := runBatch(exec.Command,
-		"netns add "+n.Name,
-		fmt.Sprintf("link add %[1]s type veth peer name eth0 netns %[1]s", n.Name),
-		fmt.Sprintf("address add %s peer %s dev %s", ViewerAddress, n.Host, n.Name),
-		"link set "+n.Name+" up")
+	hardwareAddress := fmt.Sprintf(hardwareAddressFormat, slices.Index(n.sandbox.nodes, n))
+	err := runBatch(exec.Command, append([]string{
+		"netns add " + n.Name,
+		fmt.Sprintf("link add %[1]s type veth peer name eth0 address %[2]s netns %[1]s", n.Name, hardwareAddress),
+		"link set " + n.Name + " up",
+	}, n.listRouterCommands()...)...)
 	if err != nil {
 		return err
 	}
@@ -116,19 +117,19 @@ func runBatch(newCommand commandFactory, lines ...string) error {
 
 // addFilter drops the arriving packets that satisfy match. A filter on output would report an error to the sender.
 func addFilter(newCommand commandFactory, match string) (undoFunc, error) {
-	return addTable(newCommand, fmt.Sprintf("chain arrivals { type filter hook prerouting priority 0; %s drop; };", match))
+	return addTable(newCommand, "ip", fmt.Sprintf("chain arrivals { type filter hook prerouting priority 0; %s drop; };", match))
 }
 
 // translateViewerAddress acts as a NAT that has replaced its mappings of the datagrams from ViewerAddress.
 func translateViewerAddress() (undoFunc, error) {
-	return addTable(exec.Command, fmt.Sprintf(
+	return addTable(exec.Command, "ip", fmt.Sprintf(
 		"chain departures { type filter hook postrouting priority 0; ip saddr %[1]s ip protocol udp ip saddr set %[2]s; }; "+
 			"chain arrivals { type filter hook prerouting priority 0; ip daddr %[1]s ip protocol udp drop; ip daddr %[2]s ip daddr set %[1]s; };",
 		ViewerAddress, translatedViewerAddress))
 }
 
-func addTable(newCommand commandFactory, chains string) (undoFunc, error) {
-	table := fmt.Sprintf("ip filter%d", filterCount.Add(1))
+func addTable(newCommand commandFactory, family, chains string) (undoFunc, error) {
+	table := fmt.Sprintf("%s filter%d", family, filterCount.Add(1))
 	rules := fmt.Sprintf("table %s { %s }", table, chains)
 	remove := func() error { return runCommand(newCommand("nft", "delete table "+table)) }
 	return remove, runCommand(newCommand("nft", rules))
@@ -141,8 +142,10 @@ func (n *Node) dropInbound(peers, condition string) (undoFunc, error) {
 	return addFilter(n.newCommand, fmt.Sprintf("iifname eth0 ip saddr { %s }%s", peers, condition))
 }
 
+// dropOutbound filters at the router's end of the link, which may be a port of a bridge.
 func (n *Node) dropOutbound(peers, condition string) (undoFunc, error) {
-	return addFilter(exec.Command, fmt.Sprintf("iifname %s ip daddr { %s }%s", n.Name, peers, condition))
+	return addTable(exec.Command, "netdev",
+		fmt.Sprintf("chain arrivals { type filter hook ingress device %q priority 0; ip daddr { %s }%s drop; };", n.Name, peers, condition))
 }
 
 func (n *Node) dropBothWays(peers, condition string) (undoFunc, error) {

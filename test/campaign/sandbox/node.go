@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -26,6 +27,8 @@ type Node struct {
 	Region string
 	// Host is the IP address.
 	Host string
+	// serviceHost is the service address, or "".
+	serviceHost string
 
 	sandbox *Sandbox
 	// disk is nil for a role without durable state.
@@ -85,7 +88,18 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 	if child == nil {
 		return fmt.Errorf("%s is not running", n.Name)
 	}
-	return child.Signal(signal)
+	// A supervisor must not run while its node is stopped.
+	processIDs := n.ListProcessIDs()
+	if signal == syscall.SIGCONT {
+		slices.Reverse(processIDs)
+	}
+	var err error
+	for _, processID := range processIDs {
+		if processID > 0 {
+			err = errors.Join(err, syscall.Kill(processID, signal))
+		}
+	}
+	return err
 }
 
 // cutPower stops the process before its disk, so that it cannot act on an I/O error.

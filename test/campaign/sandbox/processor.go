@@ -16,7 +16,7 @@ import (
 // overloadNiceValues leave each runnable thread 10%, 3.4% or 1.4% of a core that it shares with a busy loop.
 var overloadNiceValues = []int{10, 15, 19}
 
-// overloadProcessor confines the process to one core, on which a busy loop has a higher priority.
+// overloadProcessor confines the machine to one core, on which a busy loop has a higher priority.
 func (n *Node) overloadProcessor(random *rand.Rand) (undoFunc, error) {
 	var allowedCores, sharedCore unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowedCores); err != nil {
@@ -28,12 +28,17 @@ func (n *Node) overloadProcessor(random *rand.Rand) (undoFunc, error) {
 	if err != nil {
 		return nil, err
 	}
-	processID := n.GetProcessID()
+	scheduleMachine := func(cores *unix.CPUSet, niceValue int) (err error) {
+		for _, processID := range n.ListProcessIDs() {
+			err = errors.Join(err, scheduleThreads(processID, cores, niceValue))
+		}
+		return err
+	}
 	undo := func() error {
 		busyLoop.Kill()
-		return scheduleThreads(processID, &allowedCores, 0)
+		return scheduleMachine(&allowedCores, 0)
 	}
-	return undo, errors.Join(scheduleThreads(busyLoop.GetID(), &sharedCore, 0), scheduleThreads(processID, &sharedCore, niceValue))
+	return undo, errors.Join(scheduleThreads(busyLoop.GetID(), &sharedCore, 0), scheduleMachine(&sharedCore, niceValue))
 }
 
 func drawCore(cores *unix.CPUSet, random *rand.Rand) int {

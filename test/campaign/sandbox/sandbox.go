@@ -48,7 +48,9 @@ type Options struct {
 	IsSoak bool
 	// IsLongForm prepares the foreign disks. Executable must then have been built with the overlay.
 	IsLongForm bool
-	Executable string
+	// HasServiceAddresses gives one to each edge and steering node, and a supervisor, which every fault strikes too.
+	HasServiceAddresses bool
+	Executable          string
 	// PreviousExecutable, if set, creates the configuration and the secrets, and is installed until Upgrade.
 	PreviousExecutable string
 	// IsRollingUpgrade selects the upgrade steps for a PreviousExecutable of 0.5.0 or later.
@@ -73,7 +75,7 @@ func Start(options Options, recorder *record.Recorder) (*Sandbox, error) {
 	deployment := s.addServers()
 	s.addPublishers()
 	steps := []func() error{
-		createRouter,
+		createRouter, s.createBridge,
 		func() error { return mountMemory(s.getDiskDirectory()) },
 		func() error { return s.installExecutable(cmp.Or(options.PreviousExecutable, options.Executable)) },
 		func() error { return s.writeConfig(deployment) },
@@ -115,6 +117,10 @@ func (s *Sandbox) addNode(role record.Role, region string) *Node {
 		Host: fmt.Sprintf(nodeAddressFormat, len(s.nodes)+1), sandbox: s,
 	}
 	node.listArguments = func() []string { return []string{string(role), "--name", node.Name} }
+	if s.options.HasServiceAddresses && (role == record.RoleEdge || role == record.RoleSteering) {
+		node.serviceHost = fmt.Sprintf(serviceAddressFormat, len(s.nodes)+1)
+		node.listArguments = func() []string { return []string{"cluster", node.Name} }
+	}
 	if role == record.RoleOrigin || role == record.RolePublisher {
 		mountPath := filepath.Join(s.getDiskDirectory(), node.Name)
 		node.disk = &disk{imagePath: mountPath + ".ext4", mountPath: mountPath}
@@ -125,6 +131,10 @@ func (s *Sandbox) addNode(role record.Role, region string) *Node {
 
 func (n *Node) getAddress(port string) string { return net.JoinHostPort(n.Host, port) }
 
+func (n *Node) getViewerAddress() string {
+	return net.JoinHostPort(cmp.Or(n.serviceHost, n.Host), viewerPort)
+}
+
 func (s *Sandbox) addServers() *config.Config {
 	deployment := config.NewDefault()
 	deployment.Origin.Retention = s.options.Retention
@@ -132,6 +142,9 @@ func (s *Sandbox) addServers() *config.Config {
 	deployment.Shield.Cache.ReplaySize = shieldReplayCacheSize
 	if s.options.IsSoak {
 		deployment.Edge.Cache.ReplayLifetime = soakReplayLifetime
+	}
+	if s.options.HasServiceAddresses {
+		deployment.Takeover.Interface = "eth0"
 	}
 	for range originCount {
 		node := s.addNode(record.RoleOrigin, "")
@@ -144,12 +157,12 @@ func (s *Sandbox) addServers() *config.Config {
 			shield, steering := s.addNode(record.RoleShield, name), s.addNode(record.RoleSteering, name)
 			region.Shields = append(region.Shields, config.ShieldNode{Name: shield.Name, Address: shield.getAddress(nodePort)})
 			region.Steering = append(region.Steering,
-				config.SteeringNode{Name: steering.Name, Address: steering.getAddress(nodePort), ViewerAddress: steering.getAddress(viewerPort)})
+				config.SteeringNode{Name: steering.Name, Address: steering.getAddress(nodePort), ViewerAddress: steering.getViewerAddress(), ServiceAddresses: steering.listServiceAddresses()})
 		}
 		for range edgesPerRegion {
 			edge := s.addNode(record.RoleEdge, name)
 			region.Edges = append(region.Edges, config.EdgeNode{
-				Name: edge.Name, Address: edge.getAddress(nodePort), ViewerAddress: edge.getAddress(viewerPort),
+				Name: edge.Name, Address: edge.getAddress(nodePort), ViewerAddress: edge.getViewerAddress(), ServiceAddresses: edge.listServiceAddresses(),
 				Capacity: edgeCapacity, MaxViewers: maxViewers,
 			})
 		}
@@ -234,7 +247,7 @@ func (s *Sandbox) RestartExited() error {
 func (s *Sandbox) Close() error {
 	var steps []func() error
 	for _, node := range s.nodes {
-		steps = append(steps, node.kill)
+		steps = append(steps, node.kill, node.recordSupervisedExits)
 	}
 	return runSteps(append(steps, func() error { return runProgram("umount", "--no-mtab", "--lazy", s.getDiskDirectory()) })...)
 }

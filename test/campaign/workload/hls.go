@@ -32,6 +32,8 @@ type hlsPlayer struct {
 	nextSequence uint64
 	// audioURL is the playlist of the selected audio track, or nil.
 	audioURL *url.URL
+	// machine is set by traceMachine.
+	machine string
 }
 
 // formatJoinURL selects the steering node by choice.
@@ -111,7 +113,7 @@ func (p *hlsPlayer) reportError(ctx context.Context, err error) error {
 
 // followPlaylist plays one rendition from one edge until a request fails.
 func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, index int) error {
-	edge := p.workload.edgeNames[variants[index].Host]
+	ctx, edge := p.traceMachine(ctx), p.workload.edgeNames[variants[index].Host]
 	p.addEvent(record.Event{Type: record.EventEdge, Edge: edge})
 	for {
 		entries, err := fetchEntries(ctx, p.httpClient, variants[index])
@@ -135,7 +137,7 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 			if err != nil {
 				return fmt.Errorf("%s: segment %d: %w", edge, entry.sequence, err)
 			}
-			event.Edge = edge
+			event.Edge, event.Machine = edge, p.machine
 			p.addEvent(event)
 			p.nextSequence++
 		}

@@ -28,6 +28,9 @@ const requestTimeout = 3 * time.Second
 
 // Workload reaches one deployment. It is safe for concurrent use.
 type Workload struct {
+	// FindServingEdge is set before the first session if the deployment has service addresses.
+	FindServingEdge func(net.Conn) string
+
 	recorder               *record.Recorder
 	executable, configPath string
 	deployment             *config.Config

@@ -1,0 +1,59 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/test/campaign/record"
+)
+
+const maxTakeoverTime = 2 * time.Second
+
+// stopsMachine lists the faults after which another machine must take a node's service address.
+var stopsMachine = []record.FaultKind{
+	record.FaultKill, record.FaultTerminate, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate, record.FaultDropInbound, record.FaultDropOutbound,
+}
+
+// checkHolders requires that no two machines answer one ARP request, under any fault. Each change of the holder is a case.
+func (c *checker) checkHolders() {
+	holders := map[string]string{}
+	for index, holding := range c.run.Holdings {
+		if previous := holders[holding.Owner]; previous != "" && previous != holding.Machine {
+			c.CaseCounts[OneHolder]++
+		}
+		holders[holding.Owner] = holding.Machine
+		for _, other := range c.run.Holdings[:index] {
+			if other.Owner == holding.Owner && other.Machine != holding.Machine && max(other.FirstRequest, holding.FirstRequest) <= min(other.LastRequest, holding.LastRequest) {
+				c.addViolation(OneHolder, holding.Start, "both %s and %s held the address of %s", other.Machine, holding.Machine, holding.Owner)
+			}
+		}
+	}
+}
+
+// checkTakeovers requires another holder within maxTakeoverTime after a machine stops, if no other voter is faulty. A drain takes longer.
+func (c *checker) checkTakeovers() {
+	for _, fault := range c.run.Faults {
+		period := record.Interval{Start: fault.Start, End: fault.Applied.Start + maxTakeoverTime}
+		holdings := slices.DeleteFunc(slices.Clone(c.run.Holdings), func(holding record.Holding) bool { return holding.Owner != fault.Node })
+		if len(holdings) == 0 || !slices.Contains(stopsMachine, fault.Kind) || fault.Kind == record.FaultTerminate || fault.Applied.End < period.End ||
+			slices.ContainsFunc(c.listFaults(period), func(other record.Fault) bool {
+				return other.Node != fault.Node && other.Region == fault.Region && other.Role != record.RoleShield
+			}) {
+			continue
+		}
+		c.CaseCounts[Takeover]++
+		takeoverTime := fault.End
+		if index := slices.IndexFunc(holdings, func(holding record.Holding) bool { return holding.Machine != fault.Node && holding.End > fault.Start }); index >= 0 {
+			takeoverTime = holdings[index].Start
+		}
+		if takeoverTime > period.End {
+			c.addTimeViolation(Takeover, period, takeoverTime-period.End, "no machine took the address of %s in time after %s", fault.Node, fault.Kind)
+		}
+	}
+}
+
+// strandsPinnedPlayer reports whether fault leaves a player that keeps its URLs without service: its address is lost with the region,
+// or stays on an edge that its voters still reach.
+func strandsPinnedPlayer(fault record.Fault) bool {
+	return fault.IsRegional || fault.Role == record.RoleEdge && !slices.Contains(stopsMachine, fault.Kind)
+}
