@@ -12,7 +12,10 @@ A closed port alone stops several players, although the next process listens 200
 | Option | Result |
 |---|---|
 | The supervisor opens the listener | Rejected. After a downgrade, the earlier executable could not bind its port. |
-| The node opens it and leaves a copy with the supervisor | Chosen. The supervisor closes its copy when it starts the next process, which sends it back. |
+| The node opens it and leaves a copy with the supervisor | Chosen. The next process sends it back. |
+
+A restart that a hung file system blocked at first queued viewers for ever. Closing the supervisor's copy does not suffice once the hung process has inherited it,
+so the supervisor keeps its copy and calls `shutdown` 3 s after the exit. A process that recovers listens again. The cost is one failed start after a downgrade.
 
 A hang was first defined as no heartbeat and under 1% of a core. A starved process meets that too, so the watchdog now looks for a thread that runs or waits for a core.
 Killing a stopped process broke the tests that use SIGSTOP for a dead machine, so without a service address that is not the default.
@@ -41,10 +44,24 @@ inherited a former group from its successor. The joint step now lasts 5 s, and a
 The random faults last at most 4 s, and so missed that an owner returned to its configured group after a minute without a holder. Two voters added during a partition
 then gave two holders after 62 s. The owner now keeps its group. The cost is that voters that never return must be removed with a restart instead of a reload.
 
-An owner that restarts with another group during a partition has still forgotten the quorum that it must intersect. Closing that needs durable state on every edge.
-Requiring every voter at a start would fence a region that starts with one dead machine, and would not cover a group that has shrunk.
+### Durable membership
 
-A restarted voter refuses every successor until it has seen a renewal, because the successor's group may be outdated. If the owner is dead and the holder needed that vote, no renewal follows.
+Three bugs remained, all because the group lived in one owner's memory. An owner that restarted with another group during a partition counted another quorum.
+An address that moved to another node got a second lease. A restarted voter refused every successor until it heard a renewal, which never came if the holder needed its vote.
+
+| Option | Result |
+|---|---|
+| Require every voter at a start | Rejected. It fences a region that starts with one dead machine, and does not cover a group that has shrunk. |
+| Key leases by address, and change nothing else | Rejected. In a large region two owners' groups are disjoint, and in one group each owner needs only a third. |
+| A saved version number | Rejected on paper. Two owners can each propose the same number, and the uncommitted one can later win. |
+| Logless Raft reconfiguration, with a saved term and version | Chosen. It also replaces the 5 s wait, which assumed a bound on message delay. |
+
+The disk is written only when the configuration changes, so a hung disk blocks no takeover. Voters that are gone for good cannot be told from a partition: removing too many now needs the state deleted.
+An owner without state first asks the whole region five times. That fails only if every machine that knows the address is unreachable; the ring is ordered by address, so those are normally its own voters.
+
+The simulation now restarts owners, loses unsaved writes, and reassigns the address while the former owner keeps an old configuration. Its first 3,000 seeds had no two holders, but 21 ended with the wrong one:
+a former owner outside the group never heard the new owner's request. Replies now name the holder. The checker finds each of seven broken rules.
+150 seeds also showed an older fault: after an outage of the whole link, a successor beat the owner in 7. A successor now waits one further probe, which adds 50 ms to a takeover.
 
 ## Fencing
 

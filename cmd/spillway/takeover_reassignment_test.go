@@ -6,7 +6,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
@@ -27,19 +26,36 @@ func (d *linkDeployment) isHolder(number int, address netip.Addr) bool {
 
 func TestServiceAddressThatMovesToAnotherNodeHasOneHolder(t *testing.T) {
 	d := startLinkDeployment(t, 3, 10)
+	replyCount := d.watchHolders()
 	first, second := &d.config.Regions[0].Edges[0], &d.config.Regions[0].Edges[1]
 	first.ViewerAddress, second.ViewerAddress = second.ViewerAddress, first.ViewerAddress
 	first.ServiceAddresses, second.ServiceAddresses = second.ServiceAddresses, first.ServiceAddresses
 	testutil.RequireSuccess(t, config.Write(d.getPath("spillway.yaml"), d.config))
 	d.runInside(d.router, "reload")
-	d.signalNode("edge-1", syscall.SIGKILL)
-	address := first.ServiceAddresses[0]
-	testutil.ExpectFailure(t, "reassigned-address-has-two-holders", "both hold", func() error {
-		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-			if d.isHolder(2, address) && (d.isHolder(1, address) || d.isHolder(3, address)) {
-				return fmt.Errorf("machine 2 and another both hold %s", address)
-			}
+	for number, addresses := range [][]netip.Addr{first.ServiceAddresses, second.ServiceAddresses} {
+		d.signalNode(fmt.Sprint("edge-", number+1), syscall.SIGKILL)
+		for _, address := range addresses {
+			testutil.WaitUntil(t, fmt.Sprint("machine ", number+1, " holds ", address), func() bool { return d.isHolder(number+1, address) })
 		}
-		return nil
-	})
+	}
+	d.waitUntilReady()
+	if address := first.ServiceAddresses[0]; replyCount.Load() == 0 {
+		t.Errorf("no machine has answered for %s", address)
+	}
+}
+
+func TestTakeoverContinuesAfterTheRestartOfAVotingMachine(t *testing.T) {
+	d := startLinkDeployment(t, 3, 10)
+	viewers := d.startViewers(2, "edge-1")
+	d.supervisors[1].Kill()
+	d.waitForReloads(viewers)
+	// The voter that does not hold the address is the one without a claim to inherit.
+	address, voter := d.config.Regions[0].Edges[0].ServiceAddresses[0], 2
+	if d.isHolder(voter, address) {
+		voter = 3
+	}
+	d.supervisors[voter].Kill()
+	testutil.WaitUntil(t, "the last machine has released the address", func() bool { return !d.isHolder(5-voter, address) })
+	d.startMachine(voter)
+	d.waitForReloads(viewers)
 }

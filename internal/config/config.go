@@ -3,11 +3,15 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
@@ -122,6 +126,12 @@ func Load(path string) (*Config, error) {
 		}
 	}
 	resolve(&config.SecretsDirectory)
+	if slices.ContainsFunc(config.ListNodes(), Node.HasServiceAddress) {
+		// systemd sets the variable to the unit's writable directories.
+		parent, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+		config.Takeover.StateDirectory = cmp.Or(config.Takeover.StateDirectory, filepath.Join(parent, "leases"))
+		resolve(&config.Takeover.StateDirectory)
+	}
 	for index := range config.Origins {
 		resolve(&config.Origins[index].DataDirectory)
 	}

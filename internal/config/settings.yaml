@@ -99,3 +99,5 @@ takeover:
   routed: false
   # Program and arguments, such as [/usr/local/bin/move-route]. It also gets "acquire" or "release", and the address.
   command:
+  # Where each machine records who votes on an address. Empty means "leases" in systemd's $STATE_DIRECTORY, or else beside this file.
+  state_directory: ""

@@ -18,6 +18,8 @@ type TakeoverSettings struct {
 	IsRouted bool `yaml:"routed"`
 	// Command runs with two more arguments: acquire or release, and the address.
 	Command []string `yaml:"command,flow"`
+	// StateDirectory keeps each address's voters across restarts. Load resolves it only in a deployment with service addresses.
+	StateDirectory string `yaml:"state_directory"`
 }
 
 func (s *TakeoverSettings) validate() error {

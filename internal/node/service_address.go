@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -111,7 +110,7 @@ func (e *Environment) FindAdoptedAddress(request *http.Request) *loadreport.Adop
 		return nil
 	}
 	for index, adopted := range status.Adopted {
-		if slices.Contains(adopted.Addresses, request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap()) {
+		if adopted.Address == request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap() {
 			return &status.Adopted[index]
 		}
 	}

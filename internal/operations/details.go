@@ -107,7 +107,7 @@ func summarizeEdge(report *edge.Status) string {
 // summarizeAddresses returns a continuation of summarizeDetails for the other nodes' viewers that a node serves.
 func summarizeAddresses(status *loadreport.AddressStatus) string {
 	var summary strings.Builder
-	for _, adopted := range cmp.Or(status, &loadreport.AddressStatus{}).Adopted {
+	for _, adopted := range cmp.Or(status, &loadreport.AddressStatus{}).ListAdoptedNodes() {
 		switch {
 		case adopted.IsReturning:
 			fmt.Fprintf(&summary, ", keeps earlier viewers of %s", adopted.Owner)

@@ -16,7 +16,7 @@ func (o *Overview) assessServiceAddresses(verdict *Verdict) {
 		if status.Holder == nodeName && !status.HasSuccessor {
 			unprotected = append(unprotected, nodeName)
 		}
-		for _, adopted := range status.Adopted {
+		for _, adopted := range status.ListAdoptedNodes() {
 			if adopted.IsHolder {
 				takeovers = append(takeovers, fmt.Sprintf("%s (held by %s)", adopted.Owner, nodeName))
 			}

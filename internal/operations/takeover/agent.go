@@ -2,10 +2,12 @@ package takeover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
-// maxAddressCount bounds the addresses on which one agent votes. It normally votes on 1+lease.MaxSuccessorCount.
+// maxAddressCount bounds the addresses on which one agent votes. It normally votes on those of 1+lease.MaxSuccessorCount nodes.
 const maxAddressCount = 256
 
 // Node is the local node, across its processes. Its methods are called concurrently.
@@ -40,6 +42,7 @@ type Agent struct {
 	// link is nil if the node has no service address. The agent then only votes, which needs no privilege.
 	link      *dataplane.Link
 	transport *transport
+	store     *stateStore
 	plan      atomic.Pointer[plan]
 	startTime time.Time
 	commands  *commandRunner
@@ -49,28 +52,33 @@ type Agent struct {
 	cancel             context.CancelFunc
 	members, receivers sync.WaitGroup
 
-	mutex          sync.Mutex
-	membersByOwner map[lease.ID]*member
+	mutex            sync.Mutex
+	membersByAddress map[netip.Addr]*member
 }
 
 // StartAgent returns once the node can bind its service addresses, which stay fenced until it is ready. The caller must call Close.
 func StartAgent(deployment *config.Config, entry config.Node, node Node, logger *slog.Logger) (*Agent, error) {
+	store, err := openStateStore(filepath.Join(deployment.Takeover.StateDirectory, entry.Name), logger)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &Agent{
-		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel,
-		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), membersByOwner: map[lease.ID]*member{},
+		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel, store: store,
+		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), membersByAddress: map[netip.Addr]*member{},
 	}
 	a.commands = newCommandRunner(func() []string { return a.plan.Load().command }, logger)
-	err := a.Reload(deployment)
+	err = a.Reload(deployment)
 	if err == nil {
 		a.transport, err = openTransport(ctx, entry.ListenAddress, func() secrets.Keys { return a.plan.Load().keys })
 	}
 	if err != nil {
 		cancel()
-		return nil, err
+		return nil, errors.Join(err, store.directory.Close())
 	}
 	// The bound port proves that no earlier agent of this node still runs.
 	a.startTime = time.Now()
+	a.receivers.Go(func() { store.saveChanges(ctx, a.plan.Load) })
 	if err := a.prepareMachine(ctx, deployment); err != nil {
 		a.Close()
 		return nil, err
@@ -105,12 +113,19 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 		context.AfterFunc(ctx, func() { mirrors.Close() })
 		a.receivers.Go(func() { mirrors.ReadConnections(a.handleHandshake) })
 	}
-	return a.findMember(ctx, a.id).applyLatestOrder()
+	for _, address := range a.entry.ServiceAddresses.List() {
+		err = errors.Join(err, a.findMember(ctx, address).applyLatestOrder())
+	}
+	return err
 }
 
 // Reload applies the other nodes, the keys and the command of deployment.
 func (a *Agent) Reload(deployment *config.Config) error {
-	next, err := newPlan(deployment, a.entry, a.plan.Load())
+	previousAddresses := a.store.saved.Load().VoterAddresses
+	if previous := a.plan.Load(); previous != nil {
+		previousAddresses = previous.addresses
+	}
+	next, err := newPlan(deployment, a.entry, previousAddresses)
 	if err == nil {
 		a.plan.Store(next)
 	}
@@ -133,6 +148,7 @@ func (a *Agent) Close() {
 	a.transport.socket.Close()
 	a.receivers.Wait()
 	a.commands.workers.Wait()
+	a.store.directory.Close()
 }
 
 // GetStatus returns nil for a node without a service address.
@@ -142,15 +158,18 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	status, nodes := &loadreport.AddressStatus{}, a.plan.Load().nodes
-	for _, owner := range slices.Sorted(maps.Keys(a.membersByOwner)) {
-		duty := a.membersByOwner[owner].latestOrder.Load()
-		if owner == a.id {
-			status.Holder, status.HasSuccessor = nodes[duty.Holder].Name, duty.HasSuccessor
-			status.HasJustReturned = duty.IsReturning && time.Since(duty.returnTime) < requestLifetime
+	status, current := &loadreport.AddressStatus{Holder: a.entry.Name, HasSuccessor: true}, a.plan.Load()
+	for _, address := range slices.SortedFunc(maps.Keys(a.membersByAddress), netip.Addr.Compare) {
+		m := a.membersByAddress[address]
+		if duty := m.latestOrder.Load(); m.isOwn {
+			if duty.Holder != a.id {
+				status.Holder = current.nodes[duty.Holder].Name
+			}
+			status.HasSuccessor = status.HasSuccessor && duty.HasSuccessor
+			status.HasJustReturned = status.HasJustReturned || duty.IsReturning && time.Since(duty.returnTime) < requestLifetime
 		} else if duty.IsServing {
 			status.Adopted = append(status.Adopted, loadreport.AdoptedAddress{
-				Owner: nodes[owner].Name, Addresses: nodes[owner].ServiceAddresses.List(),
+				Owner: current.owners[address].Name, Address: address,
 				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), IsReturning: duty.IsReturning,
 			})
 		}
@@ -162,10 +181,10 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 func (a *Agent) handleHandshake(connection dataplane.Connection) {
 	a.handshakes.addConnection(connection)
 	a.mutex.Lock()
-	members := slices.Collect(maps.Values(a.membersByOwner))
+	members := slices.Collect(maps.Values(a.membersByAddress))
 	a.mutex.Unlock()
 	for _, m := range members {
-		if duty := m.latestOrder.Load(); duty.IsReturning && slices.Contains(duty.owner.ServiceAddresses.List(), connection.Server) && m.clients.HasKey(connection.Client.Addr()) {
+		if duty := m.latestOrder.Load(); duty.IsReturning && m.address == connection.Server && m.clients.HasKey(connection.Client.Addr()) {
 			a.node.ReturnClient(connection.Client.Addr())
 		}
 	}
@@ -181,7 +200,14 @@ func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload [
 		message, err := lease.ParseMessage(payload)
 		if err != nil {
 			a.logger.Debug("ignored a datagram", "source", source, "error", err)
-		} else if recipient := a.findMember(ctx, message.Owner); recipient != nil {
+			return
+		}
+		address := netip.AddrFrom16(message.Address).Unmap()
+		// A survey reaches every node of the region, and must not start a member on each.
+		if message.Kind == lease.KindSurvey && a.store.getState(address) == (lease.DurableState{}) {
+			return
+		}
+		if recipient := a.findMember(ctx, address); recipient != nil {
 			select {
 			case recipient.inbox <- receivedMessage{message, source}:
 			default: // The protocol tolerates loss.
@@ -190,22 +216,22 @@ func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload [
 	}
 }
 
-// findMember starts the member for the address of owner at its first use, even if this machine's configuration lacks that node.
+// findMember starts the member for address at its first use, even if this machine's configuration lacks it.
 // It returns nil after Close, and at maxAddressCount.
-func (a *Agent) findMember(ctx context.Context, owner lease.ID) *member {
+func (a *Agent) findMember(ctx context.Context, address netip.Addr) *member {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.membersByOwner[owner] == nil && ctx.Err() == nil && len(a.membersByOwner) < maxAddressCount {
-		started := newMember(a, owner)
-		a.membersByOwner[owner] = started
+	if a.membersByAddress[address] == nil && ctx.Err() == nil && len(a.membersByAddress) < maxAddressCount {
+		started := newMember(a, address)
+		a.membersByAddress[address] = started
 		a.members.Go(func() {
 			started.run(ctx)
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
-			delete(a.membersByOwner, owner)
+			delete(a.membersByAddress, address)
 		})
 	}
-	return a.membersByOwner[owner]
+	return a.membersByAddress[address]
 }
 
 // getHealth returns the node's health as a successor of owner, or as that node itself.

@@ -43,10 +43,10 @@ func (e *endpoint) open() (err error) {
 	m := e.member
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancel, e.cancelRepetition = cancel, func() {}
-	if e.binding, err = dataplane.NewBinding(m.link, m.entry.Name, e.address, m.ownerID == m.id); err != nil {
+	if e.binding, err = dataplane.NewBinding(m.link, m.entry.Name, e.address, m.isOwn); err != nil {
 		return err
 	}
-	if m.ownerID != m.id {
+	if !m.isOwn {
 		listener, err := viewerhttp.Listen(ctx, e.address.String(), slog.New(slog.DiscardHandler)) // The node has logged the same warnings.
 		if err != nil {
 			return err
@@ -62,7 +62,7 @@ func (e *endpoint) open() (err error) {
 	context.AfterFunc(ctx, func() { capture.Close() })
 	m.receivers.Go(func() {
 		capture.ReadConnections(func(connection dataplane.Connection) {
-			if m.ownerID != m.id {
+			if !m.isOwn {
 				m.clients.SetValue(connection.Client.Addr(), struct{}{})
 			}
 			select {
@@ -110,7 +110,7 @@ func (e *endpoint) applyOrder(next *order) error {
 	e.cancelRepetition = cancel
 	if state.IsHolder && !e.member.settings.IsRouted {
 		// A virtual machine whose clock stood still in a pause can answer one more request, so a successor never stops.
-		e.repeatAction(ctx, e.member.ownerID != e.member.id, func() error { return e.member.link.Announce(e.address.Addr()) })
+		e.repeatAction(ctx, !e.member.isOwn, func() error { return e.member.link.Announce(e.address.Addr()) })
 	}
 	e.repeatAction(ctx, false, func() error {
 		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.ListValues(), e.member.requests.ListValues()))

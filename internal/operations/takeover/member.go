@@ -23,7 +23,8 @@ const (
 	// idleTimeout without a message ends the member for another node's address.
 	idleTimeout = 2 * time.Minute
 	// failureBackoff is how long a machine leaves an address to the others after its kernel has refused a change.
-	failureBackoff = 5 * time.Second
+	failureBackoff        = 5 * time.Second
+	silenceReportInterval = 10 * time.Second
 )
 
 type receivedMessage struct {
@@ -40,10 +41,12 @@ type order struct {
 	returnTime time.Time
 }
 
-// member runs a lease.Participant for the service addresses of one node. Another goroutine changes the kernel, which can be slow.
+// member runs a lease.Participant for one service address. Another goroutine changes the kernel, which can be slow.
 type member struct {
 	*Agent
-	ownerID     lease.ID
+	address netip.Addr
+	// isOwn is set if the local node listens on address itself.
+	isOwn       bool
 	participant *lease.Participant
 	inbox       chan receivedMessage
 	latestOrder atomic.Pointer[order]
@@ -52,20 +55,23 @@ type member struct {
 	clients *expiring.Map[netip.Addr, struct{}]
 	// backoffEnd is a time of the participant's clock.
 	backoffEnd atomic.Int64
+	// messageTime is that of the latest message in either direction, and quorumTime is when no voter was last missing.
+	messageTime, quorumTime time.Time
 
-	// kernelMutex guards endpoints.
+	// kernelMutex guards endpoint, which is nil while the machine does not have the address.
 	kernelMutex sync.Mutex
-	endpoints   map[netip.AddrPort]*endpoint
+	endpoint    *endpoint
 }
 
-func newMember(agent *Agent, owner lease.ID) *member {
+func newMember(agent *Agent, address netip.Addr) *member {
 	m := &member{
-		Agent: agent, ownerID: owner, participant: lease.NewParticipant(agent.id, owner, rand.Uint64()|1, 0),
-		clients: expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
-		inbox:   make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1), endpoints: map[netip.AddrPort]*endpoint{},
+		Agent: agent, address: address, isOwn: slices.Contains(agent.entry.ServiceAddresses.List(), address), messageTime: time.Now(), quorumTime: time.Now(),
+		participant: lease.NewParticipant(agent.id, rand.Uint64()|1, 0, agent.store.getState(address)),
+		clients:     expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
+		inbox:       make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1),
 	}
 	initial := &order{}
-	if owner == agent.id {
+	if m.isOwn {
 		initial.owner = agent.entry
 	}
 	m.latestOrder.Store(initial)
@@ -85,16 +91,16 @@ func (m *member) run(ctx context.Context) {
 	defer close(m.hasNewOrder)
 	defer m.runStep(ctx, config.Node{}, receivedMessage{})
 	timer := time.NewTimer(0)
-	for receiveTime := time.Now(); m.ownerID == m.id || time.Since(receiveTime) < idleTimeout; {
+	for m.isOwn || time.Since(m.messageTime) < idleTimeout {
 		var received receivedMessage
 		select {
 		case received = <-m.inbox:
-			receiveTime = time.Now()
+			m.messageTime = time.Now()
 		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
-		timer.Reset(time.Until(m.runStep(ctx, m.plan.Load().nodes[m.ownerID], received)))
+		timer.Reset(time.Until(m.runStep(ctx, m.plan.Load().owners[m.address], received)))
 	}
 }
 
@@ -105,24 +111,27 @@ func (m *member) runStep(ctx context.Context, owner config.Node, received receiv
 	if now < time.Duration(m.backoffEnd.Load()) {
 		health = lease.Health{}
 	}
-	if m.participant.SetHealth(health); m.ownerID == m.id {
-		m.participant.SetGroup(m.plan.Load().group)
-	}
+	m.participant.SetHealth(health)
+	m.participant.SetOwnership(m.plan.Load().ownerships[m.address])
+	m.participant.SetSavedState(m.store.saved.Load().States[m.address])
 	if received.Message != nil {
 		m.participant.HandleMessage(now, received.Message)
 		// A takeover must not wait for DNS.
 		m.findPeerAddresses(ctx, received.Claim.Membership.Current.ListMembers())
 	}
 	nextTime := m.participant.Advance(now)
+	m.store.setState(m.address, m.participant.GetDurableState())
+	m.reportSilentVoters(now)
 	next := order{Duty: m.participant.GetDuty(now), returnTime: time.Now()}
 	if previous := m.latestOrder.Load(); previous.IsReturning {
 		next.returnTime = previous.returnTime
 	}
-	if m.canServe(owner) && (next.IsServing || m.ownerID == m.id) {
+	if m.canServe(owner) && (next.IsServing || m.isOwn) {
 		next.owner, next.replicas = owner, m.participant.ListReplicas(replicaCount)
 	}
 	m.submitOrder(&next)
 	for _, envelope := range m.participant.TakeMessages() {
+		envelope.Message.Address, m.messageTime = m.address.As16(), time.Now()
 		destinations := []netip.AddrPort{received.source}
 		if envelope.Message.Kind != lease.KindReply {
 			destinations = m.findPeerAddresses(ctx, envelope.Recipients)
@@ -130,6 +139,20 @@ func (m *member) runStep(ctx context.Context, owner config.Node, received receiv
 		m.transport.sendDatagram(datagramLease, envelope.Message.AppendTo(nil), destinations...)
 	}
 	return m.startTime.Add(nextTime)
+}
+
+func (m *member) reportSilentVoters(now time.Duration) {
+	var addresses []string
+	for _, id := range m.participant.ListSilentVoters(now) {
+		addresses = append(addresses, m.plan.Load().addresses[id])
+	}
+	if addresses == nil {
+		m.quorumTime = time.Now()
+	} else if time.Since(m.quorumTime) > silenceReportInterval {
+		m.quorumTime = time.Now()
+		m.logger.Error("too few voters of a service address answer; if they are gone for good, stop the others and delete each takeover.state_directory",
+			"address", m.address, "silent_voters", addresses)
+	}
 }
 
 // submitOrder waits for the kernel only if next ends the holding, because a release lets another machine hold the address.
@@ -140,9 +163,9 @@ func (m *member) submitOrder(next *order) {
 		if m.applyLatestOrder() != nil {
 			time.Sleep(time.Until(m.startTime.Add(previous.Expiry + lease.FenceTolerance)))
 		}
-		m.logger.Warn("released service address", "owner", previous.owner.Name)
+		m.logger.Warn("released service address", "owner", previous.owner.Name, "address", m.address)
 	} else if isHolder && !wasHolder {
-		m.logger.Info("acquired service address", "owner", next.owner.Name)
+		m.logger.Info("acquired service address", "owner", next.owner.Name, "address", m.address)
 	}
 	if previous.owner.Name != "" || next.owner.Name != "" {
 		select {
@@ -169,23 +192,18 @@ func (m *member) applyLatestOrder() error {
 }
 
 func (m *member) applyOrder(next *order) (err error) {
-	addresses := listSocketAddresses(next.owner)
-	for address, obsolete := range m.endpoints {
-		if !slices.Contains(addresses, address) {
-			err = errors.Join(err, obsolete.close())
-			delete(m.endpoints, address)
-		}
+	addresses := slices.DeleteFunc(listSocketAddresses(next.owner), func(address netip.AddrPort) bool { return address.Addr() != m.address })
+	if m.endpoint != nil && !slices.Contains(addresses, m.endpoint.address) {
+		err, m.endpoint = m.endpoint.close(), nil
 	}
-	for _, address := range addresses {
-		current := m.endpoints[address]
-		if current == nil {
-			current = &endpoint{member: m, address: address}
-		}
-		m.endpoints[address] = current
-		if applyErr := current.applyOrder(next); applyErr != nil {
-			err = errors.Join(err, applyErr, current.close())
-			delete(m.endpoints, address)
-		}
+	if len(addresses) == 0 {
+		return err
+	}
+	if m.endpoint == nil {
+		m.endpoint = &endpoint{member: m, address: addresses[0]}
+	}
+	if applyErr := m.endpoint.applyOrder(next); applyErr != nil {
+		err, m.endpoint = errors.Join(err, applyErr, m.endpoint.close()), nil
 	}
 	return err
 }

@@ -22,12 +22,14 @@ import (
 type plan struct {
 	// nodes holds the region's edges and steering nodes.
 	nodes map[lease.ID]config.Node
+	// owners has the node of each service address. The local node owns those with which it runs.
+	owners map[netip.Addr]config.Node
 	// addresses also has the nodes that a reload has removed, which vote until each owner has changed its group.
 	addresses map[lease.ID]string
-	// group votes on the local node's address.
-	group   lease.Group
-	keys    secrets.Keys
-	command []string
+	// ownerships has the local node's addresses.
+	ownerships map[netip.Addr]lease.Ownership
+	keys       secrets.Keys
+	command    []string
 }
 
 func computeID(nodeName string) lease.ID { return lease.ID(xxhash.Sum64String(nodeName)) }
@@ -42,29 +44,48 @@ func NeedsAgent(deployment *config.Config, entry config.Node) bool {
 	return entry.ViewerAddress != "" && slices.ContainsFunc(append(listVoters(deployment, entry.Region), entry), config.Node.HasServiceAddress)
 }
 
-func newPlan(deployment *config.Config, entry config.Node, previous *plan) (p *plan, err error) {
+func newPlan(deployment *config.Config, entry config.Node, previousAddresses map[lease.ID]string) (p *plan, err error) {
 	voters := listVoters(deployment, entry.Region)
-	p = &plan{nodes: map[lease.ID]config.Node{}, addresses: map[lease.ID]string{}, group: selectGroup(voters, entry), command: deployment.Takeover.Command}
-	if previous != nil {
-		maps.Copy(p.addresses, previous.addresses)
+	p = &plan{
+		nodes: map[lease.ID]config.Node{}, owners: map[netip.Addr]config.Node{}, addresses: map[lease.ID]string{},
+		ownerships: map[netip.Addr]lease.Ownership{}, command: deployment.Takeover.Command,
 	}
-	for _, node := range append(voters, entry) {
+	maps.Copy(p.addresses, previousAddresses)
+	for _, node := range slices.Concat([]config.Node{entry}, voters) {
 		id := computeID(node.Name)
 		p.nodes[id], p.addresses[id] = node, node.Address
+		for _, address := range node.ServiceAddresses.List() {
+			p.owners[address] = node
+		}
+	}
+	region := slices.DeleteFunc(slices.Collect(maps.Keys(p.addresses)), func(id lease.ID) bool { return id == computeID(entry.Name) })
+	for _, address := range entry.ServiceAddresses.List() {
+		p.ownerships[address] = lease.Ownership{Group: selectGroup(voters, entry), Region: region, IsReassigned: p.owners[address].Name != entry.Name}
+		p.owners[address] = entry
 	}
 	p.keys, err = secrets.Directory(deployment.SecretsDirectory).ReadTicketKeys()
 	return p, err
 }
 
-// selectGroup takes one node of each other machine, in the order of a ring of hashed names. So each node
+// computeRingPosition prefers the service address to the name, so that an address keeps its voters when it changes its node.
+func computeRingPosition(node config.Node) uint64 {
+	if node.HasServiceAddress() {
+		return xxhash.Sum64(node.ServiceAddresses.List()[0].AsSlice())
+	}
+	return uint64(computeID(node.Name))
+}
+
+// selectGroup takes one node of each other machine, in the order of a hash ring. So each node
 // is in about as many groups as a group has members, and an added node changes one member of a group.
 func selectGroup(voters []config.Node, owner config.Node) lease.Group {
-	ownerID := computeID(owner.Name)
-	slices.SortFunc(voters, func(a, b config.Node) int { return cmp.Compare(computeID(a.Name)-ownerID, computeID(b.Name)-ownerID) })
+	ownerID, origin := computeID(owner.Name), computeRingPosition(owner)
+	slices.SortFunc(voters, func(a, b config.Node) int {
+		return cmp.Compare(computeRingPosition(a)-origin, computeRingPosition(b)-origin)
+	})
 	hasMember := map[string]bool{strings.ToLower(owner.GetHost()): true}
 	selectNodes := func(isEligible func(config.Node) bool) (ids []lease.ID) {
 		for _, node := range voters {
-			if host := strings.ToLower(node.GetHost()); !hasMember[host] && isEligible(node) {
+			if host := strings.ToLower(node.GetHost()); !hasMember[host] && node.Name != owner.Name && isEligible(node) {
 				ids, hasMember[host] = append(ids, computeID(node.Name)), true
 			}
 		}

@@ -1,6 +1,9 @@
 package loadreport
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
 // AddressStatus is a node's part in the region's service addresses.
 type AddressStatus struct {
@@ -13,11 +16,23 @@ type AddressStatus struct {
 	Adopted         []AdoptedAddress `json:"adopted,omitempty"`
 }
 
-// AdoptedAddress describes another node's service addresses, on which this node serves viewers.
+// ListAdoptedNodes returns one element of Adopted for each owner, if possible one that this node holds.
+func (s *AddressStatus) ListAdoptedNodes() (nodes []AdoptedAddress) {
+	for _, adopted := range s.Adopted {
+		if index := slices.IndexFunc(nodes, func(other AdoptedAddress) bool { return other.Owner == adopted.Owner }); index < 0 {
+			nodes = append(nodes, adopted)
+		} else if adopted.IsHolder {
+			nodes[index] = adopted
+		}
+	}
+	return nodes
+}
+
+// AdoptedAddress describes another node's service address, on which this node serves viewers.
 type AdoptedAddress struct {
-	Owner     string       `json:"owner"`
-	Addresses []netip.Addr `json:"addresses"`
-	IsHolder  bool         `json:"holding"`
+	Owner    string     `json:"owner"`
+	Address  netip.Addr `json:"address"`
+	IsHolder bool       `json:"holding"`
 	// Share is this node's fraction of the viewers.
 	Share float64 `json:"share"`
 	// IsReturning is set once the owner takes the new connections again.

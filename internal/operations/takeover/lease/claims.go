@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,21 +8,21 @@ import (
 
 // Advance acts on the time and on earlier calls. It returns the time at which it must be called again.
 func (p *Participant) Advance(now time.Duration) time.Duration {
-	if p.id != p.owner && now > p.voter.holder.expiry+memoryDuration {
-		p.voter.claim = Claim{}
-	}
-	expectsReplies := p.id == p.owner || p.phase == KindProbe && now >= p.firstRound+RenewalInterval
+	expectsReplies := p.isOwner() || p.phase == KindProbe && now >= p.firstRound+RenewalInterval
 	if expectsReplies && !p.reachesQuorum(now) || now > p.dueTime+RenewalInterval {
 		p.isolationTime = now
 	}
+	p.surveyRegion(now)
 	p.updatePhase(now)
 	for p.phase != 0 && now >= p.nextSendTime {
 		p.nextSendTime = now + retryInterval
-		if p.phase == KindRenew || p.phase == KindProbe && now < p.voter.holder.expiry-RenewalInterval {
+		isUrgent := now >= p.voter.holder.expiry-RenewalInterval && now < max(p.firstRound, p.voter.holder.expiry)+fastRetryDuration
+		if p.phase == KindRenew || p.phase == KindProbe && !isUrgent {
 			p.nextSendTime = now + RenewalInterval
 		}
 		if p.phase == KindRenew {
 			p.updateMembership(now)
+			p.claim.DurableState = p.voter.DurableState
 			p.updateServers(now)
 		}
 		p.sendClaim(now, p.phase)
@@ -53,7 +52,10 @@ func (p *Participant) updatePhase(now time.Duration) {
 		p.claim = p.inheritClaim()
 		if !p.isCandidate() || now < p.computeStartTime() {
 			p.phase = 0
-		} else if p.findQuorumRound() >= max(p.firstRound, now-acquisitionTimeout) && p.hasAllOffers(now) && (p.id == p.owner || now >= p.isolationTime+recoveryDelay) {
+		} else if p.findQuorumRound() < max(p.firstRound, now-acquisitionTimeout) {
+			p.refusalTime = now
+		} else if p.hasMembership(now) && p.hasAllOffers(now) &&
+			(p.isOwner() || now >= max(p.isolationTime+recoveryDelay, p.refusalTime+ownerPriorityDelay)) {
 			p.enterPhase(now, KindAcquire)
 		}
 	case KindAcquire:
@@ -66,7 +68,7 @@ func (p *Participant) updatePhase(now time.Duration) {
 	case KindRenew:
 		p.expiry = max(p.expiry, p.findQuorumRound()+Duration)
 		// A renewal must have ranked the owner first, or another successor would take the address.
-		isReturnDue := p.id != p.owner && p.claim.Candidates[0].ID != 0 && now >= max(p.nextSendTime, p.firstRound+minTakeoverDuration)
+		isReturnDue := p.isReturnRequested(now) && p.claim.Candidates[0].ID == p.returnRequest.id && now >= max(p.nextSendTime, p.firstRound+minTakeoverDuration)
 		if now >= p.expiry || !p.health.IsRunning || isReturnDue {
 			p.release(now)
 		}
@@ -80,7 +82,6 @@ func (p *Participant) updatePhase(now time.Duration) {
 
 func (p *Participant) enterPhase(now time.Duration, phase Kind) {
 	p.phase, p.firstRound, p.nextSendTime = phase, max(now, p.lastRound+1), now
-	p.membershipRound = p.firstRound
 }
 
 func (p *Participant) release(now time.Duration) {
@@ -90,47 +91,67 @@ func (p *Participant) release(now time.Duration) {
 
 func (p *Participant) sendClaim(now time.Duration, kind Kind) {
 	p.lastRound = max(now, p.lastRound+1)
-	message := Message{Header: Header{Kind: kind, Owner: p.owner, Sender: p.id, Incarnation: p.incarnation, Round: p.lastRound}, Claim: p.claim}
-	members := slices.Concat(p.claim.Membership.Current.ListMembers(), p.claim.Membership.Next.ListMembers(), p.configuredGroup.ListMembers())
+	p.claim.IsOwner = p.isOwner()
+	p.claim.RequestsReturn = kind == KindProbe && p.isOwner() && !p.ownership.IsReassigned && p.reachesQuorum(now) && now-p.isolationTime >= returnDelay
+	message := Message{Header: Header{Kind: kind, Sender: p.id, Incarnation: p.incarnation, Round: p.lastRound}, Claim: p.claim}
+	members := append(p.claim.Membership.ListMembers(), p.ownership.Group.ListMembers()...)
+	for _, id := range members {
+		if holder := p.getPeer(id).Holder; holder != 0 && p.claim.RequestsReturn {
+			members = append(members, holder)
+		}
+	}
+	if p.isReturnRequested(now) {
+		members = append(members, p.returnRequest.id)
+	}
 	slices.Sort(members)
 	members = slices.Compact(members)
 	maps.DeleteFunc(p.peers, func(id ID, _ *peer) bool { return !slices.Contains(members, id) })
 	for _, id := range members {
-		p.peers[id] = new(p.getPeer(id))
+		if p.peers[id] == nil {
+			p.peers[id] = new(silentPeer)
+		}
 	}
 	p.HandleMessage(now, &message)
 	p.outbox = append(p.outbox, Envelope{slices.DeleteFunc(members, func(id ID) bool { return id == p.id }), message})
 }
 
-func (p *Participant) getPeer(id ID) peer {
+// silentPeer is a voter that has never answered. Nothing changes it.
+var silentPeer = peer{answeredRound: never, grantedRound: never, readyRound: never}
+
+func (p *Participant) getPeer(id ID) *peer {
 	if known := p.peers[id]; known != nil {
-		return *known
+		return known
 	}
-	return peer{answeredRound: never, grantedRound: never, readyRound: never}
+	return &silentPeer
 }
 
-// inheritClaim never takes the owner back to an earlier membership, which a successor may still have used.
 func (p *Participant) inheritClaim() Claim {
 	claim := p.voter.claim
-	claim.Membership = cmp.Or(p.publishedMembership, claim.Membership, Membership{Current: p.configuredGroup})
+	if claim.DurableState = p.voter.DurableState; claim.Membership.Current.isEmpty() {
+		claim.Membership.Current = p.ownership.Group
+	}
 	return claim
 }
 
 func (p *Participant) isCandidate() bool {
-	return p.health.IsRunning && (p.id == p.owner || p.health.IsReady && slices.Contains(p.voter.claim.Membership.Current.listSuccessors(), p.id))
+	return p.health.IsRunning && (p.isOwner() || p.health.IsReady && slices.Contains(p.voter.Membership.Current.listSuccessors(), p.id))
 }
 
 // computeStartTime returns when the participant may probe. The owner always may, because that shows whether it could return.
 func (p *Participant) computeStartTime() time.Duration {
-	if p.id == p.owner {
+	if p.isOwner() && !p.ownership.IsReassigned {
 		return never
 	}
 	candidates := p.listCandidates()
 	rank := slices.Index(candidates, p.id)
 	if rank < 0 {
-		rank = len(candidates) + max(0, slices.Index(p.voter.claim.Membership.Current.ListMembers(), p.id))
+		rank = len(candidates) + max(0, slices.Index(p.voter.Membership.Current.ListMembers(), p.id))
 	}
-	return max(p.voter.promise.expiry, p.voter.holder.expiry) + time.Duration(rank)*rankDelay
+	holderExpiry := p.voter.holder.expiry
+	if holderExpiry == never {
+		holderExpiry = p.startTime + startupDelay
+	}
+	return max(p.voter.promise.expiry, holderExpiry) + time.Duration(rank)*rankDelay
 }
 
 // hasAllOffers briefly delays a takeover until every successor has stated its headroom.
@@ -140,11 +161,7 @@ func (p *Participant) hasAllOffers(now time.Duration) bool {
 
 // findQuorumRound returns the newest round such that a quorum has granted it or a later one.
 func (p *Participant) findQuorumRound() time.Duration {
-	membership, quorumRound := p.claim.Membership, never
-	if p.phase == KindRenew && p.id == p.owner {
-		// Every rival needs a quorum of the current group too, so a next group that has failed fences nobody.
-		membership.Next = Group{}
-	}
+	membership, quorumRound := &p.claim.Membership, never
 	for _, voter := range p.peers {
 		if voter.grantedRound > quorumRound && membership.hasQuorum(p.newGrantTest(voter.grantedRound)) {
 			quorumRound = voter.grantedRound
@@ -167,33 +184,16 @@ func (p *Participant) reachesQuorum(now time.Duration) bool {
 }
 
 func (p *Participant) isReturnRequested(now time.Duration) bool {
-	return p.getPeer(p.owner).RequestsReturn && p.hasAnswered(now, p.owner)
-}
-
-// updateMembership changes the group in two steps, as Raft's joint consensus does. It begins only once the new group answers.
-func (p *Participant) updateMembership(now time.Duration) {
-	next := Membership{Current: p.claim.Membership.Current}
-	switch {
-	case p.id != p.owner:
-		return
-	case next.Current == p.configuredGroup:
-	case p.claim.Membership.Next == p.configuredGroup && p.claim.Membership.hasQuorum(p.newGrantTest(max(p.membershipRound+maxMessageDelay, p.expiry-Duration))):
-		// The present lease also rests on the promises of the new group alone.
-		next.Current = p.configuredGroup
-	case p.configuredGroup.hasQuorum(p.newGrantTest(now - Duration)):
-		next.Next = p.configuredGroup
-	}
-	if next != p.claim.Membership {
-		p.claim.Membership, p.membershipRound = next, max(now, p.lastRound+1)
-	}
-	p.publishedMembership = next
+	return now < p.returnRequest.expiry && (!p.isOwner() || p.ownership.IsReassigned)
 }
 
 // updateServers moves the buckets of servers that have failed, and no others.
 func (p *Participant) updateServers(now time.Duration) {
 	clear(p.claim.Candidates[:])
-	if p.id == p.owner || p.isReturnRequested(now) {
-		p.claim.Candidates[0] = Server{p.owner, p.getPeer(p.owner).Health.HardwareAddress}
+	if id := p.returnRequest.id; p.isReturnRequested(now) {
+		p.claim.Candidates[0] = Server{id, p.getPeer(id).Health.HardwareAddress}
+	} else if p.isOwner() {
+		p.claim.Candidates[0] = Server{p.id, p.health.HardwareAddress}
 	}
 	var offers []offer
 	for index, id := range p.claim.Membership.Current.listSuccessors() {
@@ -206,11 +206,11 @@ func (p *Participant) updateServers(now time.Duration) {
 			p.claim.Candidates[1+index] = server
 		}
 		isReachable := id == p.id || successor.Health.HardwareAddress != [6]byte{} && p.health.HardwareAddress != [6]byte{}
-		if isReachable && successor.Health.IsRunning && now-successor.readyRound < gracePeriod && (p.id != p.owner || successor.Health.HasViewers) {
+		if isReachable && successor.Health.IsRunning && now-successor.readyRound < gracePeriod && (!p.isOwner() || successor.Health.HasViewers) {
 			offers = append(offers, offer{server, int(successor.Health.Headroom)})
 		}
 	}
-	if p.id == p.owner || len(offers) > 0 {
-		p.claim.Assignment = p.claim.Assignment.reassign(offers, p.id != p.owner)
+	if p.isOwner() || len(offers) > 0 {
+		p.claim.Assignment = p.claim.Assignment.reassign(offers, !p.isOwner())
 	}
 }

@@ -15,7 +15,7 @@ const (
 	minVoterCount = 4
 )
 
-// ID identifies a node, and the address that it owns. No node has the ID 0.
+// ID identifies a node. No node has the ID 0.
 type ID uint64
 
 // Group lists the voters of an address, each on another machine: its owner, the successors that may take it, and witnesses.
@@ -55,10 +55,3 @@ func (g *Group) hasQuorum(hasVoted func(ID) bool) bool {
 }
 
 func (g *Group) isEmpty() bool { return g.MemberCount == 0 }
-
-// Membership is a Group, and during a change of the configuration the one that replaces it. Only the owner changes it.
-type Membership struct{ Current, Next Group }
-
-func (m *Membership) hasQuorum(hasVoted func(ID) bool) bool {
-	return m.Current.hasQuorum(hasVoted) && (m.Next.isEmpty() || m.Next.hasQuorum(hasVoted))
-}

@@ -14,16 +14,36 @@ import (
 
 var seedCount = flag.Uint64("seeds", 20, "number of seeds for each simulation")
 
+// distributeFirstMembership restarts the machines that do not vote with the owner's first state, as if they had once voted.
+func (s *simulator) distributeFirstMembership() {
+	for s.machines[ownerID].savedState.Membership.Step == 0 {
+		s.runFor(time.Second)
+	}
+	for _, m := range s.machines[ownerID+1:] {
+		if m.savedState.Membership.Step == 0 {
+			m.savedState = s.machines[ownerID].savedState
+			s.startMachine(m.id)
+		}
+	}
+}
+
 // runRandomFaults returns an error if the address has had two holders.
 func runRandomFaults(seed uint64, breakRule func(*Participant, time.Duration, *Message)) (*simulator, error) {
 	const maxFaultDuration = 4 * time.Second
 	s := newSimulator(seed, []int{1, 2, 3, 4, MaxSuccessorCount}[seed%5], 5)
 	s.lossFraction, s.delayedFraction, s.breakRule = 0.2*s.random.Float64(), 0.05*s.random.Float64(), breakRule
+	s.maxSaveDuration = time.Second >> s.random.IntN(8)
+	// A first membership that only unreachable machines know cannot be found, so the configuration changes after all have it.
+	changesGroup := seed%2 == 0
+	if changesGroup {
+		s.distributeFirstMembership()
+	}
 	for range 60 {
 		s.runFor(s.drawDuration(time.Second))
-		s.injectRandomFault(maxFaultDuration, seed%2 == 0)
+		s.injectRandomFault(maxFaultDuration, changesGroup)
 	}
 	s.lossFraction, s.delayedFraction = 0, 0
+	clear(s.staleIDs)
 	s.runFor(maxFaultDuration + minTakeoverDuration + 4*time.Second)
 	return s, s.violation
 }
@@ -32,7 +52,7 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 	acquisitionCount := 0
 	for seed := range *seedCount {
 		s, err := runRandomFaults(seed, nil)
-		if err != nil || s.findHolder() != ownerID {
+		if err != nil || s.findHolder() != s.group.Members[0] {
 			t.Errorf("seed %d: violation %v, and holder %d after the last fault", seed, err, s.findHolder())
 		}
 		acquisitionCount += s.acquisitionCount
@@ -66,8 +86,19 @@ func TestCheckerFindsEachBrokenRule(t *testing.T) {
 			}
 		},
 		"the owner changes its group in one step": func(p *Participant, _ time.Duration, _ *Message) {
-			if p.id == p.owner {
-				p.claim.Membership = Membership{Current: p.configuredGroup}
+			if p.isOwner() && p.phase == KindRenew && p.voter.Membership.Current != p.ownership.Group {
+				p.voter.Membership.Current = p.ownership.Group
+				p.voter.Membership.Step++
+			}
+		},
+		"a restart forgets the group": func(p *Participant, now time.Duration, _ *Message) {
+			if now == 0 {
+				p.voter.DurableState = DurableState{}
+			}
+		},
+		"a voter accepts an earlier group": func(p *Participant, _ time.Duration, received *Message) {
+			if received != nil && received.Kind != KindRenew {
+				received.Claim.DurableState, received.Reply.DurableState = p.voter.DurableState, p.voter.DurableState
 			}
 		},
 	} {
@@ -200,7 +231,7 @@ func TestGroupChangeDoesNotFenceTheOwner(t *testing.T) {
 		for _, id := range added {
 			s.startMachine(id)
 		}
-		s.runFor(maxMessageDelay + 2*time.Second)
+		s.runFor(3 * time.Second)
 		for id := ownerID + 1; id < added[0]; id++ {
 			s.killMachine(id)
 		}
@@ -289,7 +320,7 @@ func TestBucketsFollowHeadroom(t *testing.T) {
 func FuzzParseMessage(f *testing.F) {
 	group := NewGroup(ownerID, listIDs(2, 3), nil)
 	for kind := KindProbe; kind <= KindReply; kind++ {
-		f.Add((&Message{Header: Header{Kind: kind, Owner: ownerID, Sender: ownerID}, Claim: Claim{Membership: Membership{Current: group}}}).AppendTo(nil))
+		f.Add((&Message{Header: Header{Kind: kind, Sender: ownerID}, Claim: Claim{DurableState: DurableState{Membership: Membership{Step: 1, Current: group}}}}).AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := ParseMessage(data)
@@ -299,7 +330,7 @@ func FuzzParseMessage(f *testing.F) {
 		if again, err := ParseMessage(message.AppendTo(nil)); err != nil || *again != *message {
 			t.Fatalf("%+v was parsed again as %+v, with error %v", message, again, err)
 		}
-		p := NewParticipant(2, ownerID, 1, 0)
+		p := NewParticipant(2, 1, 0, DurableState{})
 		p.SetHealth(Health{IsRunning: true, IsReady: true})
 		p.HandleMessage(time.Second, message)
 		p.Advance(10 * time.Second)

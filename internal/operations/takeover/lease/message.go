@@ -19,14 +19,18 @@ const (
 	KindRenew
 	// KindRelease ends the promises for the sender's earlier rounds.
 	KindRelease
-	// KindReply answers each of the first three kinds.
+	// KindSurvey asks for the recipient's DurableState. A node without one need not answer.
+	KindSurvey
+	// KindReply answers each other kind but KindRelease.
 	KindReply
 )
 
 // Header begins every Message.
 type Header struct {
-	Kind          Kind
-	Owner, Sender ID
+	Kind Kind
+	// Address is the service address, IPv6 or IPv4-mapped. The caller sets it, and selects the Participant by it.
+	Address [16]byte
+	Sender  ID
 	// Incarnation and Round are the claimant's, in a reply too. Round is the time of sending on the claimant's clock.
 	Incarnation uint64
 	Round       time.Duration
@@ -34,7 +38,9 @@ type Header struct {
 
 // Claim is the state that an address's next holder inherits.
 type Claim struct {
-	Membership Membership
+	DurableState
+	// IsOwner and RequestsReturn describe the sender. An owner requests a return once it could hold the address.
+	IsOwner, RequestsReturn bool
 	// Candidates is indexed like Membership.Current. It has the holder and each member that could take the address, and otherwise zero.
 	Candidates [1 + MaxSuccessorCount]Server
 	Assignment Assignment
@@ -54,13 +60,15 @@ type Health struct {
 
 // Reply is a voter's answer.
 type Reply struct {
-	IsGranted bool
-	// RequestsReturn is set by an owner that could take its address back.
-	RequestsReturn bool
-	Health         Health
+	DurableState
+	// IsSaved is set if DurableState is on the voter's disk.
+	IsGranted, IsSaved bool
+	// Holder is the latest that the voter has heard. A former owner need not be a member.
+	Holder ID
+	Health Health
 }
 
-// Message has a Reply if its kind is KindReply, and otherwise a Claim.
+// Message has a Reply if its kind is KindReply, no body if it is KindSurvey, and otherwise a Claim.
 type Message struct {
 	Header
 	Claim Claim
@@ -74,10 +82,14 @@ type Envelope struct {
 }
 
 func (m *Message) getBody() any {
-	if m.Kind == KindReply {
+	switch m.Kind {
+	case KindReply:
 		return &m.Reply
+	case KindSurvey:
+		return &struct{}{}
+	default:
+		return &m.Claim
 	}
-	return &m.Claim
 }
 
 // AppendTo appends the wire format of m to data.
@@ -101,9 +113,14 @@ func ParseMessage(data []byte) (*Message, error) {
 	if m.Kind < KindProbe || m.Kind > KindReply {
 		return nil, fmt.Errorf("lease message has the unknown kind %d", m.Kind)
 	}
-	for _, group := range []Group{m.Claim.Membership.Current, m.Claim.Membership.Next} {
+	for _, group := range []Group{m.Claim.Membership.Current, m.Claim.Membership.Next, m.Reply.Membership.Current, m.Reply.Membership.Next} {
 		if int(group.MemberCount) > len(group.Members) || group.SuccessorCount >= max(group.MemberCount, 1) {
 			return nil, fmt.Errorf("lease group has %d members and %d successors", group.MemberCount, group.SuccessorCount)
+		}
+	}
+	for _, membership := range []*Membership{&m.Claim.Membership, &m.Reply.Membership} {
+		if membership.Current.isEmpty() && *membership != (Membership{}) {
+			return nil, fmt.Errorf("lease membership of step %d has no current group", membership.Step)
 		}
 	}
 	if index := slices.Max(m.Claim.Assignment.Buckets[:]); index > MaxSuccessorCount {

@@ -16,6 +16,10 @@ const (
 	// RenewalInterval is the time between a holder's claims, and retryInterval between those of any other claimant.
 	RenewalInterval = 100 * time.Millisecond
 	retryInterval   = 25 * time.Millisecond
+	// fastRetryDuration outlasts the first claims of all successors. Probes then slow to RenewalInterval.
+	fastRetryDuration = 3 * time.Second
+	// ownerPriorityDelay lets an owner's next probe precede a successor's acquisition after a fault of the whole link.
+	ownerPriorityDelay = retryInterval * 3 / 2
 	// rankDelay separates the first claims of two successors. An acquisition that takes acquisitionTimeout has split the votes.
 	rankDelay          = 150 * time.Millisecond
 	acquisitionTimeout = 200 * time.Millisecond
@@ -27,10 +31,8 @@ const (
 	recoveryDelay = 400 * time.Millisecond
 	// gracePeriod is how long a server keeps its buckets while its process restarts, or while the address changes its holder.
 	gracePeriod = 2 * time.Second
-	// maxMessageDelay matters only in a change of the group, where a later message could restore a voter's former membership.
-	maxMessageDelay = 5 * time.Second
-	// memoryDuration without a holder ends the successors' attempts. The owner keeps its membership, because a partition can last longer.
-	memoryDuration = time.Minute
+	// startupDelay is how long a restarted successor that has heard no holder waits for an owner that is starting too.
+	startupDelay = 10 * time.Second
 
 	never = time.Duration(math.MinInt64 / 2)
 )
@@ -54,25 +56,26 @@ type Duty struct {
 // After HandleMessage or Advance, the caller applies GetDuty to the kernel, and only then sends TakeMessages.
 type Participant struct {
 	claimant
-	owner  ID
 	health Health
-	// configuredGroup is empty except on the owner.
-	configuredGroup Group
-	// publishedMembership is that of the owner's latest renewal, and is empty on other nodes.
-	publishedMembership Membership
-	voter               voter
-	outbox              []Envelope
+	// ownership is empty except on an owner.
+	ownership  Ownership
+	voter      voter
+	savedState DurableState
+	outbox     []Envelope
+	// returnRequest is the latest from another node.
+	returnRequest                              record
+	startTime, surveyStartTime, nextSurveyTime time.Duration
 
 	// phase is the kind of the claims that the participant sends, or 0. Their rounds begin at firstRound.
 	phase                 Kind
 	claim                 Claim
 	firstRound, lastRound time.Duration
-	// membershipRound is the first round with the present claim.Membership.
-	membershipRound      time.Duration
-	nextSendTime, expiry time.Duration
+	nextSendTime, expiry  time.Duration
 	// isolationTime is when the participant last was paused, or could not reach a quorum. dueTime is the last result of Advance.
 	isolationTime, dueTime time.Duration
-	peers                  map[ID]*peer
+	// refusalTime is when its probes last lacked a quorum.
+	refusalTime time.Duration
+	peers       map[ID]*peer
 }
 
 // peer is what a voter has replied to the participant's claims.
@@ -82,20 +85,18 @@ type peer struct {
 	answeredRound, grantedRound, readyRound time.Duration
 }
 
-// NewParticipant returns the state of node self for the address of owner. incarnation is a random number other than 0.
+// NewParticipant returns the state of node self for one address. incarnation is a random number other than 0.
 // All times are on one monotonic clock, and no earlier Participant of this node and address may have run after startTime.
-func NewParticipant(self, owner ID, incarnation uint64, startTime time.Duration) *Participant {
+func NewParticipant(self ID, incarnation uint64, startTime time.Duration, savedState DurableState) *Participant {
 	return &Participant{
-		claimant: claimant{self, incarnation}, owner: owner, lastRound: never, isolationTime: startTime, peers: map[ID]*peer{},
-		voter: voter{promise: record{expiry: startTime + promiseDuration}, holder: record{expiry: never}},
+		claimant: claimant{self, incarnation}, savedState: savedState, lastRound: never, peers: map[ID]*peer{},
+		startTime: startTime, isolationTime: startTime, surveyStartTime: startTime,
+		voter: voter{DurableState: savedState, promise: record{expiry: startTime + promiseDuration}, holder: record{expiry: never}},
 	}
 }
 
 // SetHealth takes effect at the next Advance.
 func (p *Participant) SetHealth(health Health) { p.health = health }
-
-// SetGroup gives the owner the group of its configuration, which replaces the current one once a quorum of both has agreed.
-func (p *Participant) SetGroup(group Group) { p.configuredGroup = group }
 
 // TakeMessages returns the messages to send, and forgets them.
 func (p *Participant) TakeMessages() (envelopes []Envelope) {
@@ -106,19 +107,28 @@ func (p *Participant) TakeMessages() (envelopes []Envelope) {
 // HandleMessage processes an authenticated message. Advance must follow.
 func (p *Participant) HandleMessage(now time.Duration, m *Message) {
 	if m.Kind == KindReply {
+		p.voter.mergeState(&m.Reply.DurableState)
 		p.recordReply(m)
 		return
 	}
-	isGranted := p.voter.handleClaim(now, m)
+	// Of two owners that would each create a first membership, the one with the lower ID does.
+	if m.Kind == KindSurvey && m.Sender < p.id {
+		p.surveyStartTime = now
+	}
+	if m.Claim.RequestsReturn && m.Sender != p.id {
+		p.returnRequest.extend(claimant{m.Sender, m.Incarnation}, m.Round, now+Duration)
+	}
+	isGranted := m.Kind != KindSurvey && p.voter.handleClaim(now, m)
 	if m.Kind == KindRelease {
 		if p.phase == KindProbe {
 			p.nextSendTime = now
 		}
 		return
 	}
-	reply := Message{Header: m.Header, Reply: Reply{IsGranted: isGranted, Health: p.health}}
+	reply := Message{Header: m.Header, Reply: Reply{
+		DurableState: p.voter.DurableState, IsGranted: isGranted, IsSaved: p.savedState == p.voter.DurableState, Holder: p.voter.holder.id, Health: p.health,
+	}}
 	reply.Kind, reply.Sender = KindReply, p.id
-	reply.Reply.RequestsReturn = p.id == p.owner && p.reachesQuorum(now) && now-p.isolationTime >= returnDelay
 	if m.Sender == p.id {
 		p.recordReply(&reply)
 	} else {
@@ -154,7 +164,7 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 			duty.Holder = holder.id
 		}
 	}
-	duty.Assignment, duty.IsReturning = claim.Assignment, holder.id == p.owner && claim.Assignment != Assignment{}
+	duty.Assignment, duty.IsReturning = claim.Assignment, claim.IsOwner && claim.Assignment != Assignment{}
 	return duty
 }
 

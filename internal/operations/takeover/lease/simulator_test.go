@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -24,6 +25,10 @@ type machine struct {
 	bootTime, resumeTime, kernelExpiry time.Duration
 	wakeCount                          int
 	duty                               Duty
+	// ownership is from the configuration that the machine has read last.
+	ownership Ownership
+	// savedState is on the disk, and pendingState is the latest that the participant has submitted.
+	savedState, pendingState DurableState
 }
 
 // simulator runs the participants of one address on a network that loses, delays, duplicates and reorders messages.
@@ -33,7 +38,10 @@ type simulator struct {
 	now    time.Duration
 	// machines is indexed by ID.
 	machines []*machine
-	group    Group
+	// group is the configuration, whose first member is the owner. A machine with an ID in staleIDs does not reload it.
+	group           Group
+	staleIDs        map[ID]bool
+	maxSaveDuration time.Duration
 	// blockedUntil holds the end of each one-way partition.
 	blockedUntil                  map[[2]ID]time.Duration
 	lossFraction, delayedFraction float64
@@ -57,6 +65,7 @@ func listIDs(first, count int) (ids []ID) {
 func newSimulator(seed uint64, successorCount, otherCount int) *simulator {
 	s := &simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), machines: []*machine{{}}, blockedUntil: map[[2]ID]time.Duration{},
+		staleIDs: map[ID]bool{}, maxSaveDuration: 20 * time.Millisecond,
 		group: NewGroup(ownerID, listIDs(2, successorCount), listIDs(2+successorCount, otherCount)),
 	}
 	for _, id := range listIDs(1, 1+successorCount+otherCount) {
@@ -73,10 +82,14 @@ func (s *simulator) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-// startMachine starts a participant without memory, on a clock that starts again.
+// startMachine starts a participant from its disk and the present configuration, on a clock that starts again.
 func (s *simulator) startMachine(id ID) {
 	m := s.machines[id]
-	m.bootTime, m.resumeTime, m.participant = s.now, 0, NewParticipant(id, ownerID, s.random.Uint64()|1, 0)
+	m.bootTime, m.resumeTime, m.participant = s.now, 0, NewParticipant(id, s.random.Uint64()|1, 0, m.savedState)
+	m.pendingState, m.ownership = m.savedState, Ownership{}
+	if id == s.group.Members[0] {
+		m.ownership = Ownership{Group: s.group, Region: slices.DeleteFunc(listIDs(1, len(s.machines)-1), func(other ID) bool { return other == id })}
+	}
 	s.stepMachine(m, nil)
 }
 
@@ -106,9 +119,14 @@ func (s *simulator) stepMachine(m *machine, received *Message) {
 	convertTime := func(local time.Duration) time.Duration {
 		return m.bootTime + time.Duration(float64(local)/m.clockRate) + time.Microsecond
 	}
-	if p.SetHealth(m.health); m.id == ownerID {
-		p.SetGroup(s.group)
+	if !m.ownership.Group.isEmpty() && !s.staleIDs[m.id] {
+		if m.ownership.IsReassigned = m.id != s.group.Members[0]; !m.ownership.IsReassigned {
+			m.ownership.Group = s.group
+		}
 	}
+	p.SetHealth(m.health)
+	p.SetOwnership(m.ownership)
+	p.SetSavedState(m.savedState)
 	if s.breakRule != nil {
 		s.breakRule(p, now, received)
 	}
@@ -122,6 +140,7 @@ func (s *simulator) stepMachine(m *machine, received *Message) {
 			s.stepMachine(m, nil)
 		}
 	})
+	s.saveState(m)
 	if m.duty = p.GetDuty(now); m.duty.Holder == m.id {
 		s.holdAddress(m, convertTime(m.duty.Expiry+FenceTolerance))
 	} else {
@@ -132,6 +151,20 @@ func (s *simulator) stepMachine(m *machine, received *Message) {
 			s.sendMessage(m.id, recipient, envelope.Message)
 		}
 	}
+}
+
+// saveState writes a changed state to the disk of m, unless a crash or a later state comes first.
+func (s *simulator) saveState(m *machine) {
+	p, state := m.participant, m.participant.GetDurableState()
+	if state == m.pendingState {
+		return
+	}
+	m.pendingState = state
+	s.events.Schedule(s.now+s.drawDuration(s.maxSaveDuration), func() {
+		if m.participant == p && m.pendingState == state {
+			m.savedState = state
+		}
+	})
 }
 
 // holdAddress is the checker. It sees only what the kernels do.
@@ -182,8 +215,23 @@ func (s *simulator) findHolder() ID {
 	return 0
 }
 
+// changeConfiguration draws another group, and in a third of the calls another owner. The former owner may miss the change.
+func (s *simulator) changeConfiguration() {
+	formerID := s.group.Members[0]
+	nextID := formerID
+	if s.random.IntN(3) == 0 {
+		nextID = ID(1 + s.random.IntN(len(s.machines)-1))
+	}
+	others := slices.DeleteFunc(listIDs(1, len(s.machines)-1), func(id ID) bool { return id == nextID })
+	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	count := s.random.IntN(min(len(others), 5) + 1)
+	s.group, s.staleIDs[formerID] = NewGroup(nextID, others[:count], others[count:]), nextID != formerID && s.random.IntN(2) == 0
+	if nextID != formerID || s.machines[nextID].ownership.Group.isEmpty() || s.random.IntN(3) == 0 {
+		s.startMachine(nextID)
+	}
+}
+
 // injectRandomFault starts a fault that ends within maxDuration. Half of the faults strike the holder.
-// The owner loses its memory only without changesGroup, because one that forgets its group during a partition may count another quorum.
 func (s *simulator) injectRandomFault(maxDuration time.Duration, changesGroup bool) {
 	duration, m := s.drawDuration(maxDuration>>s.random.IntN(6)), s.machines[1+s.random.IntN(len(s.machines)-1)]
 	if holder := s.findHolder(); holder != 0 && s.random.IntN(2) == 0 {
@@ -193,10 +241,12 @@ func (s *simulator) injectRandomFault(maxDuration time.Duration, changesGroup bo
 	case 0:
 		m.resumeTime = s.now + duration
 	case 1:
-		if m.id != ownerID || !changesGroup {
-			s.killMachine(m.id)
-			s.events.Schedule(s.now+duration, func() { s.startMachine(m.id) })
+		s.killMachine(m.id)
+		// Without a change of the group, no disk holds anything that safety needs.
+		if !changesGroup && s.random.IntN(2) == 0 {
+			m.savedState = DurableState{}
 		}
+		s.events.Schedule(s.now+duration, func() { s.startMachine(m.id) })
 	case 2:
 		s.isolateMachine(m.id, duration, s.random.IntN(3) > 0, s.random.IntN(3) > 0)
 	case 3:
@@ -204,15 +254,10 @@ func (s *simulator) injectRandomFault(maxDuration time.Duration, changesGroup bo
 		s.events.Schedule(s.now+duration, func() { m.health.IsReady, m.health.IsRunning = true, true })
 	case 4:
 		if changesGroup {
-			others := listIDs(2, len(s.machines)-2)
-			s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-			count := s.random.IntN(min(len(others), 5) + 1)
-			s.group = NewGroup(ownerID, others[:count], others[count:])
-			// The next faults strike either step of the change.
-			s.runFor(time.Duration(s.random.IntN(2)) * (maxMessageDelay + s.drawDuration(maxDuration) - time.Second))
+			s.changeConfiguration()
 		}
 	case 5:
-		for _, other := range s.machines[ownerID+1:] {
+		for _, other := range s.machines {
 			if other.participant != nil && s.random.IntN(2) == 0 {
 				s.startMachine(other.id)
 			}

@@ -31,14 +31,15 @@ func (r *record) release(now time.Duration, sender claimant, round time.Duration
 
 // voter is the part of a Participant that answers claims, its own too.
 type voter struct {
+	DurableState
 	// promise initially belongs to no claimant, and stands for any promise that the previous run has made.
 	promise record
-	// holder has published claim, which is empty if none has within memoryDuration.
+	// holder has published claim.
 	holder record
 	claim  Claim
 }
 
-// handleClaim returns the vote for a message of any kind but KindReply.
+// handleClaim returns the vote for a message with a Claim.
 func (v *voter) handleClaim(now time.Duration, m *Message) (isGranted bool) {
 	sender := claimant{m.Sender, m.Incarnation}
 	if m.Kind == KindRelease {
@@ -46,9 +47,12 @@ func (v *voter) handleClaim(now time.Duration, m *Message) (isGranted bool) {
 		v.holder.release(now, sender, m.Round)
 		return false
 	}
-	// A successor with an outdated membership would count the wrong quorum.
-	knowsMembership := m.Kind == KindRenew || m.Sender == m.Owner || m.Claim.Membership == v.claim.Membership
-	isGranted = knowsMembership && (now >= v.promise.expiry || v.promise.claimant == sender)
+	// A voter with an empty disk may have forgotten a later membership, so it helps no successor before it has heard a holder.
+	knowsMembership := m.Kind == KindRenew || m.Claim.IsOwner || v.Membership.Step > 0
+	if knowsMembership {
+		v.mergeState(&m.Claim.DurableState)
+	}
+	isGranted = knowsMembership && !v.Membership.isLaterThan(&m.Claim.Membership) && (now >= v.promise.expiry || v.promise.claimant == sender)
 	if isGranted && m.Kind != KindProbe {
 		isGranted = v.promise.extend(sender, m.Round, now+promiseDuration)
 	}
