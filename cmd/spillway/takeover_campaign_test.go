@@ -18,7 +18,7 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"github.com/bolero-sports/spillway/internal/bench/lan"
+	"github.com/bolero-sports/spillway/internal/system/lan"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 
-	"github.com/bolero-sports/spillway/internal/bench/lan"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/system/lan"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 

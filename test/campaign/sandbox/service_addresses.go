@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/bolero-sports/spillway/internal/bench/lan"
+	"github.com/bolero-sports/spillway/internal/system/lan"
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
@@ -85,7 +85,7 @@ func (s *Sandbox) FindServingEdge(connection net.Conn) string {
 		if err != nil {
 			continue
 		}
-		sockets, _ := files.NetTCP() // A process that has just exited has none.
+		sockets, _ := files.NetTCP() //nolint:staticcheck // Netlink would need a thread in the namespace. A process that has just exited has none.
 		for _, socket := range sockets {
 			if socket.St == established && socket.RemPort == uint64(client.Port) && socket.RemAddr.Equal(client.IP) && socket.LocalAddr.Equal(server.IP) {
 				return edge.Name

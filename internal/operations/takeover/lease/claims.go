@@ -50,12 +50,13 @@ func (p *Participant) updatePhase(now time.Duration) {
 	switch p.phase {
 	case KindProbe:
 		p.claim = p.inheritClaim()
-		if !p.isCandidate() || now < p.computeStartTime() {
+		switch {
+		case !p.isCandidate() || now < p.computeStartTime():
 			p.phase = 0
-		} else if p.findQuorumRound() < max(p.firstRound, now-acquisitionTimeout) {
+		case p.findQuorumRound() < max(p.firstRound, now-acquisitionTimeout):
 			p.refusalTime = now
-		} else if p.hasMembership(now) && p.hasAllOffers(now) &&
-			(p.isOwner() || now >= max(p.isolationTime+recoveryDelay, p.refusalTime+ownerPriorityDelay)) {
+		case p.hasMembership(now) && p.hasAllOffers(now) &&
+			(p.isOwner() || now >= max(p.isolationTime+recoveryDelay, p.refusalTime+ownerPriorityDelay)):
 			p.enterPhase(now, KindAcquire)
 		}
 	case KindAcquire:
