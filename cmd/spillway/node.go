@@ -40,9 +40,10 @@ func newNodeCommand(role pki.Role, summary string) *cobra.Command {
 	configFile := addConfigFlag(command)
 	impairments := addImpairFlag(command)
 	name := command.Flags().String("name", "", "name of the `node` in the configuration")
+	healthAddress := command.Flags().String("health-address", "", "serve /healthz and /readyz over plain HTTP on this `address`, such as :8080")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, LogOutput: openLogQueue(command)}
+		options := node.Options{ConfigPath: configFile.path, Name: *name, Role: role, HealthAddress: *healthAddress, LogOutput: openLogQueue(command)}
 		err := impairments.runNode(options, nodeRunFuncs[role])
 		if _, isConfigError := errors.AsType[node.ConfigError](err); isConfigError {
 			return newUsageError("%w", err)

@@ -25,6 +25,7 @@ func newStatusCommand() *cobra.Command {
 	waitTimeout := command.Flags().Duration("wait", 0, "first wait up to this long for the nodes to be ready")
 	setControlFunc(command, []pki.Role{pki.RoleMonitor, pki.RoleAdmin}, func(session controlSession) error {
 		statuses := session.client.CollectReadyStatuses(command.Context(), session.targets, *waitTimeout)
+		operations.CompareConfigurations(session.configured, statuses)
 		var err error
 		if *isJSON {
 			encoder := json.NewEncoder(command.OutOrStdout())

@@ -39,6 +39,9 @@ type Config struct {
 	GeoIP    GeoIPSettings    `yaml:"geoip,omitempty"`
 	Overflow OverflowSettings `yaml:"overflow,omitempty"`
 	Takeover TakeoverSettings `yaml:"takeover,omitempty"`
+
+	// Digest is set by Load, before it resolves the paths.
+	Digest Digest `yaml:"-"`
 }
 
 // Region is a group of nodes that are near each other and serve the same viewers.
@@ -116,6 +119,7 @@ func Load(path string) (*Config, error) {
 	if err := strictyaml.DecodeFile(path, config); err != nil {
 		return nil, err
 	}
+	config.Digest = config.computeDigest()
 	baseDirectory, err := filepath.Abs(filepath.Dir(path))
 	if err != nil {
 		return nil, err

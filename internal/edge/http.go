@@ -83,6 +83,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 
 func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux := http.NewServeMux()
+	node.RegisterHealthChecks(mux, s.env.IsReady)
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		if !s.waitAtGate(writer, request) {

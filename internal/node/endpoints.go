@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -43,6 +44,9 @@ type Status struct {
 	StartTime      time.Time `json:"start_time"`
 	// Warning names a fault of the node's certificates that affects only some clients, or else of a database.
 	Warning string `json:"warning,omitempty"`
+	// ConfigDigest identifies the configuration in effect, and EntryDigest is the part of it for an edge's own entry.
+	ConfigDigest config.Digest `json:"config_digest,omitempty"`
+	EntryDigest  config.Digest `json:"entry_digest,omitempty"`
 	// ServiceAddress is nil for a node without one.
 	ServiceAddress *loadreport.AddressStatus `json:"service_address,omitempty"`
 	// Details depends on the role. See Environment.SetStatusSource.
@@ -89,6 +93,8 @@ func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
 	e.Handle("GET "+MetricsPath, metricsHandler, pki.RoleAdmin, pki.RoleMonitor)
 	e.Handle("GET "+StatusPath, http.HandlerFunc(e.serveStatus), pki.RoleAdmin, pki.RoleMonitor)
 	e.Handle("POST "+ReloadPath, http.HandlerFunc(e.serveReload), pki.RoleAdmin)
+	e.Handle("GET "+ReloadPath, http.HandlerFunc(e.serveReloadPreview), pki.RoleAdmin)
+	e.Handle("DELETE "+ReloadPath, http.HandlerFunc(e.serveRevert), pki.RoleAdmin)
 }
 
 // routeRequest keeps a starting node from answering 404, which a caller would take as proof of absence.
@@ -120,6 +126,10 @@ func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
 		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(), Warning: e.state.Load().getWarning(),
+	}
+	current := e.state.Load()
+	if status.ConfigDigest = current.config.Digest; e.Role == pki.RoleEdge {
+		status.EntryDigest = current.config.FindRegion(e.Region).Edges[current.node.Index].ComputeDigest(e.Region)
 	}
 	if err := e.CheckReadiness(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()

@@ -32,6 +32,8 @@ type Options struct {
 	// Role, if not empty, is the role that the configuration must give to Name.
 	Role      pki.Role
 	LogOutput io.Writer
+	// HealthAddress, if not empty, serves HealthPath and ReadinessPath over plain HTTP.
+	HealthAddress string
 	// Network defaults to SystemNetwork.
 	Network Network
 }
@@ -70,6 +72,8 @@ type Environment struct {
 	reloadMutex     sync.Mutex
 	reloadCallbacks []func(*config.Config)
 	hasReloaded     bool
+	replacedState   atomic.Pointer[state]
+	revertTimer     *time.Timer
 }
 
 // NewEnvironment loads the configuration and the secrets of the node that options names.
@@ -150,12 +154,7 @@ func (e *Environment) Reload() error {
 		e.Logger.Error("reload failed; the previous configuration stays in effect", "error", err)
 		return err
 	}
-	e.state.Store(next)
-	e.hasReloaded = true
-	e.logLevel.Set(next.config.LogLevel)
-	for _, callback := range e.reloadCallbacks {
-		callback(next.config)
-	}
+	e.replaceState(next)
 	e.metrics.lastReloadFailed.Set(0)
 	e.Logger.Info("reloaded the configuration and the secrets")
 	e.logWarning()

@@ -67,6 +67,13 @@ func RunProcess(ctx context.Context, options Options, run RunFunc) error {
 // Run calls run while it serves the mutual TLS listener. The listener stays open until run returns,
 // so that a draining node is still reachable. Then the contexts of all requests are cancelled.
 func (e *Environment) Run(ctx context.Context, run RunFunc) error {
+	if e.options.HealthAddress != "" {
+		healthServer, err := e.startHealthServer(ctx)
+		if err != nil {
+			return err
+		}
+		defer healthServer.Close()
+	}
 	listener, err := e.Network.Listen(ctx, "tcp", e.GetNode().ListenAddress)
 	if err != nil {
 		return fmt.Errorf("node %q: %w", e.Name, err)

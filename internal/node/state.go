@@ -41,18 +41,26 @@ type ConfigError struct{ error }
 
 // loadState takes unchanged databases from previous, which may be nil.
 func loadState(options Options, previous *clientmap.Map) (*state, error) {
+	deployment, entry, err := loadConfig(options)
+	if err != nil {
+		return nil, err
+	}
+	return loadFiles(deployment, entry, previous)
+}
+
+func loadConfig(options Options) (*config.Config, config.Node, error) {
 	deployment, err := config.Load(options.ConfigPath)
 	if err != nil {
-		return nil, ConfigError{err}
+		return nil, config.Node{}, ConfigError{err}
 	}
 	entry, isConfigured := deployment.FindNode(options.Name)
 	if !isConfigured {
-		return nil, ConfigError{fmt.Errorf("%s has no node named %q", options.ConfigPath, options.Name)}
+		return nil, config.Node{}, ConfigError{fmt.Errorf("%s has no node named %q", options.ConfigPath, options.Name)}
 	}
 	if options.Role != "" && entry.Role != options.Role {
-		return nil, ConfigError{fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)}
+		return nil, config.Node{}, ConfigError{fmt.Errorf("node %q has role %s in %s, not %s", entry.Name, entry.Role, options.ConfigPath, options.Role)}
 	}
-	return loadFiles(deployment, entry, previous)
+	return deployment, entry, nil
 }
 
 func loadFiles(deployment *config.Config, entry config.Node, previous *clientmap.Map) (*state, error) {

@@ -70,11 +70,6 @@ func (c *Client) GetStatus(ctx context.Context, target config.Node) (node.Status
 	return status, nil
 }
 
-// Reload makes each of targets read its configuration and secrets again. The error names every node that did not.
-func (c *Client) Reload(ctx context.Context, targets []config.Node) error {
-	return c.sendToNodes(ctx, http.MethodPost, targets, node.ReloadPath)
-}
-
 func (c *Client) sendToNodes(ctx context.Context, method string, targets []config.Node, path string) error {
 	return runOnNodes(targets, func(_ int, target config.Node) error {
 		_, err := c.sendRequest(ctx, method, target, path)
@@ -86,7 +81,7 @@ func (c *Client) sendToNodes(ctx context.Context, method string, targets []confi
 // connection from others before the handshake, so a refused one is repeated.
 func (c *Client) sendRequest(ctx context.Context, method string, target config.Node, path string) ([]byte, error) {
 	timeout := changeTimeout
-	if method == http.MethodGet {
+	if path == node.StatusPath {
 		timeout = requestTimeout
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no response within %v", timeout))
@@ -114,16 +109,23 @@ func (c *Client) attemptRequest(ctx context.Context, method string, target confi
 // runOnNodes calls operation for all targets concurrently, and joins the errors in the order of targets.
 func runOnNodes(targets []config.Node, operation func(index int, target config.Node) error) error {
 	errs := make([]error, len(targets))
+	runConcurrently(len(targets), maxConcurrentRequests, func(index int) {
+		if err := operation(index, targets[index]); err != nil {
+			errs[index] = fmt.Errorf("%s: %w", targets[index].Name, err)
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// runConcurrently calls operation for each index below count, at most limit at a time.
+func runConcurrently(count, limit int, operation func(index int)) {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentRequests)
-	for index, target := range targets {
+	group.SetLimit(limit)
+	for index := range count {
 		group.Go(func() error {
-			if err := operation(index, target); err != nil {
-				errs[index] = fmt.Errorf("%s: %w", target.Name, err)
-			}
+			operation(index)
 			return nil
 		})
 	}
-	_ = group.Wait() // Each error is in errs.
-	return errors.Join(errs...)
+	_ = group.Wait() // No operation returns an error.
 }

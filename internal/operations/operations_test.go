@@ -131,7 +131,7 @@ func TestReloadWaitsForANodeThatRefusesConnections(t *testing.T) {
 	target, client, targets := deployment.StartHandlers("edge-1", func(*node.Environment) {}), newAdminClient(t, deployment), selectNodes(t, deployment, "edge")
 	target.NodeGate.IsClosed.Store(true)
 	result := make(chan error, 1)
-	go func() { result <- client.Reload(t.Context(), targets) }()
+	go func() { result <- client.ReloadAtOnce(t.Context(), targets) }()
 	testutil.WaitUntil(t, "the node has refused two connections", func() bool { return target.NodeGate.RefusalCount.Load() >= 2 || len(result) > 0 })
 	target.NodeGate.IsClosed.Store(false)
 	testutil.RequireSuccess(t, <-result)

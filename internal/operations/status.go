@@ -23,6 +23,9 @@ type NodeStatus struct {
 	Address string `json:"address"`
 	// Error is empty if the node responded.
 	Error string `json:"error,omitempty"`
+	// IsUnlisted marks an edge that the operator's file lacks, and HasOtherConfig a node whose configuration differs otherwise.
+	IsUnlisted     bool `json:"unlisted,omitempty"`
+	HasOtherConfig bool `json:"other_config,omitempty"`
 	// At most one of these is set, from Details.
 	Origin   *origin.Status   `json:"-"`
 	Shield   *relay.Report    `json:"-"`
@@ -96,8 +99,11 @@ func WriteStatusTable(output io.Writer, statuses []NodeStatus, now time.Time) er
 				details = fault + "; " + details
 			}
 		}
+		if status.IsUnlisted {
+			details += ", unlisted"
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", status.Name, status.Role, cmp.Or(status.Region, "-"),
 			status.GetState(), cmp.Or(status.Version, "-"), uptime, details)
 	}
-	return cmp.Or(table.Flush(), writeChannels(output, statuses))
+	return cmp.Or(table.Flush(), writeConfigurations(output, statuses), writeChannels(output, statuses))
 }

@@ -91,10 +91,14 @@ func (s *server) requestReadiness(ctx context.Context, address string) <-chan si
 	})
 }
 
-// probeEdge asks a silent edge whether it is ready. An edge that is not in the configuration cannot be asked, and fails.
+// probeEdge asks a silent edge whether it is ready. One of version 0.5 that is not in the configuration cannot be asked, and fails.
 func (s *server) probeEdge(ctx context.Context, name string) {
 	isReady := false
-	if edge, isConfigured := s.env.GetConfig().FindNode(name); isConfigured {
+	edge, isConfigured := s.env.GetConfig().FindNode(name)
+	if !isConfigured {
+		s.updatePlacer(func(time.Duration) { edge.Address = s.placer.GetNodeAddress(name) })
+	}
+	if edge.Address != "" {
 		select {
 		case result := <-s.requestReadiness(ctx, edge.Address):
 			isReady = result.Err == nil

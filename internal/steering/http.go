@@ -2,7 +2,6 @@ package steering
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -44,8 +43,8 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 		}
 		start.ServeHTTP(writer, request)
 	})
-	mux.HandleFunc("GET "+node.ReadinessPath, s.serveReadiness)
-	mux.HandleFunc("OPTIONS "+node.ReadinessPath, s.serveReadiness) // HAProxy's default method
+	// GeoDNS and load balancers must also avoid a region that is cut off from the stream.
+	node.RegisterHealthChecks(mux, func() bool { return s.env.IsReady() && !s.relay.GetStatus().IsStale(time.Now()) })
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
@@ -70,13 +69,4 @@ func (s *server) serveTunnel(request *http.Request, conn *tunnel.Conn) {
 			return
 		}
 	}
-}
-
-// serveReadiness is the health check of GeoDNS and load balancers. It also fails in a region that is cut off from the stream.
-func (s *server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if !s.env.IsReady() || s.relay.GetStatus().IsStale(time.Now()) {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "ok")
 }

@@ -149,7 +149,8 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 		isFirst = false
 		f.relay.resolvePendingTransfers(update.Status, sendTime)
 		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge + searchDelay))
-		if time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
+		isRemoved := !slices.Contains(f.relay.getUpstreams(), current)
+		if isRemoved || time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
 			return errPreferredUpstream
 		}
 		return nil

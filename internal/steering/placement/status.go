@@ -5,6 +5,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 // Status is a snapshot of a Placer for operators.
@@ -71,6 +72,14 @@ func (p *Placer) GetStatus(now time.Duration) Status {
 		}
 	}
 	return status
+}
+
+// GetNodeAddress returns the mutual TLS address that the local edge called name has reported, or "".
+func (p *Placer) GetNodeAddress(name string) string {
+	if e := p.local.edgesByID[wire.ComputeEdgeID(name)]; e != nil {
+		return e.report.NodeAddress
+	}
+	return ""
 }
 
 // CountEdges returns the number of edges in state.

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestReloadRefusesACapacityThatEvictsTheViewers(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	viewer := d.startViewer()
+	viewer.waitForSegment()
+	d.writeConfig(regexp.MustCompile(`capacity: \w+`).ReplaceAllString(d.readFile("spillway.yaml"), "capacity: 10kbps"))
+	output, exitCode := d.runCommand("reload")
+	if exitCode != exitFailure || !strings.Contains(output, "would evict 1 of 1 viewers") || !strings.Contains(output, "capacity 10kbps") {
+		t.Errorf("expected a refusal that names the capacity, got exit code %d and %q", exitCode, output)
+	}
+	if output := d.requireCommand("status", "edge", "--wait", "1m"); !strings.Contains(output, "this machine's file: edge-1, edge-2, edge-3") {
+		t.Errorf("expected the previous configuration on all edges, got:\n%s", output)
+	}
+	viewer.waitForSegment()
+	d.requireCommand("reload", "--force")
+	if status := d.getStatus("edge-1"); status.ConfigDigest == 0 || status.HasOtherConfig {
+		t.Errorf("after reload --force, edge-1 has the configuration %s, expected that of the file", status.ConfigDigest)
+	}
+}
+
+func TestReloadRevertsNodesThatLoseTheStream(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	d := startDeployment(t)
+	viewer, original := d.startViewer(), d.readFile("spillway.yaml")
+	viewer.waitForSegment()
+	for _, replica := range d.config.Origins {
+		d.replaceInConfig(replica.Address, strings.Replace(replica.Address, ":71", ":61", 1))
+	}
+	output, exitCode := d.runCommand("reload", "shield")
+	if exitCode != exitFailure || !strings.Contains(output, "stopped after 1 of") || !strings.Contains(output, "because shield-1") {
+		t.Errorf("expected a stop at shield-1, got exit code %d and %q", exitCode, output)
+	}
+	d.writeConfig("\ufeff# The same values.\r\n" + strings.ReplaceAll(original, "\n", "\r\n"))
+	if output := d.requireCommand("status", "--wait", "1m"); strings.Contains(output, "another configuration") {
+		t.Errorf("expected the original configuration on all nodes, got:\n%s", output)
+	}
+	viewer.waitForSegment()
+}
