@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 )
 
 // maxTunnelCount bounds the connections of a search that asks many steering regions.
@@ -46,7 +45,7 @@ type network struct {
 
 func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket socketOpener) (*network, error) {
 	n := &network{
-		stream: stream, logger: options.Logger, httpClient: tunnel.NewClient(options.TLSConfig),
+		stream: stream, logger: options.Logger, httpClient: newTunnelClient(options),
 		peers: peers, tunnels: map[netip.AddrPort]*tunnelWriter{},
 		configured: options.Transport, reported: TransportUDP, active: cmp.Or(options.Transport, TransportUDP), viewerPath: TransportUDP,
 		openSocket: func() (socket, error) { return openSocket(options.LocalAddress, options.Logger) },

@@ -98,11 +98,11 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
 	}
 	lookups, err := lookUpRegions(ctx, o.Regions)
-	peers := new(peerTable)
+	peers, family := new(peerTable), findBoundFamily(o.Token)
 	for index, region := range o.Regions {
 		var nodes []viewer.PeerID
 		for _, lookup := range lookups[index] {
-			for _, address := range lookup.addresses {
+			for _, address := range preferFamily(lookup.addresses, family) {
 				nodes = append(nodes, peers.addPeer(peer{address: address, httpsHost: lookup.hostPort}))
 			}
 			if lookup.err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -41,6 +42,7 @@ type httpError struct {
 	message    string
 	retryAfter time.Duration
 	location   string
+	denial     client.DenialError
 }
 
 var (
@@ -79,6 +81,9 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 		}
 		if failure.location != "" {
 			writer.Header().Set("Location", failure.location)
+		}
+		if failure.denial != 0 {
+			writer.Header().Set(wire.DenialHeader, failure.denial.GetCode())
 		}
 		if failure.retryAfter > 0 {
 			writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.retryAfter.Seconds()))))
@@ -194,7 +199,8 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 func (p *playback) getFailure() *httpError {
 	switch {
 	case auth.IsDenial(p.err):
-		return &httpError{status: http.StatusForbidden, message: p.err.Error()}
+		denial, _ := errors.AsType[client.DenialError](p.err)
+		return &httpError{status: http.StatusForbidden, message: p.err.Error(), denial: denial}
 	case errors.Is(p.err, client.ErrOutsideWindow), errors.Is(p.err, errReplaced), errors.Is(p.err, errFormatChanged):
 		return &httpError{status: http.StatusGone, message: p.err.Error()}
 	case p.err != nil:

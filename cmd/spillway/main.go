@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newDashboardCommand(),
 		newTokenCommand(),
+		newRevokeCommand(),
 		newDrainCommand(),
 		newReloadCommand(),
 		newRestartCommand(),

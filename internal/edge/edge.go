@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/distribution/revocation"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/tunnels"
@@ -41,6 +42,7 @@ type server struct {
 	env           *node.Environment
 	sockets       *dualstack.ViewerSockets
 	relay         *relay.Relay
+	revocations   *revocation.Follower
 	catalog       *catalog
 	shared        *delivery.Shared
 	workers       []*worker
@@ -75,7 +77,7 @@ func (s *server) serveViewers(ctx context.Context) error {
 	group.Go(func() error { return s.https.serveViewers(serveContext) })
 	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
 	group.Go(func() error { return newSupervisor(s).run(serveContext) })
-	for _, run := range []func(context.Context){s.relay.Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
+	for _, run := range []func(context.Context){s.relay.Run, s.revocations.Run, s.newSessionReporter().Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
 		group.Go(func() error {
 			run(serveContext)
 			return nil
@@ -107,6 +109,8 @@ func newServer(env *node.Environment) (*server, error) {
 		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner, CheckAddress: s.checkAddress,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
+	s.revocations = revocation.NewFollower(env, s.relay.ListFollowedURLs)
+	s.shared.Ledger.IsRevoked = s.revocations.IsRevoked
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	env.SetWriteObserver(newNodeTrafficMeter(s.shared.Pacer, s.shared.Epoch).chargeWrite)

@@ -49,6 +49,7 @@ type Status struct {
 	EntryDigest  config.Digest `json:"entry_digest,omitempty"`
 	// ServiceAddress is nil for a node without one.
 	ServiceAddress *loadreport.AddressStatus `json:"service_address,omitempty"`
+	Revocations    RevocationStatus          `json:"revocations,omitzero"`
 	// Details depends on the role. See Environment.SetStatusSource.
 	Details json.RawMessage `json:"details,omitempty"`
 }
@@ -133,6 +134,9 @@ func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	}
 	if err := e.CheckReadiness(); err != nil {
 		status.IsReady, status.NotReadyReason = false, err.Error()
+	}
+	if getRevocations := e.revocationSource.Load(); getRevocations != nil {
+		status.Revocations = (*getRevocations)()
 	}
 	if getDetails := e.statusSource.Load(); getDetails != nil {
 		details, err := json.Marshal((*getDetails)())

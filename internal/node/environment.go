@@ -62,12 +62,13 @@ type Environment struct {
 
 	supervisor supervisorLink
 
-	state          atomic.Pointer[state]
-	statusSource   atomic.Pointer[func() any]
-	readinessCheck atomic.Pointer[func() error]
-	writeObserver  atomic.Pointer[func(byteCount int)]
-	isServing      atomic.Bool
-	hasBeenReady   atomic.Bool
+	state            atomic.Pointer[state]
+	statusSource     atomic.Pointer[func() any]
+	revocationSource atomic.Pointer[func() RevocationStatus]
+	readinessCheck   atomic.Pointer[func() error]
+	writeObserver    atomic.Pointer[func(byteCount int)]
+	isServing        atomic.Bool
+	hasBeenReady     atomic.Bool
 
 	reloadMutex     sync.Mutex
 	reloadCallbacks []func(*config.Config)

@@ -91,6 +91,9 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 		return fmt.Errorf("open data_directory: %w", err)
 	}
 	defer s.storage.Close()
+	if err := s.startRevocations(ctx); err != nil {
+		return err
+	}
 
 	replicaConfig := replica.Config{
 		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, CompactionLength: compactionLength,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/distribution/revocation"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -45,6 +46,9 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup
 	group.Go(func() { source.Run(ctx) })
+	revocations := revocation.NewFollower(env, source.ListFollowedURLs)
+	env.Handle("GET "+revocation.PathPrefix, revocation.NewHandler(&revocations.List), pki.RoleEdge, pki.RoleSteering, pki.RoleShield, pki.RoleOrigin)
+	group.Go(func() { revocations.Run(ctx) })
 	env.SetReadinessCheck(func() error {
 		if time.Since(source.GetStatus().ConfirmedTime) > maxTimelineAge {
 			return errNoOrigin

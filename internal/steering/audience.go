@@ -129,6 +129,6 @@ func (s *server) registerAudienceMetrics() {
 // getFullStatus adds the audience to getStatus.
 func (s *server) getFullStatus() Status {
 	status := s.getStatus()
-	status.Audience = s.getAudienceStatus(status.Edges)
+	status.Audience, status.TopSubjects = s.getAudienceStatus(status.Edges), s.subjects.ListTop()
 	return status
 }

@@ -21,6 +21,7 @@ func newServerWithOneEdge(t *testing.T, viewerCount int) (*server, *auth.Credent
 	env := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}).NewEnvironment("steering-1")
 	now := time.Now()
 	s := &server{env: env, startTime: now, mediaBudget: pacing.NewPacer(1), relay: relay.NewOverShields(env), placer: placement.NewPlacer(placement.Settings{}, 1)}
+	s.registerRights()
 	testutil.RequireSuccess(t, s.applyConfig(env.GetConfig()))
 	address := netip.MustParseAddrPort("127.0.0.1:443")
 	testutil.RequireValue(s.placer.HandleReport(0, &loadreport.Report{Name: "edge-1", Address: address, Capacity: 1e9, ViewerCount: viewerCount, MaxViewers: 10}))

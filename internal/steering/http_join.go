@@ -147,6 +147,9 @@ func (h *joinHandler) authorizeHLSJoin(request *http.Request, channel string, qu
 	if isContinued {
 		grant, err = chooseSessionGrant(&h.ticket, grant, err)
 	}
+	if denial := h.server.checkRights(time.Now(), grant.Subject, &grant.Limits, address); denial != 0 {
+		err = denial
+	}
 	if err == nil && !h.server.env.GetClientMap().MayWatchChannel(channel, address) {
 		err = wire.DenialCountry
 	}

@@ -120,6 +120,10 @@ func (s *server) openHLSTicket(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, "the ticket is invalid or has expired", http.StatusForbidden)
 		return auth.Ticket{}, false
 	}
+	if denial := s.checkRights(time.Now(), ticket.Subject, &ticket.Limits, viewerhttp.GetRemoteAddress(request).Addr()); denial != 0 {
+		viewerhttp.WriteForbidden(writer, denial)
+		return auth.Ticket{}, false
+	}
 	viewerhttp.SetOwner(request, ticket.Subject)
 	return ticket, true
 }

@@ -120,6 +120,11 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		s.counters.denied.Add(1)
 		return
 	}
+	if denial := s.checkRights(now, h.responder.Grant.Subject, &h.responder.Grant.Limits, address); denial != 0 {
+		h.status = denial.GetJoinStatus()
+		s.counters.denied.Add(1)
+		return
+	}
 	if request.Reason == wire.ReasonPrepare {
 		// A ticket without candidates opens no session, and proves the address.
 		h.ticket = auth.Ticket{Session: request.Session, Channel: request.Channel, Address: address.Unmap(), IssuedAt: now}

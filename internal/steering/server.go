@@ -16,6 +16,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/distribution/revocation"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -24,6 +25,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/steering/subjects"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
@@ -51,7 +53,9 @@ type server struct {
 
 	audienceLog audienceLog
 	// relay mirrors the timeline, for the media that steering sends itself.
-	relay *relay.Relay
+	relay       *relay.Relay
+	revocations *revocation.Follower
+	subjects    *subjects.Counter
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
 	peerIndexes sync.Map
 	// mediaBudget limits that media.
@@ -112,6 +116,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.Handle("GET "+hlsformat.MembershipPath+"{edge}", http.HandlerFunc(s.serveMembership), pki.RoleEdge)
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
 	s.relay.ServeChannelEnds(env)
+	s.registerRights()
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
 	env.SetStatusSource(func() any { return s.getFullStatus() })
 	s.registerMetrics(sockets.ListSockets())
@@ -127,6 +132,8 @@ func Run(ctx context.Context, env *node.Environment) error {
 	group.Go(func() error { return s.serveHTTPViewers(ctx, overload.NewListener(listener, &env.ViewerGate)) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
+	group.Go(func() error { s.revocations.Run(ctx); return nil })
+	group.Go(func() error { s.subjects.Run(ctx); return nil })
 	group.Go(func() error { s.probeCDNs(ctx); return nil })
 	env.SetReadinessCheck(s.checkReadiness)
 	env.SetReady(true)

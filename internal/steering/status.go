@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/steering/subjects"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
@@ -27,6 +28,8 @@ type Status struct {
 	TicketKeyID uint32 `json:"ticket_key_id,omitempty"`
 	// TokenKeyIDs names the keys whose tokens the node accepts. The first is the one that signs.
 	TokenKeyIDs []auth.TokenKeyID `json:"token_key_ids,omitempty"`
+	// TopSubjects holds the subjects with the most concurrent sessions in the fleet, among those that this node counts.
+	TopSubjects []subjects.Count `json:"top_subjects,omitempty"`
 	// Audience describes the region's viewers and channels.
 	Audience AudienceStatus `json:"audience"`
 }

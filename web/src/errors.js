@@ -11,6 +11,15 @@ export class PlaybackError extends Error {
   }
 }
 
+/**
+ * Returns the error for the code of a server's denial, if no other token of the same subject could play instead.
+ * @param {string | null | undefined} code
+ * @param {string} message
+ */
+export function findFinalDenial(code, message) {
+  return code === "revoked" || code === "session_limit" ? new PlaybackError(code, message) : undefined;
+}
+
 /** TrackChangeError ends a source whose multivariant playlist is outdated. Its transport and its session still work. */
 export class TrackChangeError extends Error {}
 

@@ -141,7 +141,7 @@ export async function joinChannel(context, { needsFiles, failedPathwayIDs, hedge
       } else if (response.status === 403) {
         const hasNewToken = (await context.tokens.refreshToken("hls")) !== token;
         if (!hasNewToken || denialCount++ > steering.length) {
-          throw explainDenial(token, channel, text.trim());
+          throw explainDenial(token, channel, { response, text });
         }
       } else {
         retrySeconds = Number(response.headers.get("Retry-After")) || 0;

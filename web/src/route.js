@@ -1,4 +1,4 @@
-import { PlaybackError } from "./errors.js";
+import { findFinalDenial, PlaybackError } from "./errors.js";
 import { joinChannel, requestPlacement } from "./join.js";
 import { decodeText, Transfer } from "./loader.js";
 import { BASE_URL_PATTERN, getFileName, isRenditionPlaylist, listVariants, parseMediaPlaylist } from "./playlist.js";
@@ -89,7 +89,7 @@ export class EdgeRoute {
         result = token === result.placement.token ? result : await sendJoin(token);
       }
       if (result.response.status === 403) {
-        throw explainDenial(result.placement.token, options.channel, result.text.trim());
+        throw explainDenial(result.placement.token, options.channel, result);
       }
       return result.response.ok && result.placement.edges.length > 0 ? result.placement : undefined;
     } catch (error) {
@@ -205,6 +205,11 @@ export class EdgeRoute {
       const [{ baseURL }, requestTime] = [edge, performance.now()];
       const reply = await this.#fetchFromEdge(edge, url, transfer, signal).catch(() => undefined);
       signal.throwIfAborted();
+      const denial = reply?.status === 403 && findFinalDenial(reply.headers.get("Spillway-Denial"), decodeText(reply.body).trim());
+      if (denial) {
+        this.discardTicket();
+        throw denial;
+      }
       const { action, notice, abortsRequests, discardsTicket } = this.state.handleReply({ edge, baseURL, isBlocking: url.includes("_HLS_msn") }, reply);
       if (notice) {
         this.#context.reportNotice(notice);

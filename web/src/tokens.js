@@ -22,7 +22,7 @@ const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
  * @param {string} token
  * @returns {{exp?: number, session_exp?: number, channels?: string[]}}
  */
-function readClaims(token) {
+export function readClaims(token) {
   try {
     return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {
@@ -39,9 +39,13 @@ function getRemainingMs(token) {
  * Names the reason for which steering denied token.
  * @param {string} token
  * @param {string} channel
- * @param {string} message
+ * @param {{response: Response, text: string}} answer
  */
-export function explainDenial(token, channel, message) {
+export function explainDenial(token, channel, { response, text }) {
+  const [code, message] = [response.headers.get("Spillway-Denial"), text.trim()];
+  if (code === "revoked" || code === "address_denied" || code === "country_denied") {
+    return new PlaybackError(code, message);
+  }
   const { exp = Infinity, session_exp: sessionEndTime = Infinity, channels } = readClaims(token);
   if (Array.isArray(channels) && !channels.includes(channel) && !channels.includes("*")) {
     return new PlaybackError("channel_denied", message);

@@ -22,7 +22,7 @@
 
 /** @typedef {"hls" | "udp"} Protocol */
 
-/** @typedef {"token_invalid" | "token_expired" | "channel_denied" | "sign_in_required" | "license_denied" | "invalid_options" | "unsupported"} ErrorCode */
+/** @typedef {"token_invalid" | "token_expired" | "channel_denied" | "revoked" | "session_limit" | "address_denied" | "country_denied" | "sign_in_required" | "license_denied" | "invalid_options" | "unsupported"} ErrorCode */
 
 /**
  * Why the picture waits: the encoder is late, the channel has no segment yet or has ended, no edge has room, no server answers, or media arrives too slowly.

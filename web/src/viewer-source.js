@@ -1,7 +1,8 @@
-import { TokenChangeError, TrackChangeError } from "./errors.js";
+import { findFinalDenial, TokenChangeError, TrackChangeError } from "./errors.js";
 import { checkTracks, findTrack, listTracks, listVariants, parseMediaPlaylist } from "./playlist.js";
 import { EdgeRoute } from "./route.js";
 import { estimateReplayWindow, getBufferedSeconds, isInterrupted, locatePosition } from "./timeline.js";
+import { readClaims } from "./tokens.js";
 import { getSharedTime } from "./workers/messages.js";
 
 /** @import { Condition, Context, Source, Start } from "./types.js" */
@@ -15,6 +16,8 @@ const KEPT_SEGMENT_COUNT = 6;
 const MIN_SLACK_SECONDS = 0.3;
 /** With no edge and less buffer than this, HLS gets its turn. */
 const MIN_BUFFER_SECONDS = 0.5;
+/** Sessions that take segments together for over 5 s count as two toward the token's max_sessions. */
+const MAX_LIMITED_OVERLAP_MS = 3500;
 
 /**
  * ViewerSource runs the Go viewer as WebAssembly, and supplies the files that it has verified. The viewer and the edge decide on renditions, failover and lag.
@@ -107,8 +110,10 @@ export class ViewerSource extends EventTarget {
     const { tokens, options, video, keepsCodecs = false } = this.#context;
     const { steering, channel, region = "", network = "" } = options;
     const maxBitrate = this.#context.decodableBitrate ?? options.maxBitrate ?? 0;
+    let hasSessionLimit = false;
     if (!this.continuesSession) {
       const token = await tokens.getToken("udp");
+      hasSessionLimit = "max_sessions" in readClaims(token);
       this.#copyTracks();
       this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, ...this.#tracks } });
       if (!token || !(await library)) {
@@ -116,8 +121,10 @@ export class ViewerSource extends EventTarget {
       }
     }
     // A picture that plays over HLS changes over once the viewer has its segment.
+    let deadline = Infinity;
     await this.#waitUntil(() => {
-      const playingSequence = this.continuesSession || video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
+      deadline = Math.min(deadline, hasSessionLimit && this.#segments.length > 0 ? performance.now() + MAX_LIMITED_OVERLAP_MS : Infinity);
+      const playingSequence = this.continuesSession || performance.now() >= deadline || video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
       return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
     });
     this.updateTracks();
@@ -320,12 +327,14 @@ export class ViewerSource extends EventTarget {
         }
         [this.#edge, this.#condition] = [event.edge, undefined];
         break;
-      case "failed":
-        if (event.isDenied) {
+      case "failed": {
+        const denial = findFinalDenial(event.denialCode, event.message);
+        if (event.isDenied && !denial) {
           this.#handleDenial(event.message);
         } else {
-          this.#handleFailure(new Error(event.message));
+          this.#handleFailure(denial ?? new Error(event.message));
         }
+      }
     }
     this.dispatchEvent(new Event("change"));
   }

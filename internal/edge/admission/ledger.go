@@ -93,6 +93,9 @@ type Load struct {
 
 // Ledger is the authority on one edge's cap. It is safe for concurrent use.
 type Ledger struct {
+	// IsRevoked must not block. It can be replaced until the first use of the Ledger.
+	IsRevoked func(subject string, now time.Time) bool
+
 	mutex          sync.Mutex
 	load           Load
 	measuredDemand float64
@@ -117,6 +120,7 @@ type Ledger struct {
 	subjects        owners.Index[*Session]
 	// pausedSubjects holds those sessions of subjects that take no media.
 	pausedSubjects owners.Index[*Session]
+	endedSessions  endedSessions
 	// moveIndex is the index in sessions at which RequestMoves last stopped.
 	moveIndex int
 
@@ -133,6 +137,7 @@ type Ledger struct {
 // NewLedger returns an empty Ledger.
 func NewLedger(capacity float64, maxViewers int) *Ledger {
 	ledger := &Ledger{prefixes: prefixTable{states: map[netip.Prefix]*prefixState{}}, joins: repeatedJoins{counts: map[string]int{}}}
+	ledger.IsRevoked = func(string, time.Time) bool { return false }
 	ledger.SetLimits(capacity, maxViewers)
 	return ledger
 }

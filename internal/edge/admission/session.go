@@ -54,7 +54,10 @@ type Viewer struct {
 	// ticketTime ranks the viewer for eviction. The time of admission would not, because an HLS player starts at steering.
 	ticketTime time.Time
 	// endTime is when the session ends.
-	endTime time.Time
+	endTime     time.Time
+	maxSessions int32
+	// pathways holds the edges to which an HLS player with maxSessions can take its ticket.
+	pathways []wire.EdgeID
 }
 
 // NewViewer describes the holder of ticket.
@@ -63,11 +66,15 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	if isRebalanced {
 		moveHold = RebalanceMoveHold
 	}
-	return Viewer{
+	viewer := Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
 		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
-		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(),
+		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions),
 	}
+	if transport == TransportHLS && ticket.MaxSessions > 0 {
+		viewer.pathways = ticket.Candidates
+	}
+	return viewer
 }
 
 // Session is one admitted viewer, on any transport. Viewer and IsReplay do not change.
@@ -91,6 +98,7 @@ type Session struct {
 	// admissionTime is a value of the Ledger's elapsedTime.
 	admissionTime   time.Duration
 	admissionNumber uint64
+	activity        activity
 	index           int
 	subjectEntry    owners.Entry[*Session]
 	// pausedEntry is valid while isPaused is set.
@@ -134,7 +142,7 @@ func (l *Ledger) ExtendSession(s *Session, endTime time.Time) {
 	}
 }
 
-// EvictExpired closes the sessions that have outlived their tokens at now, and reports whether there were any.
+// EvictExpired closes the sessions that have outlived their tokens or are revoked at now, and reports whether there were any.
 func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -142,6 +150,9 @@ func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 	for _, s := range slices.Backward(l.sessions) {
 		if !now.Before(s.endTime) {
 			l.evictSession(s, wire.RefusalExpired)
+			hasEvicted = true
+		} else if l.IsRevoked(s.Subject, now) {
+			l.evictSession(s, wire.DenialRevoked.GetRefusalReason())
 			hasEvicted = true
 		}
 	}

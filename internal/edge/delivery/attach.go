@@ -43,7 +43,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		return wire.ErrAuthentication
 	}
 	if renewal, isValid := e.openRenewal(e.attach.Renewal, id, ticket.Channel, ticket.Subject); isValid {
-		ticket.ExpiresAt, ticket.SessionExpiresAt = renewal.ExpiresAt, renewal.SessionExpiresAt
+		ticket.ExpiresAt, ticket.SessionExpiresAt, ticket.Limits = renewal.ExpiresAt, renewal.SessionExpiresAt, renewal.Limits
 	}
 
 	wallTime := e.shared.Epoch.Add(now)
@@ -86,6 +86,9 @@ func (e *Engine) countRefusal(now time.Duration, channel string, reason wire.Ref
 
 // admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
 func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
+	if denial := e.shared.Ledger.CheckRights(e.shared.Epoch.Add(now), ticket, from.Addr()); denial != 0 {
+		return denial.GetRefusalReason()
+	}
 	if reason := e.checkAddress(ticket.Channel, from); reason != 0 {
 		return reason
 	}

@@ -47,6 +47,7 @@ type Engine struct {
 	ready         readyQueue
 	fetchWaiters  waitList
 	guard         replayGuard
+	denials       map[wire.SessionID]sentDenial
 	admittedCount uint64
 	shortTickEnd  time.Duration
 	starvation    starvationMeter
@@ -79,6 +80,7 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 		err = e.handleFeedback(now, s, from, datagram)
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
+		e.repeatDenial(now, header.Session, from, len(datagram))
 	case header.Type == wire.TypeAttach && !e.takeAnswer(now):
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)
@@ -189,6 +191,9 @@ func (e *Engine) endSession(now time.Duration, s *session, reason wire.RefusalRe
 	// The session is gone before a lost refusal could be requested again, so it is sent twice.
 	for range 2 {
 		e.sendUnsolicited(now, s.address, s.sealer.Seal(e.buffer[:0], s.id, newRefusal(reason, s.id)))
+	}
+	if reason.GetDenial() != 0 {
+		e.storeDenial(s, s.sealer.Seal(e.buffer[:0], s.id, newRefusal(reason, s.id)))
 	}
 	e.closeSession(now, s, reason.String())
 }

@@ -116,14 +116,19 @@ func (e *Engine) applyRenewal(now time.Duration, s *session, sealed []byte, chan
 	}
 }
 
-// followAddress moves s to from, and returns false if that address must first answer a challenge.
+// followAddress moves s to from, and returns false if that address must first answer a challenge, or ends the session.
 func (e *Engine) followAddress(now time.Duration, s *session, from netip.AddrPort, cookie []byte) bool {
 	if from.Addr() != s.address.Addr() && !e.guard.verifyCookie(now, s.id, from.Addr(), cookie) {
 		e.sendChallenge(now, &s.sealer, s.id, from)
 		return false
 	}
-	if from != s.address {
-		e.setAddress(s, from)
+	if from == s.address {
+		return true
+	}
+	e.setAddress(s, from)
+	if !s.ticket.limits.ClientPrefixes.AllowsAddress(from.Addr()) {
+		e.endSession(now, s, wire.DenialAddress.GetRefusalReason())
+		return false
 	}
 	return true
 }
@@ -204,6 +209,7 @@ func (e *Engine) completeTransfer(now time.Duration, s *session, t *transfer) {
 		return
 	}
 	e.shared.Counters.CompletedTransfers.Add(1)
+	e.shared.Ledger.RecordActivity(now, s.admission, s.segmentDuration)
 	summary := congestion.PathSummary{Prior: s.controller.GetEstimates()}
 	if s.sentCount >= minLossSampleCount {
 		summary.SentCount, summary.LostCount = int(s.sentCount), int(s.lostCount)

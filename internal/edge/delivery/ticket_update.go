@@ -15,8 +15,9 @@ const ticketUpdateCount, ticketUpdateInterval = 12, 4 * time.Second
 // viewerTicket is the ticket with which a viewer fails over while no steering node answers.
 type viewerTicket struct {
 	sealed []byte
-	// expiresAt and sessionEndTime include renewals.
+	// expiresAt, sessionEndTime and limits include renewals.
 	expiresAt, sessionEndTime time.Time
+	limits                    auth.Limits
 	// keyID names the key of sealed, and is 0 if that is unknown.
 	keyID uint32
 	// updateTime is when the next of pendingUpdateCount copies is due.
@@ -29,7 +30,7 @@ func (t *viewerTicket) setLifetime(wallTime time.Time, ticket *auth.Ticket) {
 	if !ticket.ExpiresAt.Equal(t.expiresAt) && wallTime.Sub(ticket.IssuedAt) > freshTicketAge {
 		t.pendingUpdateCount, t.updateTime = ticketUpdateCount, minTime
 	}
-	t.expiresAt, t.sessionEndTime = ticket.ExpiresAt, ticket.GetSessionEndTime()
+	t.expiresAt, t.sessionEndTime, t.limits = ticket.ExpiresAt, ticket.GetSessionEndTime(), ticket.Limits
 }
 
 // storeTicket keeps sealed, the encoding of ticket, if that has opened a session.
@@ -63,7 +64,7 @@ func (t *viewerTicket) replaceKey(cipher *auth.TicketCipher, attachTime time.Tim
 	}
 	// The previous key may have leaked, so a forged ticket must not carry an unlimited lifetime over to the new one.
 	getEarliest := func(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
-	ticket.IssuedAt = getEarliest(ticket.IssuedAt, attachTime)
+	ticket.IssuedAt, ticket.Limits = getEarliest(ticket.IssuedAt, attachTime), t.limits
 	ticket.ExpiresAt, ticket.SessionExpiresAt = getEarliest(t.expiresAt, ticket.IssuedAt.Add(MaxTicketAge)), time.Time{}
 	ticket.SessionExpiresAt = getEarliest(t.sessionEndTime, ticket.GetSessionEndTime())
 	t.sealed, t.pendingUpdateCount = cipher.Seal(nil, &ticket), ticketUpdateCount

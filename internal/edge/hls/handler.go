@@ -276,6 +276,9 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	r.session.followTargetDuration(r.getNewestEntry().TargetDuration)
+	if r.needsGrant() {
+		r.session.recordActivity(r.getNewestEntry().TargetDuration)
+	}
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")
 	}
@@ -341,15 +344,6 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 		h.options.Edge.RecordArrival()
 	}
 	return s, nil
-}
-
-// openRequestTicket returns the ticket in the path of request, if its sender may use it.
-func (h *Handler) openRequestTicket(request *http.Request) (auth.Ticket, error) {
-	ticket, err := h.openTicket(request.PathValue("ticket"))
-	if clients := h.options.Edge.GetClientMap(); err == nil && clients != nil && !clients.MayWatchChannel(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
-		return auth.Ticket{}, wire.DenialCountry
-	}
-	return ticket, err
 }
 
 // openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.

@@ -3,6 +3,7 @@ package hls
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -22,7 +23,8 @@ const placementLifetime = 2 * loadreport.Interval
 // Without an answer from steering, the first placement stands and the edges' admission protects them. A full edge then uses the CDN.
 func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Request) error {
 	ticket, err := h.openRequestTicket(request)
-	if err != nil {
+	// A placed URL begins another session, which the limit may allow.
+	if err != nil && !errors.Is(err, wire.DenialSessionLimit) {
 		return err
 	}
 	// The ticket outlasts its token, but only for a session that has begun.

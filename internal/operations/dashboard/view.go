@@ -8,6 +8,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/internal/operations/overview"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
+	"github.com/bolero-sports/spillway/internal/steering/subjects"
 )
 
 const (
@@ -34,10 +35,11 @@ type view struct {
 	Regions []regionView `json:"regions"`
 
 	// The remaining fields always cover the deployment. ShieldRequests and OriginFetches are per second.
-	Totals         historyTotals   `json:"totals"`
-	Replicas       []replicaView   `json:"replicas"`
-	ShieldRequests overview.Figure `json:"shield_requests"`
-	OriginFetches  overview.Figure `json:"origin_fetches"`
+	Totals         historyTotals    `json:"totals"`
+	Subjects       []subjects.Count `json:"subjects,omitempty"`
+	Replicas       []replicaView    `json:"replicas"`
+	ShieldRequests overview.Figure  `json:"shield_requests"`
+	OriginFetches  overview.Figure  `json:"origin_fetches"`
 }
 
 type roleView struct {
@@ -101,7 +103,7 @@ func (m *monitor) buildView(key scopeKey) (*view, bool) {
 	}
 	built := &view{
 		Verdict: m.verdict, Events: m.events.listEvents(), Region: key.region, Edge: key.edge, History: history, Totals: m.sumPeriods(),
-		Channels: []channelView{}, Groups: []groupView{}, Edges: []edgeView{}, Regions: []regionView{},
+		Channels: []channelView{}, Groups: []groupView{}, Edges: []edgeView{}, Regions: []regionView{}, Subjects: m.latest.ListTopSubjects(),
 	}
 	built.ShieldRequests, built.OriginFetches = m.shields.computeRates()
 	built.addNodes(m.latest)

@@ -107,6 +107,7 @@ func (o *Overview) Assess() Verdict {
 	o.assessServiceAddresses(&verdict)
 	o.assessLostSegments(&verdict)
 	o.assessMissedMedia(&verdict)
+	o.assessRevocations(&verdict)
 	o.assessTicketKeys(&verdict)
 	o.assessTokenKeys(&verdict)
 	hasFinding := audience != ""

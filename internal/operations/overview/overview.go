@@ -46,6 +46,8 @@ type Overview struct {
 	MissingViewerCount int
 	// LostEdgeNames lists the edges with viewers that steering has recently lost. Their own statuses would show whether they still serve those.
 	LostEdgeNames []string
+	// namesWithoutRevocations covers only the nodes whose statuses Build was given.
+	namesWithoutRevocations []string
 	// movingCount viewers have lost their edge, and count neither on another nor as frozen.
 	movingCount int
 	// hadDetachedViewers covers all of qoe.Window, as the refusals do.
@@ -101,6 +103,7 @@ type Edge struct {
 // Build combines nodes into the state of regions. It needs the status of an edge only if steering has lost it.
 func Build(regions []config.Region, nodes []Node) *Overview {
 	overview := &Overview{Nodes: slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return node.Role == pki.RoleEdge })}
+	overview.namesWithoutRevocations = listNodesWithoutRevocations(nodes)
 	servedCounts := map[string]int{}
 	for _, node := range nodes {
 		if node.Edge != nil {

@@ -46,6 +46,7 @@ func (o *Overview) WriteText(output io.Writer) error {
 	if ComputeFigures(&o.Summary, o.IsUnknown()).IsAudienceEstimate {
 		fmt.Fprintln(table, "Counts of HLS players are estimates: one that has left can count for some seconds.")
 	}
+	o.writeTopSubjects(table)
 	fmt.Fprintln(table)
 	return table.Flush()
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -94,13 +95,17 @@ func checkClaims(signingInput []byte, audience Audience, channel string, now tim
 		return Grant{}, ErrChannelDenied
 	}
 	if grant.Subject == "" {
-		grant.Subject = anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36)
+		grant.Subject = computeAnonymousSubject(signingInput)
 	}
 	var err error
 	if grant.Limits, err = parseLimits(maxSessions, clientPrefixes); err != nil {
 		return Grant{}, err
 	}
 	return grant, nil
+}
+
+func computeAnonymousSubject(signingInput []byte) string {
+	return anonymousPrefix + strconv.FormatUint(xxhash.Sum64(signingInput), 36)
 }
 
 func isOptionalNumber(claim gjson.Result) bool {
@@ -129,8 +134,7 @@ func ShortenSubject(subject string) string {
 
 // GetExpiryTime returns the earlier of the claims "exp" and "session_exp", which it does not verify.
 func (c *Credential) GetExpiryTime() time.Time {
-	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
-	payload, _ := decodeJSONPart(nil, encodedPayload)
+	payload := c.decodePayload()
 	expiry := gjson.GetBytes(payload, "exp")
 	if sessionExpiry := gjson.GetBytes(payload, "session_exp"); sessionExpiry.Type == gjson.Number && sessionExpiry.Num < expiry.Num {
 		expiry = sessionExpiry
@@ -140,9 +144,26 @@ func (c *Credential) GetExpiryTime() time.Time {
 
 // GetLimits returns the token's Limits, which it does not verify.
 func (c *Credential) GetLimits() (Limits, error) {
-	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
-	payload, _ := decodeJSONPart(nil, encodedPayload)
+	payload := c.decodePayload()
 	return parseLimits(gjson.GetBytes(payload, "max_sessions"), gjson.GetBytes(payload, "client_prefixes"))
+}
+
+// GetSubject returns Grant.Subject without verifying the token, or "" if its payload is not JSON.
+func (c *Credential) GetSubject() string {
+	payload := c.decodePayload()
+	if payload == nil {
+		return ""
+	}
+	return cmp.Or(ShortenSubject(gjson.GetBytes(payload, "sub").String()), computeAnonymousSubject(c.signingInput))
+}
+
+// decodePayload returns nil for a malformed payload.
+func (c *Credential) decodePayload() []byte {
+	_, encodedPayload, _ := bytes.Cut(c.signingInput, []byte("."))
+	if payload, isValid := decodeJSONPart(nil, encodedPayload); isValid {
+		return payload
+	}
+	return nil
 }
 
 // decodeJSONPart decodes a header or a payload into buffer. RFC 7519, section 7.2, forbids

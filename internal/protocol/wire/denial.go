@@ -18,6 +18,9 @@ const (
 // MaxRefusalReason is the highest RefusalReason that an edge sends.
 const MaxRefusalReason = RefusalOutsider
 
+// DenialHeader holds the code of a Denial, in an HTTP response with status 403.
+const DenialHeader = "Spillway-Denial"
+
 var denialTexts = [maxDenial + 1]struct{ code, message string }{
 	DenialRevoked:      {"revoked", "access of the token's subject is revoked"},
 	DenialSessionLimit: {"session_limit", `token's subject has more concurrent sessions than the "max_sessions" claim allows`},

@@ -28,7 +28,7 @@
  *   | {kind: "skip", first: number, last: number}
  *   | {kind: "condition", condition: import("../types.js").Condition}
  *   | {kind: "attached", edge: string, isMove: boolean}
- *   | {kind: "failed", message: string, isDenied?: boolean}} ViewerEvent
+ *   | {kind: "failed", message: string, isDenied?: boolean, denialCode?: string}} ViewerEvent
  */
 
 /**

@@ -3,7 +3,7 @@ import { chartDefinitions } from "./definitions.js";
 import { createElement, getElement, patchChildren } from "./dom.js";
 import { formatInteger, formatMilliseconds, formatTime } from "./format.js";
 import { createRegionsPanel, describeAlarm, formatLink } from "./regions.js";
-import { createEdgesPanel, createEventsPanel, createGroupsPanel, createOriginPanel } from "./tables.js";
+import { createEdgesPanel, createEventsPanel, createGroupsPanel, createOriginPanel, createSubjectsPanel } from "./tables.js";
 
 /** @import { Severity, View } from "./types.js" */
 
@@ -47,7 +47,7 @@ function showView(view) {
     createElement("div", "charts", ...chartDefinitions.map((definition) => createChart(definition, view.history))),
     createElement("div", "details",
       ...(view.edge ? [] : [createElement("div", "", createRegionsPanel(view.regions), createGroupsPanel(view))]),
-      createElement("div", "", createEventsPanel(view), ...(view.region ? [] : [createEdgesPanel(view), createOriginPanel(view)]))),
+      createElement("div", "", createEventsPanel(view), ...(view.region ? [] : [createEdgesPanel(view), createOriginPanel(view), ...(view.subjects ? [createSubjectsPanel(view)] : [])]))),
     ...(view.region ? [createEdgesPanel(view)] : []),
   ]);
 }

@@ -87,6 +87,15 @@ export function createOriginPanel({ replicas, origin_fetches, shield_requests })
 }
 
 /** @param {View} view */
+export function createSubjectsPanel({ subjects = [] }) {
+  return createTablePanel("subjects", "Subjects with the most sessions", [
+    ["Subject", (row) => row.subject],
+    ["Sessions", (row) => formatInteger(row.session_count)],
+    ["Limit", (row) => (row.limit ? formatInteger(row.limit) : "none")],
+  ], subjects, createElement("p", "note", "spillway revoke SUBJECT ends all of a subject's sessions."));
+}
+
+/** @param {View} view */
 export function createEventsPanel({ events }) {
   const items = events.map((event) => createElement("li", event.severity, createElement("time", "note", formatTime(event.time)), " ", ...describeAlarm(event)));
   const list = createElement("ul", { tabindex: "0", "aria-label": "Recent events" }, ...(items.length ? items : [createElement("li", "note", "None yet.")]));

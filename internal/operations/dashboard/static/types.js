@@ -40,6 +40,7 @@
  * @property {Edge[]} edges
  * @property {Region[]} regions
  * @property {Totals} totals
+ * @property {{subject: string, session_count: number, limit?: number}[]} [subjects]
  * @property {Replica[]} replicas
  * @property {Figure} shield_requests
  * @property {Figure} origin_fetches

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/sessioncount"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+// endedSessionCount verdicts are remembered at least, and twice as many at most. A forgotten ticket plays until its next verdict.
+const endedSessionCount = 1 << 15
+
+// sessionKey includes the subject, because a native viewer chooses its session ID.
+type sessionKey struct {
+	subject string
+	id      wire.SessionID
+}
+
+// endedSessions holds the sessions that have exceeded their subject's limit, in two generations.
+type endedSessions struct{ current, previous map[sessionKey]bool }
+
+func (e *endedSessions) hasKey(key sessionKey) bool { return e.current[key] || e.previous[key] }
+
+func (e *endedSessions) addKey(key sessionKey) {
+	if e.current == nil || len(e.current) == endedSessionCount {
+		e.current, e.previous = map[sessionKey]bool{}, e.current
+	}
+	e.current[key] = true
+}
+
+// activity is the interval in which a viewer has taken segments without a pause, on the edge's clock. The zero value is none.
+type activity struct{ startTime, latestTime time.Duration }
+
+// CheckRights returns why the holder of ticket must not play from address, or 0.
+func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.Addr) wire.Denial {
+	switch {
+	case l.IsRevoked(ticket.Subject, now):
+		return wire.DenialRevoked
+	case !ticket.ClientPrefixes.AllowsAddress(address):
+		return wire.DenialAddress
+	case ticket.MaxSessions == 0:
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.endedSessions.hasKey(sessionKey{ticket.Subject, ticket.Session}) {
+		return wire.DenialSessionLimit
+	}
+	return 0
+}
+
+// RecordActivity notes that the viewer of s has taken a segment. A pause begins a new interval. So does a request
+// that a suspended edge or a partition has delayed, and whose viewer may have had another session meanwhile.
+func (l *Ledger) RecordActivity(now time.Duration, s *Session, segmentDuration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if s.activity == (activity{}) || now-s.activity.latestTime > segmentDuration+sessioncount.MinOverlap {
+		s.activity.startTime = now
+	}
+	s.activity.latestTime = now
+}
+
+// AppendSessionRecords appends a record, without its Edge, of each session that can count at now.
+func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, includesUnlimited bool) []sessioncount.Record {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.sessions {
+		if a := s.activity; (s.maxSessions > 0 || includesUnlimited) && a.latestTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
+			records = append(records, sessioncount.Record{
+				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.latestTime,
+			})
+		}
+	}
+	return records
+}
+
+// ApplyVerdicts ends the sessions that verdicts name, and denies their tickets from now on.
+// It returns verdicts for the other edges that an evicted HLS player would turn to.
+func (l *Ledger) ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sessioncount.Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, verdict := range verdicts {
+		l.endedSessions.addKey(sessionKey{strings.Clone(verdict.Subject), verdict.Session})
+	}
+	// Backwards, because an eviction moves the last session.
+	for _, s := range slices.Backward(l.sessions) {
+		if s.maxSessions > 0 && l.endedSessions.hasKey(sessionKey{s.Subject, s.ID}) {
+			l.evictSession(s, wire.DenialSessionLimit.GetRefusalReason())
+			for _, edge := range s.pathways {
+				forwarded = append(forwarded, sessioncount.Record{Subject: s.Subject, Session: s.ID, Edge: edge})
+			}
+		}
+	}
+	return forwarded
+}

@@ -1,0 +1,125 @@
+// Package sessioncount defines how the fleet counts each subject's concurrent sessions, without I/O.
+//
+// An edge reports the interval in which each session has taken segments. Only overlapping intervals count together,
+// so a session that its viewer has left never does, and any subset of the records gives a lower bound.
+// Lost, late and misrouted records therefore end no session. See journal/session-limit.md.
+package sessioncount
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+)
+
+const (
+	// MinOverlap is how long sessions must take segments together to be concurrent. A change of edge, transport or channel takes less.
+	MinOverlap = 5 * time.Second
+	// ReportInterval separates an edge's reports of a session with a limit.
+	ReportInterval = 2 * time.Second
+	// UnlimitedReportInterval applies to the other sessions, which matter only for the operators' list.
+	UnlimitedReportInterval = 3 * ReportInterval
+	// RecordLifetime is how long a record counts without another report.
+	RecordLifetime = UnlimitedReportInterval + 2*ReportInterval
+	// edgesPerSession count as one session if they serve one ticket, because an HLS player can alternate between its pathways.
+	edgesPerSession = wire.MaxCandidateCount
+)
+
+// Record describes a session on one edge, or is the verdict that ends it.
+type Record struct {
+	Subject string
+	Session wire.SessionID
+	Edge    wire.EdgeID
+	// Limit is the "max_sessions" of the session's token, or 0.
+	Limit int32
+	// Count is 1, or the number of sessions without a Limit for which the record stands. It is 0 in a verdict.
+	Count int32
+	// The viewer has taken segments from StartTime or earlier to ActivityTime or later, on the clock of the node that holds the record.
+	StartTime, ActivityTime time.Duration
+}
+
+// IsVerdict reports whether r tells its Edge to end the session.
+func (r *Record) IsVerdict() bool { return r.Count == 0 }
+
+// NewVerdict returns the verdict that ends the session of r on edge.
+func (r *Record) NewVerdict(edge wire.EdgeID) Record {
+	return Record{Subject: r.Subject, Session: r.Session, Edge: edge}
+}
+
+// session is the union of the records of one ticket.
+type session struct {
+	Record
+	parts []Record
+}
+
+// listSessions returns the sessions that have lasted for over MinOverlap, oldest first. It reorders records.
+func listSessions(records []Record) []session {
+	slices.SortFunc(records, func(a, b Record) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.StartTime, b.StartTime))
+	})
+	sessions := make([]session, 0, len(records))
+	for len(records) > 0 {
+		union, count := records[0], 1
+		for ; count < min(len(records), edgesPerSession) && records[count].Session == union.Session; count++ {
+			union.ActivityTime, union.Count = max(union.ActivityTime, records[count].ActivityTime), max(union.Count, records[count].Count)
+		}
+		if union.ActivityTime-union.StartTime > MinOverlap {
+			sessions = append(sessions, session{union, records[:count]})
+		}
+		records = records[count:]
+	}
+	slices.SortFunc(sessions, func(a, b session) int {
+		return cmp.Or(cmp.Compare(a.StartTime, b.StartTime), cmp.Compare(a.Session, b.Session))
+	})
+	return sessions
+}
+
+// visitSessions calls shouldCount for each session, oldest first, with the number of older sessions that are concurrent with it and for which it has returned true.
+func visitSessions(records []Record, shouldCount func(s *session, concurrentCount int) bool) {
+	sessions := listSessions(records)
+	byEnd := make([]*session, len(sessions))
+	for index := range sessions {
+		byEnd[index] = &sessions[index]
+	}
+	slices.SortFunc(byEnd, func(a, b *session) int { return cmp.Compare(a.ActivityTime, b.ActivityTime) })
+	concurrentCount := 0
+	for index := range sessions {
+		s := &sessions[index]
+		// This stops at s, or earlier, and passes only older sessions, because each has lasted for over MinOverlap.
+		for ; byEnd[0].ActivityTime <= s.StartTime+MinOverlap; byEnd = byEnd[1:] {
+			concurrentCount -= int(byEnd[0].Count)
+		}
+		if !shouldCount(s, concurrentCount) {
+			s.Count = 0
+		}
+		concurrentCount += int(s.Count)
+	}
+}
+
+// FindExcess returns a verdict for each session that began while as many older ones ran as its Limit allows.
+// It reorders records, which are of one subject.
+func FindExcess(records []Record) (verdicts []Record) {
+	if !slices.ContainsFunc(records, func(r Record) bool { return r.Limit > 0 && len(records) > 1 }) {
+		return nil
+	}
+	visitSessions(records, func(s *session, concurrentCount int) bool {
+		if s.Limit == 0 || concurrentCount < int(s.Limit) {
+			return true
+		}
+		for _, part := range s.parts {
+			verdicts = append(verdicts, part.NewVerdict(part.Edge))
+		}
+		return false
+	})
+	return verdicts
+}
+
+// CountConcurrent returns the most sessions that were concurrent at one time. It reorders records, which are of one subject.
+func CountConcurrent(records []Record) (maxCount int) {
+	visitSessions(records, func(s *session, concurrentCount int) bool {
+		maxCount = max(maxCount, concurrentCount+int(s.Count))
+		return true
+	})
+	return maxCount
+}

@@ -1,0 +1,35 @@
+# Counting a subject's sessions across the fleet
+
+**Problem.** A subject's sessions can be on any of 30,000 edges in 1,000 sites. The excess must end within 15 s, a viewer that moves must never count twice, and no node may coordinate the others or have more connections in a larger fleet.
+
+## What counts
+
+An edge keeps a departed viewer's session for 5 to 8 s, and a dead edge's last report lives longer. Counting sessions therefore needs a grace period above that, and still fails a viewer that changes channels repeatedly.
+Linking a new session to its predecessor fails too, because a stock player's new join has no such link.
+
+So a record is the interval in which the viewer has *taken segments*, and only overlapping intervals count. A departed viewer's interval stops growing, however long its session lingers. Any subset of true records gives a lower bound,
+so loss, partitions, full queues and disagreement about the counting node can only spare a session.
+
+That leaves two ways to make an interval too long:
+
+- **A late report.** Ages would make it seem recent, and wall clocks may differ by 30 s. Each hop instead converts times with the bounds from its last round trip, the start with the upper and the end with the lower. An interval shrinks by a round trip per hop, and never grows.
+- **A late request**, which waited in a paused edge while its viewer failed over. A pause of a segment duration plus the tolerated overlap begins a new interval. A first design only confirmed such activity later. It would have ended the second of two players between which a viewer alternates.
+
+The tolerated overlap was 3 s at first. The browser player keeps HLS until WebTransport has the segment on screen, which can take longer, so it is 5 s, and that player waits at most 3.5 s if its token has a limit.
+
+The newest session ends. If the oldest did, a thief would evict the owner. A join is not refused, because nobody can tell it from a change of channel; a program that keeps rejoining needs a revocation.
+A verdict also goes to the ticket's other edges, or a stock player would get another 10 s on each.
+
+## Who counts
+
+| Option | Why not |
+|---|---|
+| The origin | One coordinator for 3 million records a second |
+| Each edge sends to the subject's node | 3,000 connections per edge |
+| Each region sends to the subject's region | 1,000 connections per site |
+| Regions exchange filters of their subjects | Each receives data on the whole audience |
+| Only the token's home region counts | A thief elsewhere is the case that matters, and needs all pairs of regions again |
+| A generalized de Bruijn graph of the steering nodes | Chosen, and the only one built: at most 16 neighbors, 2 hops among 256 nodes and 3 among 4,096. |
+
+Edges repeat every record every 2 s. Sending only changes would save most of the bytes, but every restart and lost request would then need a resynchronization, and the bytes are a ten-thousandth of the video's.
+Records have the subject's text instead of a hash, which doubles them, because the operators' list needs it.
