@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/tree"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -27,14 +29,27 @@ func (s *server) QueryShields() {
 	})
 }
 
-// collectChannelEnds returns the answers of the reachable shields and steering nodes.
+// collectChannelEnds asks the shields and steering nodes of the tree's roots, through which every entry has passed.
+// It continues with further regions only while no node knows a timeline, as when all roots have restarted too.
 func (s *server) collectChannelEnds() (statuses []upload.ShieldStatus) {
+	for regions := range slices.Chunk(tree.RankRegions(s.env.GetConfig()), tree.RootCount) {
+		var batch config.Config
+		for _, region := range regions {
+			batch.Regions = append(batch.Regions, config.Region{Shields: region.Shields, Steering: region.Steering})
+		}
+		statuses = append(statuses, s.queryNodes(batch.ListNodes())...)
+		if slices.ContainsFunc(statuses, func(status upload.ShieldStatus) bool { return status.Position > 0 }) {
+			break
+		}
+	}
+	return statuses
+}
+
+// queryNodes returns the answers of the reachable targets.
+func (s *server) queryNodes(targets []config.Node) (statuses []upload.ShieldStatus) {
 	var queries sync.WaitGroup
 	var mutex sync.Mutex
-	for _, target := range s.env.GetConfig().ListNodes() {
-		if target.Role != pki.RoleShield && target.Role != pki.RoleSteering {
-			continue
-		}
+	for _, target := range targets {
 		queries.Go(func() {
 			status, err := s.fetchShieldStatus(target.Address)
 			if err != nil {

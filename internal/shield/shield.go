@@ -1,5 +1,5 @@
 // Package shield is the node between the origin and a region's edges. It turns
-// their requests for a segment into one origin fetch, and fans out the timeline.
+// their requests for a segment into one upstream fetch, and fans out the timeline.
 package shield
 
 import (
@@ -32,7 +32,7 @@ type gatedSource struct {
 	*overload.Gate
 }
 
-// Run serves the feed protocol to edges and steering nodes until ctx is cancelled.
+// Run serves the feed protocol to edges, steering nodes and other shields until ctx is cancelled.
 // There is nothing to drain: edges repeat an interrupted request at another shield.
 func Run(ctx context.Context, env *node.Environment) error {
 	source := relay.NewForShield(env)
@@ -41,7 +41,8 @@ func Run(ctx context.Context, env *node.Environment) error {
 			source.PrefetchSegment(entry, 0)
 		}
 	})
-	env.Handle(feed.PathPrefix, feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), pki.RoleEdge, pki.RoleSteering)
+	handler := source.GuardHandler(feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), !node.HasBBR())
+	env.Handle(feed.PathPrefix, handler, pki.RoleEdge, pki.RoleSteering, pki.RoleShield)
 	source.ServeChannelEnds(env)
 	env.SetStatusSource(func() any { return source.GetReport() })
 	var group sync.WaitGroup

@@ -103,10 +103,7 @@ func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Reques
 		}
 		known = update.Status
 		heartbeat.Reset(HeartbeatInterval)
-		select {
-		case <-changed:
-		case <-heartbeat.C:
-		case <-request.Context().Done():
+		if !h.waitForUpdate(request, changed, heartbeat.C, known.ConfirmedTime) {
 			return
 		}
 	}

@@ -70,6 +70,8 @@ type Window struct {
 	// recency orders the channels by position, so that GetUpdate visits only changed ones.
 	recency list.List
 	changed chan struct{}
+	// confirmed is nil until watchConfirmations needs it.
+	confirmed chan struct{}
 }
 
 // NewWindow returns an empty Window at position 0.
@@ -123,6 +125,10 @@ func (w *Window) Apply(update Update) []*media.Entry {
 	endsStaleness := !update.ConfirmedTime.IsZero() && w.status.IsStale(update.ConfirmedTime)
 	if update.ConfirmedTime.After(w.status.ConfirmedTime) {
 		w.status.ConfirmedTime = update.ConfirmedTime
+		if w.confirmed != nil {
+			close(w.confirmed)
+			w.confirmed = nil
+		}
 	}
 	if hasChanged || endsStaleness {
 		close(w.changed)
@@ -175,6 +181,16 @@ func (w *Window) WatchChanges() <-chan struct{} {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
 	return w.changed
+}
+
+// watchConfirmations returns a channel that is closed when Status.ConfirmedTime next advances.
+func (w *Window) watchConfirmations() <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.confirmed == nil {
+		w.confirmed = make(chan struct{})
+	}
+	return w.confirmed
 }
 
 // WatchChannel is like WatchChanges, but ignores other channels once channel is known.

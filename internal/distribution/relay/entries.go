@@ -132,7 +132,7 @@ func (r *Relay) lookUpEntries(ctx context.Context, key lookupKey, attempt attemp
 			return nil, err
 		}
 		defer r.lookupLimiter.ReleaseSlot()
-		return runHedged(r.lifetime, orderUpstreams(r.getUpstreams(), ComputeSegmentKey(key.channel, 0)), lookupPolicy, r.hedgeBudget, attempt)
+		return runHedged(r.lifetime, r.orderUpstreams(ComputeSegmentKey(key.channel, 0)), lookupPolicy, r.hedgeBudget, attempt)
 	})
 	if errors.Is(err, media.ErrUnknownChannel) {
 		if recent := r.ListRecent(key.channel); recent != nil && time.Since(r.GetSavedTime(recent[0])) < 2*lookupPolicy.timeout {

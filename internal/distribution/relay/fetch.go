@@ -33,12 +33,15 @@ func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]by
 	}
 	fetch := segmentFetch{r, request, r.getTransfer(request.Digest)}
 	defer fetch.transfer.releasePrefix()
-	segment, err := fetch.askUpstreams(orderUpstreams(r.getUpstreams(), upstreamKey), livePolicy, r.hedgeBudget)
+	segment, err := fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy(), r.hedgeBudget)
+	if errors.Is(err, errDeselected) {
+		segment, err = fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy(), r.hedgeBudget)
+	}
 	if referral, isReferred := errors.AsType[*feed.ReferralError](err); isReferred {
 		// A peer has passed no health check, so the hedge that leaves it needs no budget.
 		peer := r.newUpstream(Upstream{Name: referral.Edge, URL: r.options.FindPeerURL(referral.Edge), Tier: TierFallback})
 		peer.suspect, fetch.request.Edge, fetch.request.AbandonedEdge = true, "", referral.Edge
-		segment, err = fetch.askUpstreams(slices.Insert(orderUpstreams(r.getUpstreams(), upstreamKey), 0, peer), livePolicy, r.hedgeBudget)
+		segment, err = fetch.askUpstreams(slices.Insert(r.orderUpstreams(upstreamKey), 0, peer), livePolicy, r.hedgeBudget)
 	}
 	if !overdue.Stop() {
 		r.overdueLiveCount.Add(-1)
@@ -60,7 +63,7 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]
 		return nil, err
 	}
 	defer r.replayLimiter.ReleaseSlot()
-	return segmentFetch{r, request, nil}.askUpstreams(orderUpstreams(r.getUpstreams(), upstreamKey), replayPolicy, r.replayHedgeBudget)
+	return segmentFetch{r, request, nil}.askUpstreams(r.orderUpstreams(upstreamKey), replayPolicy, r.replayHedgeBudget)
 }
 
 // askUpstreams names edges only to the near tier, whose other clients are this node's peers.
@@ -76,6 +79,9 @@ func (f segmentFetch) askUpstreams(upstreams []*upstream, policy hedgePolicy, bu
 }
 
 func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+	if f.relay.isDeselected(upstream, f.request) {
+		return nil, errDeselected
+	}
 	if retryTime := upstream.retryTime.Load(); retryTime != nil && time.Now().Before(*retryTime) {
 		return nil, feed.ErrOverloaded
 	}

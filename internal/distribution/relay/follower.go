@@ -64,7 +64,9 @@ type follower struct {
 // streamWatch tells when a stream is stale. Each update postpones its timer, so a healthy stream causes no extra wake-up.
 type streamWatch struct {
 	staleTime atomic.Pointer[time.Time]
-	timer     *time.Timer
+	// timer fills expiries. Receiving from an expired timer's own channel can crash the race detector inside testing/synctest.
+	timer    *time.Timer
+	expiries chan struct{}
 	// updateTime is that of the last update, confirmed or not, or nil.
 	updateTime atomic.Pointer[time.Time]
 }
@@ -84,10 +86,10 @@ func (r *Relay) createFollowers() []*follower {
 			{relay: r, listCandidates: r.listStandbyCandidates, holdTime: standbyHoldTime},
 		}
 	}
-	followers := make([]*follower, len(r.getUpstreams()))
+	followers := make([]*follower, len(r.selectUpstreams(0)))
 	for index := range followers {
 		followers[index] = &follower{relay: r, listCandidates: func() []*upstream {
-			upstreams := r.getUpstreams()
+			upstreams := r.selectUpstreams(r.computeNodeKey())
 			return upstreams[min(index, len(upstreams)):min(index+1, len(upstreams))]
 		}}
 	}
@@ -95,7 +97,7 @@ func (r *Relay) createFollowers() []*follower {
 }
 
 func (r *Relay) listStreamCandidates() []*upstream {
-	return orderUpstreams(r.getUpstreams(), r.computeNodeKey())
+	return r.orderUpstreams(r.computeNodeKey())
 }
 
 // listStandbyCandidates returns the upstreams for a second stream, which hides the time that the first
@@ -124,13 +126,20 @@ func (f *follower) followTimeline(ctx context.Context) {
 // runStream returns when the stream fails or another upstream is better.
 func (f *follower) runStream(ctx context.Context, current *upstream) {
 	f.relay.metrics.streamCount.Inc()
-	watch := &streamWatch{timer: time.NewTimer(feed.StaleAge)}
+	watch := &streamWatch{expiries: make(chan struct{}, 1)}
+	watch.timer = time.AfterFunc(feed.StaleAge, func() {
+		select {
+		case watch.expiries <- struct{}{}:
+		default:
+		}
+	})
 	defer watch.timer.Stop()
 	watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip()))
 	streamContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
+	defer context.AfterFunc(current.lifetime, cancel)()
 	watcher.Go(func() {
 		if wait.Sleep(streamContext, f.holdTime) == nil {
 			f.waitForBetterUpstream(streamContext, watch)
@@ -163,7 +172,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 // hasPreferredUpstream reports whether the stream should move, as when a failed shield has recovered.
 func (f *follower) hasPreferredUpstream(current *upstream) bool {
 	candidates := f.listCandidates()
-	return len(candidates) > 0 && candidates[0] != current && !candidates[0].isSuspect()
+	return len(candidates) > 0 && candidates[0] != current && (f.relay.options.StreamFromAll || !candidates[0].isSuspect())
 }
 
 // waitForBetterUpstream returns when the stream is stale and some upstream is
@@ -172,7 +181,7 @@ func (f *follower) hasPreferredUpstream(current *upstream) bool {
 func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch) {
 	for {
 		select {
-		case <-watch.timer.C:
+		case <-watch.expiries:
 		case <-ctx.Done():
 			return
 		}
@@ -214,7 +223,7 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 		}
 	})
 	isFound := err == nil && watch.isStale()
-	if !isFound && f.relay.options.StreamFromAll {
+	if !isFound && f.relay.options.StreamFromAll && getLevel(f.relay.getUpstreams()) == 0 {
 		f.nextSearchTime = time.Now().Add(replicaSearchInterval)
 		return false
 	}

@@ -79,7 +79,7 @@ func (r *Relay) OpenSegment(ctx context.Context, request feed.SegmentRequest) (i
 	reader := &transferReader{transfer: r.getTransfer(request.Digest), offset: request.Start, done: make(chan struct{})}
 	go func() {
 		defer close(reader.done)
-		reader.segment, reader.err = r.getSegment(ctx, request, r.computeNodeKey())
+		reader.segment, reader.err = r.getSegment(ctx, request, r.computeForwardKey(request))
 	}()
 	if _, err := reader.waitForBytes(nil); err != nil {
 		return nil, err

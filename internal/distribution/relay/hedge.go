@@ -172,6 +172,9 @@ func (h *hedgedRequest[T]) startAttempt(ctx context.Context) {
 	h.queue, h.running = h.queue[1:], append(h.running, next.upstream)
 	h.recordProgress()
 	go func() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(next.upstream.lifetime, cancel)()
 		value, err := h.attempt(ctx, next.upstream, h.recordProgress)
 		h.results <- attemptResult[T]{next, value, err}
 	}()

@@ -74,7 +74,7 @@ func (r *Relay) referEdge(ctx context.Context, request feed.SegmentRequest) erro
 		r.referrals.markAbandoned(time.Now(), request.AbandonedEdge)
 	default:
 		// The shield is late itself, so all edges return at once. Their chains finish sooner without these copies.
-		if _, err := r.getSegment(ctx, request, r.computeNodeKey()); err != nil {
+		if _, err := r.getSegment(ctx, request, r.computeForwardKey(request)); err != nil {
 			return err
 		}
 		return wait.Sleep(ctx, feed.ProgressInterval)

@@ -1,5 +1,5 @@
 // Package relay mirrors the origin's timeline and caches its segments. A shield
-// runs one Relay over the origin replicas, and an edge runs one over the shields.
+// runs one Relay over the origin replicas or other shields, and an edge runs one over the shields.
 package relay
 
 import (
@@ -33,7 +33,7 @@ type Options struct {
 	// Name is this node's name. It spreads the nodes of one tier over their upstreams.
 	Name      string
 	Upstreams []Upstream
-	// StreamFromAll opens a timeline stream to every upstream instead of two.
+	// StreamFromAll opens a timeline stream to every replica or parent region instead of two upstreams.
 	// The earliest copy of each entry wins, and a failure delays nothing.
 	StreamFromAll bool
 	// FetchUpcoming requests the next segment of each fetched rendition from a distant upstream before it is saved.
@@ -49,10 +49,11 @@ type Options struct {
 
 // Relay is safe for concurrent use. It implements feed.Source.
 type Relay struct {
-	options   Options
-	window    *feed.Window
-	upstreams atomic.Pointer[[]*upstream]
-	metrics   *metrics
+	options    Options
+	window     *feed.Window
+	upstreams  atomic.Pointer[[]*upstream]
+	metrics    *metrics
+	levelGuard feed.LevelGuard
 
 	// lifetime ends shared loads when Run returns.
 	lifetime    context.Context

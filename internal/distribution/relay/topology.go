@@ -38,9 +38,9 @@ func newOverShields(env *node.Environment, findPeerURL func(name string) string)
 	return newForNode(env, Options{Cache: env.GetConfig().Edge.Cache.SplitSizes(), FindPeerURL: findPeerURL}, listUpstreams)
 }
 
-// NewForShield returns a Relay over the origin replicas. It follows reloads of the configuration.
+// NewForShield returns a Relay over the origin replicas, or over the shields of its region's parents. It follows reloads of the configuration.
 func NewForShield(env *node.Environment) *Relay {
-	listUpstreams := func(deployment *config.Config) []Upstream { return listReplicas(deployment, env.Region) }
+	listUpstreams := func(deployment *config.Config) []Upstream { return ListShieldUpstreams(deployment, env.Region) }
 	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, StreamFromAll: true, FetchUpcoming: true}, listUpstreams)
 }
 
@@ -54,18 +54,6 @@ func newForNode(env *node.Environment, options Options, listUpstreams func(*conf
 
 func newUpstream(name, address string, tier Tier) Upstream {
 	return Upstream{Name: name, URL: "https://" + address, Tier: tier}
-}
-
-func listReplicas(deployment *config.Config, regionName string) []Upstream {
-	var upstreams []Upstream
-	for _, replica := range deployment.Origins {
-		tier := TierFar
-		if replica.Region == regionName {
-			tier = TierNear
-		}
-		upstreams = append(upstreams, newUpstream(replica.Name, replica.Address, tier))
-	}
-	return upstreams
 }
 
 // ListShields returns the shields of regionName in configuration order, then one

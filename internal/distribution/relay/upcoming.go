@@ -36,8 +36,9 @@ type upcomingFetches struct {
 
 // startUpcoming asks a distant upstream for the segment that follows fetched, unless that one's entry is already known.
 // After a hedge that would be a second copy, which slows the first on a narrow link and so causes the next hedge.
+// A parent is not asked: it forwards a segment while it arrives, and its own fetch overlaps the round trip.
 func (r *Relay) startUpcoming(u *upstream, fetched feed.SegmentRequest) {
-	if !r.options.FetchUpcoming || fetched.Priority != Live || fetched.IsHedge || !u.isDistant() || u.prefersRanges.Load() {
+	if !r.options.FetchUpcoming || u.ClientLevel > 0 || fetched.Priority != Live || fetched.IsHedge || !u.isDistant() || u.prefersRanges.Load() {
 		return
 	}
 	id := feed.SegmentID{Channel: fetched.Channel, Sequence: fetched.Sequence + 1, Index: fetched.Index}

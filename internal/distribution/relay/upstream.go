@@ -49,6 +49,8 @@ type Upstream struct {
 	// URL is the scheme and address, such as "https://10.0.0.1:7000".
 	URL  string
 	Tier Tier
+	// ClientLevel is this shield's level in the tree if the upstream is a shield of its parent with ParentIndex, and otherwise 0.
+	ClientLevel, ParentIndex int
 }
 
 // upstream adds the observed health. A suspect upstream is tried last, until it passes a health check.
@@ -62,9 +64,13 @@ type upstream struct {
 	Upstream
 	client *feed.Client
 	logger *slog.Logger
-	// lifetime is the Relay's. healthChecks keeps one check in flight, however many callers wait for it.
-	lifetime     context.Context
+	// lifetime is the Relay's. endLifetime is nil except for a parent's shield, whose requests must end with its removal: see feed.LevelGuard.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// healthChecks keeps one check in flight, however many callers wait for it.
 	healthChecks singleflight.Group
+	// hasFailedCheck says that the last health check got no answer of the feed protocol.
+	hasFailedCheck atomic.Bool
 	// wasFast says that the last live fetch succeeded within half of slowTransferTime.
 	wasFast atomic.Bool
 	// pendingTransfer is the oldest slow transfer that waits for resolvePendingTransfers, or nil.
@@ -103,14 +109,23 @@ func (r *Relay) SetUpstreams(descriptions []Upstream) {
 	}
 	upstreams := make([]*upstream, len(descriptions))
 	for index, description := range descriptions {
-		upstreams[index] = cmp.Or(previous[description], r.newUpstream(description))
+		if upstreams[index] = previous[description]; upstreams[index] == nil {
+			upstreams[index] = r.newUpstream(description)
+		}
+		delete(previous, description)
+	}
+	for _, removed := range previous {
+		if removed.endLifetime != nil {
+			removed.endLifetime()
+		}
 	}
 	slices.SortStableFunc(upstreams, func(a, b *upstream) int { return cmp.Compare(a.Tier, b.Tier) })
+	r.levelGuard.SetLevel(getLevel(upstreams))
 	r.upstreams.Store(&upstreams)
 }
 
 func (r *Relay) newUpstream(description Upstream) *upstream {
-	return &upstream{
+	created := &upstream{
 		Upstream:  description,
 		client:    feed.NewClient(r.options.HTTPClient, description.URL),
 		lifetime:  r.lifetime,
@@ -118,6 +133,11 @@ func (r *Relay) newUpstream(description Upstream) *upstream {
 		upcoming:  upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
 		logger:    r.options.Logger.With("upstream", description.Name),
 	}
+	if description.ClientLevel > 0 {
+		created.client = feed.NewClient(feed.NewLevelClient(r.options.HTTPClient, description.ClientLevel), description.URL)
+		created.lifetime, created.endLifetime = context.WithCancel(r.lifetime)
+	}
+	return created
 }
 
 func (r *Relay) getUpstreams() []*upstream {
@@ -136,9 +156,9 @@ func ComputeSegmentKey(channel string, renditionIndex int) uint64 {
 
 func (r *Relay) computeNodeKey() uint64 { return xxhash.Sum64String(r.options.Name) }
 
-// orderUpstreams returns upstreams, which is sorted by tier, in the order of
+// rotateTiers returns upstreams, which is sorted by tier, in the order of
 // preference for key: each tier rotated by key, and then the suspects moved to the end.
-func orderUpstreams(upstreams []*upstream, key uint64) []*upstream {
+func rotateTiers(upstreams []*upstream, key uint64) []*upstream {
 	ordered := make([]*upstream, 0, len(upstreams))
 	var suspects []*upstream
 	for len(upstreams) > 0 {
@@ -218,6 +238,9 @@ func (u *upstream) markSuspect(cause error) {
 	defer u.mutex.Unlock()
 	if !u.suspect {
 		u.logger.Warn("upstream is suspect", "error", cause)
+		if u.ClientLevel > 0 && !errors.Is(cause, errOvertaken) {
+			u.startHealthCheck() // It decides on the fallback to the replicas.
+		}
 		if errors.Is(cause, errOvertaken) {
 			if u.isReplica && time.Since(u.overtakeTime) < overtakeMemory {
 				u.minRecoveryTime = time.Now().Add(slowReplicaTimeout)
@@ -243,6 +266,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 		defer cancel()
 		startTime := time.Now()
 		prefersRanges, err := u.client.CheckHealth(ctx)
+		u.hasFailedCheck.Store(isNodeFailure(err))
 		if u.lifetime.Err() == nil && isNodeFailure(err) {
 			u.markSuspect(err)
 		}
