@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/bolero-sports/spillway/internal/config/strictyaml"
 	"github.com/bolero-sports/spillway/internal/config/units"
@@ -46,12 +47,12 @@ func (c *Config) ListNodes() []Node {
 
 // FindNode returns the node with the given name.
 func (c *Config) FindNode(name string) (Node, bool) {
-	return c.findNodeFunc(func(node Node) bool { return node.Name == name })
+	return c.findNodeFunc(func(nodeName, _ string) bool { return nodeName == name })
 }
 
 // FindNodeByAddress returns the node with the given mutual TLS address.
 func (c *Config) FindNodeByAddress(address string) (Node, bool) {
-	return c.findNodeFunc(func(node Node) bool { return node.Address == address })
+	return c.findNodeFunc(func(_, nodeAddress string) bool { return nodeAddress == address })
 }
 
 // FindRegion returns the region with the given name, or nil.
@@ -75,9 +76,19 @@ func (c *Config) ListViewerHosts() []string {
 	return hosts
 }
 
-func (c *Config) findNodeFunc(isMatch func(Node) bool) (Node, bool) {
-	for _, node := range c.iterateNodes() {
-		if isMatch(node) {
+// findNodeFunc converts only the entries of the matching node's region, because every new connection calls it.
+func (c *Config) findNodeFunc(isMatch func(name, address string) bool) (Node, bool) {
+	searched := Config{Origins: c.Origins}
+	for index := range c.Regions {
+		if region := &c.Regions[index]; slices.ContainsFunc(region.Shields, func(n ShieldNode) bool { return isMatch(n.Name, n.Address) }) ||
+			slices.ContainsFunc(region.Steering, func(n SteeringNode) bool { return isMatch(n.Name, n.Address) }) ||
+			slices.ContainsFunc(region.Edges, func(n EdgeNode) bool { return isMatch(n.Name, n.Address) }) {
+			searched.Regions = c.Regions[index : index+1]
+			break
+		}
+	}
+	for _, node := range searched.iterateNodes() {
+		if isMatch(node.Name, node.Address) {
 			return node, true
 		}
 	}

@@ -51,6 +51,8 @@ type httpsService struct {
 	// staleTime is when the edge last missed the origin's heartbeats, or nil.
 	staleTime atomic.Pointer[time.Time]
 	takeovers *takeoverWatcher
+	directory peerDirectory
+	inquiries inquiryTable
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {
@@ -82,6 +84,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 }
 
 func (s *httpsService) serveViewers(ctx context.Context) error {
+	go s.followPeerList(ctx)
 	mux := http.NewServeMux()
 	node.RegisterHealthChecks(mux, s.env.IsReady)
 	mux.Handle(overflow.PullPrefix, s.handler)

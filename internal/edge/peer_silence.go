@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -28,7 +28,10 @@ const (
 
 // statusPoller tells the silence of another edge from a fault of this edge's own link.
 type statusPoller struct {
-	nodes *peerNodes
+	own       config.Node
+	inquiries *inquiryTable
+	// listEdges returns possible witnesses, among them some of region.
+	listEdges func(region string) []loadreport.Peer
 	// fetchStatus reads a Status from target, which is an address and a path.
 	fetchStatus func(ctx context.Context, target string) (hls.Status, error)
 	// wasStaleSince reports whether this edge has missed the origin's heartbeats at any time since startTime.
@@ -41,79 +44,103 @@ type witnessReply struct {
 }
 
 // pollStatus returns an error only if the silence of peer is no sign of this edge's own isolation.
-func (p *statusPoller) pollStatus(ctx context.Context, peer *config.Node) (hls.Status, error) {
-	startTime := time.Now()
-	witnessContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessDelay+witnessReplyTimeout)
-	defer cancel()
-	replies := make(chan witnessReply, localWitnessCount+1)
-	go p.askWitnesses(witnessContext, peer, replies)
-	status, err := p.fetchStatus(ctx, peer.Address+hls.StatusPath)
+func (p *statusPoller) pollStatus(ctx context.Context, peer *loadreport.Peer) (hls.Status, error) {
+	startTime, results := time.Now(), make(chan inquiryResult, 1)
+	// The witnesses' requests outlive the poll, because cancelling one closes its connection.
+	timer := time.AfterFunc(witnessDelay, func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessReplyTimeout)
+		defer cancel()
+		results <- p.inquiries.runInquiry(ctx, peer.Region, func() inquiryResult { return p.askWitnesses(context.WithoutCancel(ctx), peer) })
+	})
+	defer timer.Stop()
+	status, err := p.fetchStatus(ctx, peer.NodeAddress+hls.StatusPath)
 	if err == nil || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, context.Canceled) {
 		return status, err
 	}
-	hasAnswer := false
-	for reply := range replies {
-		if reply.err == nil && reply.status.Reason != wire.ReasonFailover {
-			return reply.status, nil
-		}
-		// A refusal, as by an edge that has stopped, shows at least that the link works.
-		_, hasStatusCode := errors.AsType[*httpcall.StatusError](reply.err)
-		if hasAnswer = hasAnswer || reply.err == nil || hasStatusCode || errors.Is(reply.err, syscall.ECONNREFUSED); reply.err == nil {
-			break
-		}
-	}
-	switch {
+	switch result := <-results; {
+	case result.reply != nil:
+		return result.reply.status, nil
 	// The witnesses of a region that is cut off agree with each other.
-	case p.wasStaleSince(startTime) && (!hasAnswer || peer.Region != p.nodes.own.Region):
+	case p.wasStaleSince(startTime) && (!result.hasAnswer || peer.Region != p.own.Region):
 		return hls.Status{}, nil
-	case !hasAnswer && len(p.listWitnesses(peer, p.nodes.own.Region, 1)) > 0:
+	case !result.hasAnswer && len(p.listWitnesses(peer, p.own.Region, 1)) > 0:
 		return hls.Status{}, hls.ErrUnconfirmedSilence
 	default:
 		return hls.Status{}, err
 	}
 }
 
-// askWitnesses sends each witness's reply to replies, and then closes it.
-func (p *statusPoller) askWitnesses(ctx context.Context, peer *config.Node, replies chan<- witnessReply) {
-	defer close(replies)
-	if wait.Sleep(ctx, witnessDelay) != nil {
-		return
-	}
-	witnesses := p.listWitnesses(peer, p.nodes.own.Region, localWitnessCount)
-	if peer.Region != p.nodes.own.Region {
+// askWitnesses returns at the first witness's verdict.
+func (p *statusPoller) askWitnesses(ctx context.Context, peer *loadreport.Peer) (result inquiryResult) {
+	witnesses := p.listWitnesses(peer, p.own.Region, localWitnessCount)
+	if peer.Region != p.own.Region {
 		witnesses = slices.Concat(witnesses, p.listWitnesses(peer, peer.Region, 1))
 	}
-	var requests sync.WaitGroup
+	replies := make(chan witnessReply, len(witnesses))
 	for _, address := range witnesses {
-		requests.Go(func() {
-			status, err := p.fetchStatus(ctx, address+hls.StatusPath+"/"+peer.Name)
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, witnessReplyTimeout)
+			defer cancel()
+			status, err := p.fetchStatus(ctx, address+hls.StatusPath+"/"+peer.Name+"?"+url.Values{loadreport.RegionParameter: {peer.Region}}.Encode())
 			replies <- witnessReply{status, err}
-		})
+		}()
 	}
-	requests.Wait()
+	for range witnesses {
+		reply := <-replies
+		if reply.hasReachedEdge() {
+			result.reply = &reply
+		}
+		// A refusal, as by an edge that has stopped, shows at least that the link works.
+		_, hasStatusCode := errors.AsType[*httpcall.StatusError](reply.err)
+		if result.hasAnswer = result.hasAnswer || reply.err == nil || hasStatusCode || errors.Is(reply.err, syscall.ECONNREFUSED); reply.err == nil {
+			break
+		}
+	}
+	return result
 }
 
 // listWitnesses returns the addresses of up to count edges of region, other than peer and this edge.
-func (p *statusPoller) listWitnesses(peer *config.Node, region string, count int) (addresses []string) {
-	for index := range p.nodes.edges {
-		if edge := &p.nodes.edges[index]; len(addresses) < count && edge.Region == region && edge.Name != peer.Name && edge.Name != p.nodes.own.Name {
-			addresses = append(addresses, edge.Address)
+func (p *statusPoller) listWitnesses(peer *loadreport.Peer, region string, count int) (addresses []string) {
+	for _, edge := range p.listEdges(region) {
+		if len(addresses) < count && edge.Region == region && edge.Name != peer.Name && edge.Name != p.own.Name && edge.NodeAddress != "" && !slices.Contains(addresses, edge.NodeAddress) {
+			addresses = append(addresses, edge.NodeAddress)
 		}
 	}
 	return addresses
 }
 
-// FetchStatus assumes that an edge works if this edge's configuration does not list it yet. One that has been removed is leaving.
+// resolvePeer returns the edge with id, then any others that steering has named with it, or nil if its address is unknown. region may be empty.
+func (s *httpsService) resolvePeer(ctx context.Context, id wire.EdgeID, region string) (peers []loadreport.Peer, isRemoved bool) {
+	nodes := s.peers.Load()
+	if peer, isListed := nodes.findEdge(id); isListed {
+		return []loadreport.Peer{peer}, false
+	}
+	if nodes.formerIDs[id] {
+		return nil, true
+	}
+	lookup := s.directory.lookUpPeer(ctx, id, region, s.fetchPeers)
+	if len(lookup.peers) == 0 || lookup.peers[0].NodeAddress == "" {
+		return nil, lookup.hasAnswer && len(lookup.peers) == 0
+	}
+	return lookup.peers, false
+}
+
+// FetchStatus assumes that an edge works while its address is unknown. One that has been removed is leaving.
 func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Status, error) {
-	poller := statusPoller{nodes: s.peers.Load(), fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince}
-	peer, isListed := poller.nodes.edgesByID[id]
-	if !isListed && poller.nodes.isEdgeRemoved(ctx, id, s.fetchMembership) {
+	peers, isRemoved := s.resolvePeer(ctx, id, s.directory.findPeer(id).Region)
+	if isRemoved {
 		return hls.Status{Reason: wire.ReasonLeave}, nil
 	}
-	if !isListed {
+	// A slow lookup must not make the poll time out.
+	if deadline, hasDeadline := ctx.Deadline(); len(peers) == 0 || hasDeadline && time.Until(deadline) < witnessTimeout {
 		return hls.Status{}, nil
 	}
-	status, err := s.takeovers.pollStatus(ctx, &poller, &peer)
+	nodes := s.peers.Load()
+	poller := statusPoller{own: nodes.own, inquiries: &s.inquiries, fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince}
+	poller.listEdges = func(region string) []loadreport.Peer {
+		return slices.Concat(nodes.listEdges(region, maxServerCount), s.directory.getListed(), peers)
+	}
+	status, err := s.takeovers.pollStatus(ctx, &poller, &peers[0])
 	// The players of an edge with an invalid certificate verify none.
 	status.HasInvalidCertificate = status.HasInvalidCertificate && s.env.CheckViewerCertificate() == nil
 	return status, err
@@ -135,14 +162,14 @@ func (s *httpsService) wasStaleSince(startTime time.Time) bool {
 
 // serveWitnessRequest polls an edge for another one, which has got no answer from it.
 func (s *httpsService) serveWitnessRequest(writer http.ResponseWriter, request *http.Request) {
-	peer, isListed := s.peers.Load().edgesByID[wire.ComputeEdgeID(request.PathValue("edge"))]
-	if !isListed {
+	ctx, cancel := context.WithTimeout(request.Context(), witnessTimeout)
+	defer cancel()
+	peers, _ := s.resolvePeer(ctx, wire.ComputeEdgeID(request.PathValue("edge")), request.URL.Query().Get(loadreport.RegionParameter))
+	if len(peers) == 0 {
 		http.NotFound(writer, request)
 		return
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), witnessTimeout)
-	defer cancel()
-	status, err := s.fetchPeerStatus(ctx, peer.Address+hls.StatusPath)
+	status, err := s.fetchPeerStatus(ctx, peers[0].NodeAddress+hls.StatusPath)
 	if err != nil {
 		status = hls.Status{Reason: wire.ReasonFailover}
 	}

@@ -3,7 +3,10 @@ package edge
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -34,16 +38,14 @@ func TestSilenceOfAPeerNeedsAWorkingLink(t *testing.T) {
 		"all other edges share the region": {"west", "west", nil, false, context.DeadlineExceeded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			edges := []config.Node{{Name: "own", Region: "east"}, {Name: "peer", Address: "peer", Region: test.peerRegion}, {Name: "witness", Address: "witness", Region: test.witnessRegion}}
-			poller := statusPoller{
-				nodes: &peerNodes{own: edges[0], edges: edges}, wasStaleSince: func(time.Time) bool { return test.wasStale },
-				fetchStatus: func(ctx context.Context, target string) (hls.Status, error) {
-					if strings.HasPrefix(target, "witness/") && test.reply != nil {
-						return test.reply.status, test.reply.err
-					}
-					<-ctx.Done()
-					return hls.Status{}, ctx.Err()
-				},
+			edges := []loadreport.Peer{{Name: "own", Region: "east"}, {Name: "peer", NodeAddress: "peer", Region: test.peerRegion}, {Name: "witness", NodeAddress: "witness", Region: test.witnessRegion}}
+			poller := newStatusPoller(edges, test.wasStale)
+			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
+				if strings.HasPrefix(target, "witness/") && test.reply != nil {
+					return test.reply.status, test.reply.err
+				}
+				<-ctx.Done()
+				return hls.Status{}, ctx.Err()
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), pollTimeout)
 			defer cancel()
@@ -61,7 +63,7 @@ func TestSilenceOfAPeerNeedsAWorkingLink(t *testing.T) {
 func TestRemovedEdgeIsLeavingAndAnUnknownOneWorks(t *testing.T) {
 	const removedID, unknownID = wire.EdgeID(1), wire.EdgeID(2)
 	var service httpsService
-	service.peers.Store(&peerNodes{edgesByID: map[wire.EdgeID]config.Node{removedID: {}}})
+	service.peers.Store(&peerNodes{edgeRegions: map[wire.EdgeID]*config.Region{removedID: {}}})
 	for reloadCount := 1; reloadCount <= 2; reloadCount++ {
 		service.replacePeers(&peerNodes{})
 		for id, expected := range map[wire.EdgeID]wire.JoinReason{removedID: wire.ReasonLeave, unknownID: wire.ReasonJoin} {
@@ -69,5 +71,49 @@ func TestRemovedEdgeIsLeavingAndAnUnknownOneWorks(t *testing.T) {
 				t.Errorf("after %d reloads, edge %d has the reason %v and the error %v, expected %v", reloadCount, id, status.Reason, err, expected)
 			}
 		}
+	}
+}
+
+func TestPollsOfASilentRegionShareTheirWitnesses(t *testing.T) {
+	const edgeCount, pollTimeout = 180, witnessDelay + witnessTimeout
+	// If only this edge's path has failed, each poll needs the witness's answer.
+	for isRegionDead, expectedCount := range map[bool]int64{true: maxInquiryCount, false: edgeCount} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestCount atomic.Int64
+			poller := newStatusPoller([]loadreport.Peer{{Name: "own", Region: "west"}, {Name: "witness", NodeAddress: "witness", Region: "west"}}, false)
+			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
+				if !strings.HasPrefix(target, "witness/") {
+					<-ctx.Done()
+					return hls.Status{}, ctx.Err()
+				}
+				if requestCount.Add(1); isRegionDead {
+					time.Sleep(witnessTimeout)
+					return hls.Status{Reason: wire.ReasonFailover}, nil
+				}
+				return hls.Status{}, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), pollTimeout)
+			defer cancel()
+			var polls sync.WaitGroup
+			startTime := time.Now()
+			for index := range edgeCount {
+				polls.Go(func() {
+					if _, err := poller.pollStatus(ctx, &loadreport.Peer{Name: strconv.Itoa(index), Region: "east"}); (err != nil) != isRegionDead {
+						t.Errorf("the error is %v, but isRegionDead is %t", err, isRegionDead)
+					}
+				})
+			}
+			if polls.Wait(); requestCount.Load() != expectedCount || time.Since(startTime) > pollTimeout {
+				t.Errorf("%d witness requests in %v, expected %d in %v", requestCount.Load(), time.Since(startTime), expectedCount, pollTimeout)
+			}
+		})
+	}
+}
+
+// newStatusPoller returns that of the first of edges, without fetchStatus.
+func newStatusPoller(edges []loadreport.Peer, wasStale bool) statusPoller {
+	return statusPoller{
+		own: config.Node{Name: edges[0].Name, Region: edges[0].Region}, inquiries: &inquiryTable{},
+		listEdges: func(string) []loadreport.Peer { return edges }, wasStaleSince: func(time.Time) bool { return wasStale },
 	}
 }

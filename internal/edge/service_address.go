@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -81,12 +81,12 @@ func newTakeoverWatcher(network node.Network) *takeoverWatcher {
 }
 
 // pollStatus is statusPoller.pollStatus, except that a failed edge keeps its viewers while its service address works or is about to.
-func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, peer *config.Node) (hls.Status, error) {
-	if !peer.HasServiceAddress() {
+func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, peer *loadreport.Peer) (hls.Status, error) {
+	if !peer.HasServiceAddress {
 		return poller.pollStatus(ctx, peer)
 	}
 	startTime := time.Now()
-	hasSurvivor := sync.OnceValue(func() bool { return w.isWatching(peer.ViewerAddress) || poller.hasAnsweringNeighbor(ctx, peer) })
+	hasSurvivor := sync.OnceValue(func() bool { return w.isWatching(peer.HTTPSHost) || poller.hasAnsweringNeighbor(ctx, peer) })
 	defer time.AfterFunc(witnessDelay, func() { hasSurvivor() }).Stop()
 	status, err := poller.pollStatus(ctx, peer)
 	if err == nil && status.Reason != wire.ReasonFailover {
@@ -95,7 +95,7 @@ func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, 
 	if !hasSurvivor() {
 		startTime = time.Time{} // A lost region's viewers must not wait for a takeover.
 	}
-	if w.isServed(peer.ViewerAddress, startTime) {
+	if w.isServed(peer.HTTPSHost, startTime) {
 		// The address keeps its viewers, and gets no others.
 		return hls.Status{IsFull: true, HasManyManifests: true}, nil
 	}
@@ -103,10 +103,15 @@ func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, 
 }
 
 // hasAnsweringNeighbor reports whether another edge in the region of peer answers before ctx ends.
-func (p *statusPoller) hasAnsweringNeighbor(ctx context.Context, peer *config.Node) bool {
-	if peer.Region == p.nodes.own.Region {
+func (p *statusPoller) hasAnsweringNeighbor(ctx context.Context, peer *loadreport.Peer) bool {
+	if peer.Region == p.own.Region {
 		return true
 	}
+	result, _, _ := p.inquiries.neighborChecks.Do(peer.Region, func() (any, error) { return p.pollNeighbors(ctx, peer), nil })
+	return result == true
+}
+
+func (p *statusPoller) pollNeighbors(ctx context.Context, peer *loadreport.Peer) bool {
 	neighbors := p.listWitnesses(peer, peer.Region, neighborCount)
 	errs := make(chan error, len(neighbors))
 	for _, address := range neighbors {

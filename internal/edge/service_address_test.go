@@ -2,24 +2,23 @@ package edge
 
 import (
 	"context"
-	"net/netip"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
 	const never, pollTimeout = time.Minute, 750 * time.Millisecond
-	edges := []config.Node{
-		{Name: "silent", Region: "north", Address: "silent", ServiceAddresses: config.ServiceAddresses{IPv4: netip.MustParseAddr("192.0.2.101")}},
-		{Name: "neighbor", Region: "north", Address: "neighbor"},
-		{Name: "own", Region: "south", Address: "own"},
-		{Name: "witness", Region: "south", Address: "witness"},
+	edges := []loadreport.Peer{
+		{Name: "silent", Region: "north", NodeAddress: "silent", HasServiceAddress: true},
+		{Name: "neighbor", Region: "north", NodeAddress: "neighbor"},
+		{Name: "own", Region: "south", NodeAddress: "own"},
+		{Name: "witness", Region: "south", NodeAddress: "witness"},
 	}
 	for name, test := range map[string]struct {
 		isRegionLost                         bool
@@ -35,7 +34,7 @@ func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
 			watcher := takeoverWatcher{watches: map[string]*addressWatch{}, probeAddress: func(context.Context, string) bool {
 				return time.Since(startTime) >= test.firstAnswer && time.Since(startTime) <= test.lastAnswer
 			}}
-			poller := statusPoller{nodes: &peerNodes{own: edges[2], edges: edges}, wasStaleSince: func(time.Time) bool { return false }}
+			poller := newStatusPoller([]loadreport.Peer{edges[2], edges[0], edges[1], edges[3]}, false)
 			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
 				if strings.HasPrefix(target, "silent") || strings.HasPrefix(target, "neighbor") && test.isRegionLost {
 					<-ctx.Done()

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/tree"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
@@ -42,9 +44,18 @@ func (SystemNetwork) DialContext(ctx context.Context, network, address string) (
 }
 
 // resolvePeers looks up the nodes that a failover in region can need, so that their first connection does not depend on the resolver.
-// It omits other regions' edges, whose number is too large.
+// It covers region, its parents and the tree.RootCount regions that follow it, without the other regions' edges.
 func resolvePeers(deployment *config.Config, region string) {
-	for _, peer := range deployment.ListNodes() {
+	nearby := config.Config{Origins: deployment.Origins}
+	ownIndex := max(0, slices.IndexFunc(deployment.Regions, func(other config.Region) bool { return other.Name == region }))
+	for offset := range min(len(deployment.Regions), 1+tree.RootCount) {
+		nearby.Regions = append(nearby.Regions, deployment.Regions[(ownIndex+offset)%len(deployment.Regions)])
+	}
+	_, parents := tree.FindParents(deployment, region)
+	for _, parent := range parents {
+		nearby.Regions = append(nearby.Regions, *parent)
+	}
+	for _, peer := range nearby.ListNodes() {
 		if peer.Role != pki.RoleEdge || peer.Region == region {
 			_, _ = nodeHosts.ResolveHost(context.Background(), peer.GetHost()) // A dial reports the error.
 		}
@@ -53,7 +64,7 @@ func resolvePeers(deployment *config.Config, region string) {
 
 // Listen implements Network.
 func (SystemNetwork) Listen(ctx context.Context, _, address string) (net.Listener, error) {
-	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setSocketOptions}
+	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive, Control: setListenerOptions}
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
 	return dualstack.ListenTCP(ctx, &listenConfig, address)
 }
@@ -72,6 +83,15 @@ func checkCongestionControl(name string) error {
 		return fmt.Errorf("load the module tcp_%s, and add %[1]s to net.ipv4.tcp_allowed_congestion_control: %w", name, err)
 	}
 	return nil
+}
+
+// setListenerOptions adds TCP_DEFER_ACCEPT, for MeasureRoundTrip. A client that sends nothing is still accepted after 1 s.
+func setListenerOptions(network, address string, connection syscall.RawConn) error {
+	var optionErr error
+	controlErr := connection.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1)
+	})
+	return errors.Join(controlErr, optionErr, setSocketOptions(network, address, connection))
 }
 
 // setSocketOptions makes the kernel close a connection whose peer has neither acknowledged data nor opened its receive

@@ -71,6 +71,9 @@ func (s *server) runMaintenance(ctx context.Context) {
 		for _, name := range tasks.ProbeEdges {
 			requests.Go(func() { s.probeEdge(ctx, name) })
 		}
+		for _, name := range tasks.ProbeRegions {
+			requests.Go(func() { s.probeRegion(ctx, name) })
+		}
 		for _, request := range tasks.FetchSummaries {
 			requests.Go(func() { s.loadRegionSummary(ctx, request) })
 		}
@@ -87,7 +90,7 @@ func (s *server) requestReadiness(ctx context.Context, address string) <-chan si
 	return s.probes.DoChan(address, func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, probeRequestTimeout)
 		defer cancel()
-		return s.fetchBody(ctx, address, node.ReadinessPath)
+		return s.fetchBody(ctx, address, node.ReadinessPath, false)
 	})
 }
 

@@ -15,7 +15,7 @@ func (s *server) serveFirstManifest(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, (*s.edgeHosts.Load())[listed[len(listed)-1]], s.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
+	hlsformat.ServeFirstManifest(writer, request, listed, (*s.configuredPeers.Load())[listed[len(listed)-1]].HTTPSHost, s.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
 		return s.isEdgeReady(request.Context(), listed[0])
 	})
 }

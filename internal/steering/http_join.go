@@ -28,7 +28,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	}
 	player := hlsformat.ClassifyPlayer(request.Header)
 	playlist.SetPlayer(player)
-	playlist.OfferFirstManifest(request.Host, func(id wire.EdgeID) string { return (*s.edgeHosts.Load())[id] })
+	playlist.OfferFirstManifest(request.Host, func(id wire.EdgeID) string { return (*s.configuredPeers.Load())[id].HTTPSHost })
 	// A player that its edges refuse before playback joins again, but one that has started fails.
 	switch startKind := request.URL.Query().Get("start"); {
 	case mustStartOnEdge || startKind == "edge" || playlist.ReplayOffset > 0:
@@ -198,9 +198,9 @@ func chooseSessionGrant(ticket *auth.Ticket, grant auth.Grant, err error) (auth.
 // continueSession sets h.ticket and h.candidates for a player that only needs the current multivariant playlist, and names
 // the ticket and edge of its session. A new ticket would need a second slot. It returns false for any other join.
 func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values, address netip.Addr) bool {
-	edgeHosts := *h.server.edgeHosts.Load()
+	peers := *h.server.configuredPeers.Load()
 	currentID, err := hlsformat.ParsePathwayID(query.Get("edge"))
-	if err != nil || edgeHosts[currentID] == "" {
+	if err != nil || peers[currentID].HTTPSHost == "" {
 		return false
 	}
 	ticket, err := hlsformat.OpenTicket(h.server.getKeys().ticketCipher, query.Get("ticket"), now)
@@ -209,8 +209,8 @@ func (h *joinHandler) continueSession(now time.Time, channel string, query url.V
 	}
 	h.ticket = ticket
 	for index, id := range append([]wire.EdgeID{currentID}, ticket.Candidates...) {
-		if (index == 0 || id != currentID) && edgeHosts[id] != "" && h.server.env.GetClientMap().MayUseEdge(id, address) && len(h.candidates) < wire.MaxCandidateCount {
-			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: edgeHosts[id]})
+		if (index == 0 || id != currentID) && peers[id].HTTPSHost != "" && h.server.env.GetClientMap().MayUseEdge(id, address) && len(h.candidates) < wire.MaxCandidateCount {
+			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: peers[id].HTTPSHost})
 		}
 	}
 	return len(h.candidates) > 0

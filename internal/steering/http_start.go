@@ -91,7 +91,7 @@ func (s *startServer) canStartViewer(now time.Time) bool {
 
 // canOfferPathway reports whether playlist should have the start pathway.
 func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multivariant) bool {
-	if _, isConfigured := (*s.server.edgeHosts.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now) {
+	if _, isConfigured := (*s.server.configuredPeers.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now) {
 		return false
 	}
 	// Only an edge lists more entries than the origin pushes.
@@ -145,8 +145,8 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	writer.Header().Del("Content-Encoding")
 	writer.Header().Del("Content-Type")
 	writer.Header().Set("Cache-Control", "no-store")
-	if host, isConfigured := (*s.server.edgeHosts.Load())[ticket.Candidates[0]]; isConfigured {
-		http.Redirect(writer, request, "https://"+host+request.URL.RequestURI(), http.StatusFound)
+	if peer, isConfigured := (*s.server.configuredPeers.Load())[ticket.Candidates[0]]; isConfigured {
+		http.Redirect(writer, request, "https://"+peer.HTTPSHost+request.URL.RequestURI(), http.StatusFound)
 	} else {
 		http.NotFound(writer, request)
 	}

@@ -44,8 +44,8 @@ type server struct {
 	keys      atomic.Pointer[keySet]
 	counters  counters
 	yields    yieldTable
-	// edgeHosts holds the viewer address of every configured edge.
-	edgeHosts atomic.Pointer[map[wire.EdgeID]string]
+	// configuredPeers holds every edge of the configuration.
+	configuredPeers atomic.Pointer[map[wire.EdgeID]loadreport.Peer]
 	// cdnStates maps the result of getCDNKey to a *cdnState.
 	cdnStates sync.Map
 	// joins holds the refusals and starts of this node, for operators.
@@ -115,6 +115,8 @@ func Run(ctx context.Context, env *node.Environment) error {
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
 	env.Handle("GET "+hlsformat.MembershipPath+"{edge}", http.HandlerFunc(s.serveMembership), pki.RoleEdge)
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
+	s.handlePeerPath(loadreport.PeersPath, s.listPeers)
+	s.handlePeerPath(loadreport.LookupPath, s.lookUpPeer)
 	s.relay.ServeChannelEnds(env)
 	s.registerRights()
 	env.Handle("GET "+summaryPath, http.HandlerFunc(s.handleSummaryRequest), pki.RoleSteering)
@@ -154,18 +156,19 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
 	s.mediaBudget.SetCapacity(max(float64(deployment.Steering.MediaBudget), 1))
 
-	edgeHosts := map[wire.EdgeID]string{}
+	peers := map[wire.EdgeID]loadreport.Peer{}
 	for _, region := range deployment.Regions {
 		for _, edge := range region.Edges {
-			edgeHosts[wire.ComputeEdgeID(edge.Name)] = edge.ViewerAddress
+			peers[wire.ComputeEdgeID(edge.Name)] = node.ConvertToPeer(region.Name, &edge)
 		}
 	}
-	s.edgeHosts.Store(&edgeHosts)
+	s.configuredPeers.Store(&peers)
+	remoteRegions, hasParents := listRemoteRegions(deployment, s.env.Region)
 	region := deployment.FindRegion(s.env.Region)
 	s.updatePlacer(func(now time.Duration) {
-		s.placer.SetSettings(placement.Settings{SteeringSettings: deployment.Steering, NodeCount: len(region.Steering)})
+		s.placer.SetSettings(placement.Settings{SteeringSettings: deployment.Steering, NodeCount: len(region.Steering), HasParents: hasParents})
 		s.configureEdges(now, region.Edges)
-		s.placer.SetRemoteRegions(listRemoteRegions(deployment, s.env.Region))
+		s.placer.SetRemoteRegions(remoteRegions)
 	})
 	return nil
 }

@@ -14,12 +14,16 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/tree"
+	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
 	summaryPath = "/v1/region-summary"
+	// regionParameter names the caller's region.
+	regionParameter = "region"
 	// spillingNodeParameter names the caller while it places viewers in this region, or is about to.
 	spillingNodeParameter = "spilling_node"
 	// spillingNodeTimeout is three missed requests of a spilling node.
@@ -32,15 +36,18 @@ const (
 
 var errNoPeer = errors.New("region has no other steering node")
 
-// listRemoteRegions returns the regions other than localName that have steering nodes.
-func listRemoteRegions(deployment *config.Config, localName string) (regions []placement.Region) {
-	for _, region := range deployment.Regions {
-		if region.Name != localName && len(region.Steering) > 0 {
+// listRemoteRegions returns the regions other than localName that have steering nodes, and whether any is a parent of that region.
+func listRemoteRegions(deployment *config.Config, localName string) (regions []placement.Region, hasParents bool) {
+	level, parents := tree.FindParents(deployment, localName)
+	for index := range deployment.Regions {
+		if region := &deployment.Regions[index]; region.Name != localName && len(region.Steering) > 0 {
 			hasOrigin := slices.ContainsFunc(deployment.Origins, func(replica config.OriginNode) bool { return replica.Region == region.Name })
-			regions = append(regions, placement.Region{Name: region.Name, HasOrigin: hasOrigin, IsRestricted: region.IsRestricted})
+			isParent := slices.Contains(parents, region)
+			hasParents = hasParents || isParent
+			regions = append(regions, placement.Region{Name: region.Name, IsUpstream: isParent || level == 0 && hasOrigin, IsRestricted: region.IsRestricted})
 		}
 	}
-	return regions
+	return regions, hasParents
 }
 
 func (s *server) handleSummaryRequest(writer http.ResponseWriter, request *http.Request) {
@@ -53,6 +60,7 @@ func (s *server) handleSummaryRequest(writer http.ResponseWriter, request *http.
 		if spillingNode != "" {
 			s.spillingNodes[spillingNode] = time.Now()
 		}
+		s.placer.HandleSummaryRequest(now, request.URL.Query().Get(regionParameter))
 		summary = s.placer.Summarize(now)
 		summary.SpillingNodeCount = len(s.spillingNodes)
 	})
@@ -61,17 +69,14 @@ func (s *server) handleSummaryRequest(writer http.ResponseWriter, request *http.
 
 // loadSiblingSummary gives a restarted node the region's loads a report interval before the edges would.
 func (s *server) loadSiblingSummary(ctx context.Context) {
-	if summary, _, err := s.fetchSummary(ctx, s.env.Region, summaryPath); err == nil {
+	if summary, _, err := s.fetchSummary(ctx, placement.SummaryRequest{Region: s.env.Region, ClosesConnection: true}); err == nil {
 		s.updatePlacer(func(now time.Duration) { s.placer.HandleSiblingSummary(now, summary) })
 	}
 }
 
 func (s *server) loadRegionSummary(ctx context.Context, request placement.SummaryRequest) {
-	region, path := request.Region, summaryPath
-	if request.IsSpilling {
-		path += "?" + url.Values{spillingNodeParameter: {s.env.Name}}.Encode()
-	}
-	summary, rtt, err := s.fetchSummary(ctx, region, path)
+	region := request.Region
+	summary, rtt, err := s.fetchSummary(ctx, request)
 	if err != nil {
 		s.env.Logger.Debug("region summary is unavailable", "peer_region", region, "error", err)
 		s.updatePlacer(func(now time.Duration) { s.placer.HandleSummaryFailure(now, region) })
@@ -80,13 +85,23 @@ func (s *server) loadRegionSummary(ctx context.Context, request placement.Summar
 	s.updatePlacer(func(now time.Duration) { s.placer.HandleSummary(now, region, summary, rtt) })
 }
 
-// fetchSummary asks the steering nodes of a region in turn. It starts with the one that answered last,
-// at first the one at this node's own index, so that each pair of regions keeps few connections.
-func (s *server) fetchSummary(ctx context.Context, regionName, path string) (summary *placement.Summary, rtt time.Duration, err error) {
-	err = errNoPeer
+// probeRegion measures the RTT to region with a TCP handshake, which costs a twentieth of a summary on a new connection.
+func (s *server) probeRegion(ctx context.Context, region string) {
+	var rtt time.Duration
+	_ = s.askRegion(ctx, region, func(ctx context.Context, address string) (err error) { // After an error, rtt is 0.
+		rtt, err = node.MeasureRoundTrip(ctx, s.env.Network, address)
+		return err
+	})
+	s.updatePlacer(func(now time.Duration) { s.placer.HandleDistance(now, region, rtt) })
+}
+
+// askRegion calls ask for the steering nodes of a region in turn, until it succeeds. It starts with the one that
+// answered last, at first the one at this node's own index, so that each pair of regions keeps few connections.
+func (s *server) askRegion(ctx context.Context, regionName string, ask func(ctx context.Context, address string) error) error {
+	err := errNoPeer
 	region := s.env.GetConfig().FindRegion(regionName)
 	if region == nil {
-		return nil, 0, err
+		return err
 	}
 	stored, _ := s.peerIndexes.LoadOrStore(regionName, s.env.GetNode().Index)
 	firstIndex, _ := stored.(int)
@@ -96,39 +111,48 @@ func (s *server) fetchSummary(ctx context.Context, regionName, path string) (sum
 		if peer.Name == s.env.Name {
 			continue
 		}
-		if summary, rtt, err = s.fetchSummaryFromNode(ctx, peer.Address, path); err == nil {
+		attemptContext, cancel := context.WithTimeout(ctx, summaryTimeout)
+		err = ask(attemptContext, peer.Address)
+		cancel()
+		if err == nil {
 			s.peerIndexes.Store(regionName, index)
 			break
 		}
 	}
-	return summary, rtt, err
+	return err
 }
 
-// fetchSummaryFromNode also returns the round-trip time, which excludes connection set-up.
-func (s *server) fetchSummaryFromNode(ctx context.Context, address, path string) (*placement.Summary, time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
-	defer cancel()
+// fetchSummary also returns the round-trip time, which excludes connection set-up.
+func (s *server) fetchSummary(ctx context.Context, request placement.SummaryRequest) (summary *placement.Summary, rtt time.Duration, err error) {
+	query := url.Values{regionParameter: {s.env.Region}}
+	if request.IsSpilling {
+		query.Set(spillingNodeParameter, s.env.Name)
+	}
 	var requestTime, responseTime atomic.Int64
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn:              func(httptrace.GotConnInfo) { requestTime.Store(int64(time.Since(s.startTime))) },
 		GotFirstResponseByte: func() { responseTime.Store(int64(time.Since(s.startTime))) },
 	})
-	body, err := s.fetchBody(ctx, address, path)
-	if err != nil {
-		return nil, 0, err
-	}
-	summary := &placement.Summary{}
-	if err := json.Unmarshal(body, summary); err != nil {
-		return nil, 0, fmt.Errorf("summary from %s: %w", address, err)
-	}
-	return summary, time.Duration(responseTime.Load() - requestTime.Load()), nil
+	err = s.askRegion(ctx, request.Region, func(ctx context.Context, address string) error {
+		body, err := s.fetchBody(ctx, address, summaryPath+"?"+query.Encode(), request.ClosesConnection)
+		if err != nil {
+			return err
+		}
+		summary = &placement.Summary{}
+		if err := json.Unmarshal(body, summary); err != nil {
+			return fmt.Errorf("summary from %s: %w", address, err)
+		}
+		return nil
+	})
+	return summary, time.Duration(responseTime.Load() - requestTime.Load()), err
 }
 
 // fetchBody GETs path from the mutual TLS listener at address.
-func (s *server) fetchBody(ctx context.Context, address, path string) ([]byte, error) {
+func (s *server) fetchBody(ctx context.Context, address, path string, closesConnection bool) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, http.NoBody)
 	if err != nil {
 		return nil, err
 	}
+	request.Close = closesConnection
 	return httpcall.FetchBody(s.env.HTTPClient, request, maxSummarySize)
 }

@@ -23,6 +23,14 @@ type connection struct {
 func (c *connection) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c *connection) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
+// SetLinger applies to the socket.
+func (c *connection) SetLinger(seconds int) error {
+	if socket, isTCP := c.socket.(*net.TCPConn); isTCP {
+		return socket.SetLinger(seconds)
+	}
+	return nil
+}
+
 // chunk is the result of one read. Its data is nil at the end of the stream.
 type chunk struct {
 	data        []byte

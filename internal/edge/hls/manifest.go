@@ -212,7 +212,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 	} else if !isFirst && !overflow.IsPathwayID(r.route.Pathway) {
 		holdDuration = manifestHoldDuration
 	}
-	for status := h.peers.waitForStatus(r.Context(), r.route.Primary.ID, time.Time{}); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
+	for status := h.peers.waitForCurrentStatus(r.Context(), r.route.Primary.ID); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
 		move, shouldMove := status.findMove(r.ticket.Session)
 		if !shouldMove && status.lacksArrival(&r.ticket) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
@@ -277,7 +277,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		}
 		// Steering learns of a failure later than a poll does. A working primary lists a returning viewer as silent until its
 		// first request, so a move back to the edge that has refused it would repeat with every manifest.
-		status := h.peers.waitForStatus(r.Context(), candidate.ID, time.Time{})
+		status := h.peers.waitForCurrentStatus(r.Context(), candidate.ID)
 		hasRefused := status.Moves[r.ticket.Session].Reason == wire.ReasonLeave
 		if status.Reason == wire.ReasonJoin && (!hasRefused || primaryStatus.Reason != wire.ReasonJoin) {
 			return candidate, true

@@ -92,7 +92,7 @@ func (h *Handler) serveFirstManifest(writer http.ResponseWriter, request *http.R
 	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
 		ctx, cancel := context.WithTimeout(request.Context(), hlsformat.FirstManifestTimeout)
 		defer cancel()
-		return h.peers.waitForStatus(ctx, listed[0], time.Time{}).Reason == wire.ReasonJoin && ctx.Err() == nil
+		return h.peers.waitForCurrentStatus(ctx, listed[0]).Reason == wire.ReasonJoin && ctx.Err() == nil
 	})
 	return nil
 }

@@ -29,6 +29,11 @@ const (
 	fullLoadFraction = 0.9
 	// maxUnconfirmedCount polls in a row may end with ErrUnconfirmedSilence before the peer counts as silent.
 	maxUnconfirmedCount = 2
+	// All failed edges together are polled once per recheckInterval, so up to two are polled as often as working ones.
+	recheckInterval = peerPollInterval / 2
+	// A failure moves no viewer once it is failureLifetime old, because the edge may have returned. It is polled first.
+	// The players of a failed edge are all back within refusedTTL. See journal/dead-peer-polling.md.
+	failureLifetime = refusedTTL + time.Second
 )
 
 // ErrUnconfirmedSilence is the error of Edge.FetchStatus if no other edge has answered either, so that this edge's own link may have failed.
@@ -124,6 +129,8 @@ type peerTable struct {
 
 	mutex sync.Mutex
 	peers map[wire.EdgeID]*peer
+	// recheckSlot is held for recheckInterval from the start of each poll of a failed edge. It is nil until the first.
+	recheckSlot chan struct{}
 }
 
 // polledStatus is the result of a poll. pollTime is its start, rounded down to a multiple of peerPollInterval.
@@ -145,6 +152,9 @@ type peer struct {
 	status      *polledStatus
 	changed     chan struct{}
 	lastUseTime time.Time
+	// statusTime is the end of the last poll. A value in pollRequests starts the next one of a failed edge without recheckSlot.
+	statusTime   time.Time
+	pollRequests chan struct{}
 }
 
 // watchPeer returns the latest status of the edge with id, or nil, and a channel that is closed when there is another.
@@ -153,12 +163,53 @@ func (t *peerTable) watchPeer(id wire.EdgeID) (*polledStatus, <-chan struct{}) {
 	defer t.mutex.Unlock()
 	p := t.peers[id]
 	if p == nil {
-		p = &peer{changed: make(chan struct{})}
+		p = &peer{changed: make(chan struct{}), pollRequests: make(chan struct{}, 1)}
 		t.peers[id] = p
 		go t.pollPeer(id, p)
 	}
 	p.lastUseTime = time.Now()
 	return p.status, p.changed
+}
+
+// waitForCurrentStatus is waitForStatus for a decision that a past failure would make wrong: it repeats a poll that failed over failureLifetime ago.
+func (t *peerTable) waitForCurrentStatus(ctx context.Context, id wire.EdgeID) *polledStatus {
+	if changed := t.requestPoll(id); changed != nil {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return t.waitForStatus(ctx, id, time.Time{})
+}
+
+// requestPoll returns nil unless the failure of the edge with id is outdated, and otherwise a channel that the next poll closes.
+func (t *peerTable) requestPoll(id wire.EdgeID) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[id]
+	if p == nil || p.status == nil || p.status.Reason != wire.ReasonFailover || time.Since(p.statusTime) < failureLifetime {
+		return nil
+	}
+	if p.lastUseTime = time.Now(); len(p.pollRequests) == 0 {
+		p.pollRequests <- struct{}{}
+	}
+	return p.changed
+}
+
+// waitForRecheck returns when the failed edge of p may be polled again. Waiters get recheckSlot in their order of arrival.
+func (t *peerTable) waitForRecheck(p *peer) {
+	t.mutex.Lock()
+	if t.recheckSlot == nil {
+		t.recheckSlot = make(chan struct{}, 1)
+	}
+	slot := t.recheckSlot
+	t.mutex.Unlock()
+	select {
+	case slot <- struct{}{}:
+		time.AfterFunc(recheckInterval, func() { <-slot })
+	case <-p.pollRequests:
+	case <-t.lifetime.Done():
+	}
 }
 
 // waitForStatus waits for a poll that began after pollTime, unless the latest one has failed. The status is empty if ctx ends before.
@@ -204,6 +255,9 @@ func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
 		if wait.SleepUntil(t.lifetime, pollTime.Add(peerPollInterval)) != nil {
 			return
 		}
+		if status.Reason == wire.ReasonFailover {
+			t.waitForRecheck(p)
+		}
 	}
 }
 
@@ -212,7 +266,10 @@ func (t *peerTable) storeStatus(id wire.EdgeID, p *peer, status *polledStatus) b
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	close(p.changed)
-	p.status, p.changed = status, make(chan struct{})
+	p.status, p.statusTime, p.changed = status, time.Now(), make(chan struct{})
+	if len(p.pollRequests) > 0 {
+		<-p.pollRequests
+	}
 	if time.Since(p.lastUseTime) > peerIdleTimeout {
 		delete(t.peers, id)
 		return false

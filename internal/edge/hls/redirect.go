@@ -108,7 +108,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 		target.wireRate = getWireRate(r.newest, presentation.ClampRenditionIndex(r.newest, s.getSegmentIndex()))
 	}
 	target.expiryTime = time.Now().Add(idleSegmentCount * r.getTargetDuration())
-	if !isFound || h.peers.waitForStatus(ctx, target.edge.ID, time.Time{}).Reason != wire.ReasonJoin {
+	if !isFound || h.peers.waitForCurrentStatus(ctx, target.edge.ID).Reason != wire.ReasonJoin {
 		if !h.chooseRedirectEdge(r, &target) {
 			return false
 		}
@@ -139,7 +139,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool {
 	r.route.Primary = r.self
 	if edge, isFound := h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{}); isFound && edge.HTTPSHost != "" {
-		status, next := h.peers.waitForStatus(r.Context(), edge.ID, time.Time{}), *target
+		status, next := h.peers.waitForCurrentStatus(r.Context(), edge.ID), *target
 		next.edge, next.moveTime = edge, time.Now()
 		next.firstMoveTime = cmp.Or(next.firstMoveTime, next.moveTime)
 		// A refusal would stop the player.
@@ -153,7 +153,7 @@ func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool 
 	if errors.Is(r.Context().Err(), context.DeadlineExceeded) {
 		h.redirects.timeoutTime.Store(new(time.Now()))
 	}
-	return target.edge.ID != 0 && h.peers.waitForStatus(r.Context(), target.edge.ID, time.Time{}).Reason == wire.ReasonLeave && !r.URL.Query().Has(moveCountParameter)
+	return target.edge.ID != 0 && h.peers.waitForCurrentStatus(r.Context(), target.edge.ID).Reason == wire.ReasonLeave && !r.URL.Query().Has(moveCountParameter)
 }
 
 // markImmovable exempts s from the eviction at the deadline of a drain.

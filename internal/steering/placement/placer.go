@@ -31,7 +31,19 @@ type Placer struct {
 	isRemoved map[wire.EdgeID]bool
 	// massFailureEndTime ends the period in which viewers report most local edges as failed.
 	massFailureEndTime time.Duration
-	// remotes is in ascending order of RTT.
+	// regions holds all other regions, in the order of compareDistances unless isOrderOutdated is set.
+	regions         []*remoteRegion
+	isOrderOutdated bool
+	regionsByName   map[string]*remoteRegion
+	regionsByID     map[wire.RegionID]*remoteRegion
+	// unprobedRegions await their first distance probe. No later one is due before nextProbeTime.
+	unprobedRegions []*remoteRegion
+	nextProbeTime   time.Duration
+	// references are asked whether the stream continues when this node loses it.
+	references []*remoteRegion
+	// interests holds the regions that a request or report has recently named.
+	interests []*remoteRegion
+	// remotes holds the regions with a summary, in ascending order of RTT.
 	remotes []*remoteRegion
 	// unrestrictedRemotes has the same order, and restrictedRemotes holds the others by name.
 	unrestrictedRemotes []*remoteRegion
@@ -39,7 +51,7 @@ type Placer struct {
 	// emptyPool and choiceRemotes serve newRegionChoice.
 	emptyPool     *pool
 	choiceRemotes []*remoteRegion
-	// searchEndTime ends the fetches from all regions that follow a request from an unknown edge.
+	// searchEndTime ends the search that follows a request from an unknown edge.
 	searchEndTime time.Duration
 	// stream is this node's own timeline.
 	stream   streamState
@@ -142,6 +154,8 @@ func (p *Placer) refreshLocal(now time.Duration) {
 type Tasks struct {
 	// ProbeEdges names local edges whose readiness to check, for HandleProbe.
 	ProbeEdges []string
+	// ProbeRegions names regions whose RTT to measure, for HandleDistance.
+	ProbeRegions []string
 	// FetchSummaries each need one call of HandleSummary or HandleSummaryFailure.
 	FetchSummaries []SummaryRequest
 }
@@ -157,5 +171,5 @@ func (p *Placer) Tick(now time.Duration) Tasks {
 	p.local.assumeMeanLoad(now)
 	p.refreshLocal(now)
 	p.local.quality.rebuildAvoidances(p.local.edges)
-	return Tasks{ProbeEdges: p.listDueProbes(now), FetchSummaries: p.listDueSummaries(now)}
+	return Tasks{ProbeEdges: p.listDueProbes(now), ProbeRegions: p.listDueDistanceProbes(now), FetchSummaries: p.listDueSummaries(now)}
 }

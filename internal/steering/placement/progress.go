@@ -86,18 +86,16 @@ func (p *Placer) detectCutOff(now time.Duration) bool {
 	if !p.stream.hasLostStream() || p.progress.isAheadOf(&p.stream) {
 		return false
 	}
-	silentCount, referenceCount := 0, 0
-	for _, r := range p.remotes {
-		if r.isReference {
-			referenceCount++
-			if r.summaryTime < max(p.stream.heartbeatTime+loadreport.OverdueAge, now-originAnswerTimeout) {
-				silentCount++
-			}
+	silentCount := 0
+	for _, r := range p.references {
+		// Parents are asked in one direction only. The replicas' regions ask each other, and would confirm each other's conclusion.
+		if r.summaryTime < max(p.stream.heartbeatTime+loadreport.OverdueAge, now-originAnswerTimeout) || r.isCutOff && p.settings.HasParents {
+			silentCount++
 		}
 	}
 	for _, e := range p.local.edges {
 		if e.stream.hasLostStream() && !e.isSilent(now, reportTimeout) {
-			return 2*silentCount > referenceCount
+			return 2*silentCount > len(p.references)
 		}
 	}
 	return false

@@ -52,18 +52,19 @@ func (p *Placer) getReliefUtilization() float64 {
 func (p *Placer) buildMoveOffer(now time.Duration, reporter *edge) (offer loadreport.MoveOffer) {
 	divideRoom := func(room float64) int { return int(math.Ceil(math.Floor(max(room, 0)) / float64(len(p.local.edges)))) }
 	room := max(p.local.room, 0)
-	for _, r := range p.remotes {
-		isHome := slices.Contains(reporter.report.HomeRegions, r.id)
-		if isHome {
-			r.homeEndTime = now + interestTimeout
+	for _, id := range reporter.report.HomeRegions {
+		if home := p.regionsByID[id]; home != nil {
+			p.extendInterest(home, &home.homeEndTime, now+interestTimeout)
 		}
+	}
+	for _, r := range p.remotes {
 		if !r.isFresh(now) || r.pool.room < 1 {
 			continue
 		}
 		if !r.IsRestricted {
 			room += r.pool.room
 		}
-		if isHome {
+		if slices.Contains(reporter.report.HomeRegions, r.id) {
 			offer.Returns = append(offer.Returns, loadreport.ReturnOffer{Region: r.id, Count: divideRoom(r.pool.room)})
 		}
 	}
@@ -124,7 +125,7 @@ func (c regionChoice) findSource() *pool {
 		return nil
 	}
 	source := c.remotes[index]
-	source.sourceEndTime = c.now + interestTimeout
+	c.extendInterest(source, &source.sourceEndTime, c.now+interestTimeout)
 	if !source.isFresh(c.now) || c.now-source.summaryTime > maxSourceSummaryAge {
 		return nil
 	}

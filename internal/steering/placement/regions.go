@@ -1,11 +1,9 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -15,7 +13,7 @@ const (
 	idleSummaryInterval = 10 * time.Second
 	busySummaryInterval = time.Second
 	summaryTimeout      = idleSummaryInterval + 5*time.Second
-	// searchSummaryInterval applies to regions that have shown no edge, and to all while a viewer's edge is unknown.
+	// searchSummaryInterval is the least time between two searches of a region for room, or for a viewer's unknown edge.
 	searchSummaryInterval = 5 * time.Second
 	// freshSummaryAge is the oldest summary that justifies a placement which the viewer could do without.
 	freshSummaryAge = 2500 * time.Millisecond
@@ -26,8 +24,6 @@ const (
 	handshakeRoundTripCount = 4
 	fetchDelayMargin        = 200 * time.Millisecond
 
-	// minNeighborCount is the fewest regions with room that a node tracks.
-	minNeighborCount = 3
 	// Summaries are fetched at the busy rate from busyMargin below
 	// SpillUtilization, or when fewer than busyMargin of the slots are free.
 	busyMargin = 0.15
@@ -38,8 +34,8 @@ const (
 // Region describes another region that has steering nodes.
 type Region struct {
 	Name string
-	// HasOrigin is set if the region has an origin replica, and so shows whether the stream continues.
-	HasOrigin bool
+	// IsUpstream is set if the region has a replica or shield that the local shields read from, and so shows whether the stream continues.
+	IsUpstream bool
 	// IsRestricted is set if the region serves only the viewers whose home it is.
 	IsRestricted bool
 }
@@ -48,28 +44,33 @@ type Region struct {
 type remoteRegion struct {
 	Region
 	id wire.RegionID
-	// isReference is set if the region is queried whether the stream continues when this node loses it.
-	isReference bool
-	pool        *pool
-	// rtt is 0 until the first summary.
-	rtt         time.Duration
-	summaryTime time.Duration
+	// pool is the Placer's emptyPool unless hasSummary is set.
+	pool       *pool
+	hasSummary bool
+	// isCutOff is Summary.IsCutOff.
+	isCutOff bool
+	// rtt is 0 until the first probe or summary.
+	rtt, nextProbeTime time.Duration
+	summaryTime        time.Duration
 	// hasFailed is set from failureTime, the first failed fetch, until the next summary.
 	hasFailed   bool
 	failureTime time.Duration
 
-	isFetching bool
-	fetchCount int
-	fetchTime  time.Duration
+	isFetching, hasBeenFetched bool
+	fetchTime                  time.Duration
 	// isSpillTarget is set while this node places viewers in the region, or is about to.
 	isSpillTarget bool
 	// homeEndTime ends the region's role as some viewers' home, and sourceEndTime as a source of rebalanced viewers.
 	homeEndTime, sourceEndTime time.Duration
+	// requesterEndTime ends the period in which the region counts as polling the local summary.
+	requesterEndTime time.Duration
+	// isInterest is set while the region is in Placer.interests.
+	isInterest bool
 }
 
 // wasAvailableAt reports whether the last summary was current at time at, and no fetch had failed since.
 func (r *remoteRegion) wasAvailableAt(at time.Duration) bool {
-	return r.rtt > 0 && at-r.summaryTime < summaryTimeout && (!r.hasFailed || r.failureTime > at)
+	return r.hasSummary && at-r.summaryTime < summaryTimeout && (!r.hasFailed || r.failureTime > at)
 }
 
 func (r *remoteRegion) isFetchOverdue(now time.Duration) bool {
@@ -82,38 +83,59 @@ func (r *remoteRegion) isFresh(now time.Duration) bool {
 
 // SetRemoteRegions sets the other regions.
 func (p *Placer) SetRemoteRegions(regions []Region) {
-	remotes := make([]*remoteRegion, len(regions))
-	for index, region := range regions {
-		if remotes[index] = p.findRemote(region.Name); remotes[index] == nil {
-			remotes[index] = &remoteRegion{id: wire.ComputeRegionID(region.Name), pool: newPool(&p.settings)}
-		}
-		remotes[index].Region = region
-	}
+	previous := p.regionsByName
+	p.regions, p.unprobedRegions, p.references = nil, nil, nil
+	p.regionsByName, p.regionsByID, p.restrictedRemotes = map[string]*remoteRegion{}, map[wire.RegionID]*remoteRegion{}, map[string]*remoteRegion{}
 	// Different discovery orders keep all nodes from connecting to one region at once.
-	p.random.Shuffle(len(remotes), func(i, j int) { remotes[i], remotes[j] = remotes[j], remotes[i] })
-	// If no other region is known to have a replica, any few regions are the reference.
-	hasOrigin := slices.ContainsFunc(regions, func(region Region) bool { return region.HasOrigin })
-	for index, r := range remotes {
-		r.isReference = r.HasOrigin || !hasOrigin && index < minNeighborCount
-	}
-	p.remotes, p.restrictedRemotes = remotes, map[string]*remoteRegion{}
-	for _, r := range remotes {
+	for _, index := range p.random.Perm(len(regions)) {
+		r := previous[regions[index].Name]
+		if r == nil {
+			r = &remoteRegion{id: wire.ComputeRegionID(regions[index].Name), pool: p.emptyPool}
+		}
+		r.Region = regions[index]
+		p.regions, p.regionsByName[r.Name], p.regionsByID[r.id] = append(p.regions, r), r, r
 		if r.IsRestricted {
 			p.restrictedRemotes[r.Name] = r
 		}
+		if r.rtt == 0 {
+			p.unprobedRegions = append(p.unprobedRegions, r)
+		}
+		if r.IsUpstream {
+			p.references = append(p.references, r)
+		}
 	}
+	if len(p.references) == 0 { // No other region is known to have a replica.
+		p.references = slices.Clone(p.regions[:min(minNeighborCount, len(p.regions))])
+	}
+	isRemoved := func(r *remoteRegion) bool { return p.findRemote(r.Name) == nil }
+	p.remotes, p.interests, p.isOrderOutdated = slices.DeleteFunc(p.remotes, isRemoved), slices.DeleteFunc(p.interests, isRemoved), true
 	p.sortRemotes()
 }
 
-func (p *Placer) findRemote(name string) *remoteRegion {
-	if index := slices.IndexFunc(p.remotes, func(r *remoteRegion) bool { return r.Name == name }); index >= 0 {
-		return p.remotes[index]
+func (p *Placer) findRemote(name string) *remoteRegion { return p.regionsByName[name] }
+
+// extendInterest sets endTime, a field of r, to value.
+func (p *Placer) extendInterest(r *remoteRegion, endTime *time.Duration, value time.Duration) {
+	if *endTime = value; !r.isInterest {
+		r.isInterest, p.interests = true, append(p.interests, r)
 	}
-	return nil
+}
+
+// addRemote makes room for the first summary of r. It discards expired ones, except those that a cut-off node relies on.
+func (p *Placer) addRemote(now time.Duration, r *remoteRegion) {
+	if len(p.remotes) >= maxNeighborCount {
+		p.remotes = slices.DeleteFunc(p.remotes, func(other *remoteRegion) bool {
+			if now-other.summaryTime >= summaryTimeout && (!p.stream.hasLostStream() || (p.stream.heartbeatTime-other.summaryTime).Abs() >= summaryTimeout) {
+				other.hasSummary, other.isSpillTarget, other.pool = false, false, p.emptyPool
+			}
+			return !other.hasSummary
+		})
+	}
+	r.hasSummary, r.pool, p.remotes = true, newPool(&p.settings), append(p.remotes, r)
 }
 
 func (p *Placer) sortRemotes() {
-	slices.SortStableFunc(p.remotes, func(a, b *remoteRegion) int { return cmp.Compare(a.rtt, b.rtt) })
+	slices.SortStableFunc(p.remotes, compareDistances)
 	p.unrestrictedRemotes = slices.DeleteFunc(append(p.unrestrictedRemotes[:0], p.remotes...), func(r *remoteRegion) bool { return r.IsRestricted })
 }
 
@@ -123,97 +145,14 @@ func (p *Placer) isShortOfCapacity() bool {
 		p.local.estimateFreeSlotFraction(&p.local.usable) < busyMargin
 }
 
-// SummaryRequest asks for the summary of one region.
-type SummaryRequest struct {
-	Region string
-	// IsSpilling makes this node count in the region's Summary.SpillingNodeCount.
-	IsSpilling bool
-}
-
-// listDueSummaries returns the summaries that should be fetched now.
-func (p *Placer) listDueSummaries(now time.Duration) (requests []SummaryRequest) {
-	fetchIfDue := func(r *remoteRegion, interval time.Duration) {
-		if !r.isFetching && (r.fetchCount == 0 || now-r.fetchTime >= interval) {
-			r.isFetching, r.fetchTime = true, now
-			r.fetchCount++
-			requests = append(requests, SummaryRequest{Region: r.Name, IsSpilling: r.isSpillTarget})
-		}
-	}
-	p.trackNeighbors(now, fetchIfDue)
-	p.trackRestrictedRegions(now, fetchIfDue)
-	for _, r := range p.remotes {
-		if r.isReference && p.isHeartbeatOverdue(now) {
-			fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
-		}
-		if now < p.searchEndTime {
-			fetchIfDue(r, searchSummaryInterval)
-		}
-		if now < r.sourceEndTime {
-			fetchIfDue(r, sourceSummaryInterval)
-		}
-		if now < r.homeEndTime {
-			fetchIfDue(r, busySummaryInterval)
-		}
-	}
-	if r := p.findUndiscoveredRegion(); r != nil {
-		fetchIfDue(r, searchSummaryInterval)
-	}
-	return requests
-}
-
-// trackNeighbors passes the nearest regions to fetchIfDue, until their room could take the whole local audience.
-func (p *Placer) trackNeighbors(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
-	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
-	unplacedCount, targetCount := p.local.viewerCount, 0
-	for _, r := range p.unrestrictedRemotes {
-		isAvailable := r.wasAvailableAt(now)
-		isBetter := isAvailable && (r.pool.room >= 1 || r.pool.getPressure() < maxPressure)
-		r.isSpillTarget = isAvailable && (isBusy && isBetter && targetCount < minNeighborCount || r.pool.usable.pending.count > 0)
-		switch {
-		case r.isSpillTarget:
-			fetchIfDue(r, busySummaryInterval)
-		case targetCount >= minNeighborCount && unplacedCount <= 0, r.rtt == 0 && !isBusy:
-			continue
-		case !isAvailable || len(r.pool.edges) == 0:
-			fetchIfDue(r, busySummaryInterval) // It is starting or has failed, and may return at any time.
-		default:
-			fetchIfDue(r, idleSummaryInterval)
-		}
-		if isBetter {
-			unplacedCount, targetCount = unplacedCount-max(r.pool.room, 0), targetCount+1
-		}
-	}
-}
-
-// trackRestrictedRegions passes the nearest ones to fetchIfDue, so that the first of their viewers to ask this node need not return by rebalancing.
-func (p *Placer) trackRestrictedRegions(now time.Duration, fetchIfDue func(*remoteRegion, time.Duration)) {
-	trackedCount := 0
-	for _, r := range p.remotes {
-		if r.IsRestricted && r.rtt > 0 {
-			r.isSpillTarget = r.wasAvailableAt(now) && r.pool.usable.pending.count > 0
-			if trackedCount++; trackedCount <= minNeighborCount {
-				fetchIfDue(r, idleSummaryInterval)
-			}
-		}
-	}
-}
-
-// findUndiscoveredRegion returns the least tried region that has shown no edge, so that a dead one does not hide the others.
-func (p *Placer) findUndiscoveredRegion() *remoteRegion {
-	var found *remoteRegion
-	for _, r := range p.remotes {
-		if len(r.pool.edges) == 0 && !r.isFetching && (found == nil || r.fetchCount < found.fetchCount) {
-			found = r
-		}
-	}
-	return found
-}
-
 // HandleSummary stores a summary that Tick asked for. rtt is the round trip to the node that sent it.
 func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summary, rtt time.Duration) {
 	r := p.findRemote(region)
 	if r == nil {
 		return
+	}
+	if !r.hasSummary {
+		p.addRemote(now, r)
 	}
 	if rtt = max(rtt, 1); r.rtt == 0 || rtt < r.rtt {
 		r.rtt = rtt
@@ -229,6 +168,7 @@ func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summar
 	r.pool.pendingScale = float64(max(p.settings.NodeCount, summary.SpillingNodeCount)) * min(p.local.pendingScale, 1)
 	r.pool.refreshStates(now, summaryTimeout, &p.progress)
 	r.pool.mayHaveLostEdge = summary.MayHaveLostEdge
+	r.isCutOff, p.isOrderOutdated = summary.IsCutOff, true
 	p.sortRemotes()
 }
 

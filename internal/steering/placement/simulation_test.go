@@ -180,7 +180,7 @@ func (s *simulation) hasStream(region *simulatedRegion) bool {
 func (s *simulation) listOtherRegions(region *simulatedRegion) (regions []placement.Region) {
 	for _, other := range s.regions {
 		if other != region {
-			regions = append(regions, placement.Region{Name: other.name, HasOrigin: other.index < 3, IsRestricted: other.isRestricted})
+			regions = append(regions, placement.Region{Name: other.name, IsUpstream: other.index < 3, IsRestricted: other.isRestricted})
 		}
 	}
 	return regions
@@ -270,6 +270,15 @@ func (s *simulation) tickNode(region *simulatedRegion, node *placement.Placer) {
 	for _, name := range tasks.ProbeEdges {
 		s.scheduleEvent(0, func() { node.HandleProbe(s.now, name, !s.edges[wire.ComputeEdgeID(name)].isDead) })
 	}
+	for _, other := range s.regions {
+		if slices.Contains(tasks.ProbeRegions, other.name) {
+			delay, rtt := 3*time.Second, time.Duration(0)
+			if !other.isDown && !other.isCutOff && !region.isCutOff {
+				delay, rtt = getRTT(region, other), getRTT(region, other)
+			}
+			s.scheduleEvent(delay, func() { node.HandleDistance(s.now, other.name, rtt) })
+		}
+	}
 	for _, request := range tasks.FetchSummaries {
 		for _, other := range s.regions {
 			if other.name == request.Region {
@@ -289,6 +298,7 @@ func (s *simulation) fetchSummary(region *simulatedRegion, node *placement.Place
 		other.spillTimes[node] = s.now
 	}
 	s.passHeartbeat(other, other.nodes[0])
+	other.nodes[max(slices.Index(region.nodes, node), 0)%len(other.nodes)].HandleSummaryRequest(s.now, region.name)
 	summary := other.nodes[0].Summarize(s.now)
 	for _, requestTime := range other.spillTimes {
 		if s.now-requestTime <= 3*time.Second {

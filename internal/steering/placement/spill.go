@@ -69,7 +69,7 @@ func (c regionChoice) findHome() *remoteRegion {
 	}
 	home := c.findRemote(c.request.HomeRegion)
 	if home != nil {
-		home.homeEndTime = c.now + interestTimeout
+		c.extendInterest(home, &home.homeEndTime, c.now+interestTimeout)
 	}
 	return home
 }

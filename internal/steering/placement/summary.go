@@ -19,6 +19,8 @@ type Summary struct {
 	HasSteadyStream  bool          `json:"has_steady_stream,omitempty"`
 	HeartbeatAge     time.Duration `json:"heartbeat_age,omitempty"`
 	TimelinePosition uint64        `json:"timeline_position,omitempty"`
+	// IsCutOff is set if the region has lost its upstream regions, and so does not know whether the stream continues.
+	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// MayHaveLostEdge is set while no viewer may be rebalanced away from the region.
 	MayHaveLostEdge bool `json:"may_have_lost_edge,omitempty"`
 }
@@ -38,7 +40,7 @@ func (p *Placer) Summarize(now time.Duration) Summary {
 	p.refreshLocal(now)
 	summary := Summary{
 		HasSteadyStream: p.stream.hasHadStreamFor(minSteadyDuration), HeartbeatAge: now - p.stream.heartbeatTime,
-		TimelinePosition: p.stream.position, MayHaveLostEdge: p.local.isRebalancingHeld(now),
+		TimelinePosition: p.stream.position, MayHaveLostEdge: p.local.isRebalancingHeld(now), IsCutOff: p.progress.isCutOff,
 	}
 	for _, e := range p.local.edges {
 		if e.hasReport && e.state.isUsable() {
