@@ -19,8 +19,8 @@ import (
 const (
 	// The time between two fetches of the edge's peers doubles from its start, when steering may not know them all, up to maxPeerListInterval.
 	minPeerListInterval, maxPeerListInterval = time.Second, 10 * time.Second
-	// lookupLifetime is the age at which the lookup of a polled edge is repeated, and failedLookupLifetime that of one without an answer.
-	lookupLifetime, failedLookupLifetime = 5 * time.Second, time.Second
+	// lookupLifetime is the age at which the lookup of a polled edge is repeated.
+	lookupLifetime = 5 * time.Second
 	// lookupRetention is the time for which an edge is remembered after its last lookup.
 	lookupRetention = 10 * time.Minute
 )
@@ -138,8 +138,6 @@ func (d *peerDirectory) refreshLookup(ctx context.Context, id wire.EdgeID, looku
 		if lookup.peers, lookup.hasAnswer = peers, true; len(peers) > 0 {
 			lookup.region = peers[0].Region
 		}
-	} else if _, isRefused := errors.AsType[*httpcall.StatusError](err); !lookup.hasAnswer && !isRefused {
-		lookup.expiryTime = time.Now().Add(failedLookupLifetime)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

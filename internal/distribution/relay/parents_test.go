@@ -1,3 +1,6 @@
+// Under testing/synctest, the race detector of Go 1.26 can crash if many timers expire at once.
+//go:build !race
+
 package relay_test
 
 import (

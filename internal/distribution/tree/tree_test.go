@@ -48,11 +48,11 @@ func TestRankPrefersReplicasThenUnrestrictedRegionsThenShields(t *testing.T) {
 	deployment := newDeployment(5)
 	deployment.Regions[0].Shields, deployment.Regions[1].IsRestricted = nil, true
 	deployment.Regions[3].Shields, deployment.Origins = make([]config.ShieldNode, 3), []config.OriginNode{{Region: "4"}}
-	var order string
+	var order []string
 	for _, region := range tree.RankRegions(deployment) {
-		order += region.Name
+		order = append(order, region.Name)
 	}
-	if order != "43210" {
-		t.Errorf("the order is %s, expected 43210", order)
+	if fmt.Sprint(order) != "[4 3 2 1 0]" {
+		t.Errorf("the order is %s, expected [4 3 2 1 0]", order)
 	}
 }

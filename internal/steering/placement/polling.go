@@ -44,6 +44,7 @@ func (p *Placer) listDueSummaries(now time.Duration) []SummaryRequest {
 		p.isOrderOutdated = false
 	}
 	poll := summaryPoll{Placer: p, now: now}
+	poll.trackSpillTargets()
 	needsRoom := poll.trackNeighbors()
 	poll.trackRestrictedRegions()
 	if p.isHeartbeatOverdue(now) {
@@ -69,13 +70,17 @@ func (p *summaryPoll) fetchIfDue(r *remoteRegion, interval time.Duration) bool {
 	return true
 }
 
-// trackNeighbors polls the nearest regions until their room could take the whole local audience, and reports whether it cannot.
-func (p *summaryPoll) trackNeighbors() (needsRoom bool) {
+// trackSpillTargets polls the regions in which this node has placed viewers since their last summaries.
+func (p *summaryPoll) trackSpillTargets() {
 	for _, r := range p.remotes {
 		if r.isSpillTarget = r.wasAvailableAt(p.now) && r.pool.usable.pending.count > 0; r.isSpillTarget {
 			p.fetchIfDue(r, busySummaryInterval)
 		}
 	}
+}
+
+// trackNeighbors polls the nearest regions until their room could take the whole local audience, and reports whether it cannot.
+func (p *summaryPoll) trackNeighbors() (needsRoom bool) {
 	isBusy, maxPressure := p.isShortOfCapacity(), p.local.getPressure()/levelingFactor
 	var room, freeSlotCount float64
 	var trackedCount, targetCount int
