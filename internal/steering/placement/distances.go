@@ -10,7 +10,9 @@ const (
 	// firstProbeCount regions per tick get their first probe, so 1,000 take 6.25 s. Later probes are limited to one per tick.
 	firstProbeCount = 40
 	// A probe is repeated after distanceLifetime, or after searchSummaryInterval if it has failed.
-	distanceLifetime = 10 * time.Minute
+	distanceLifetime = 5 * time.Minute
+	// probeMargin is added to a probe's RTT. That of a summary includes its processing, so a neighbor would otherwise keep losing its rank to equally distant regions.
+	probeMargin = 3 * time.Millisecond
 )
 
 // listDueDistanceProbes returns the names of the regions whose RTT should be measured now.
@@ -44,7 +46,7 @@ func (p *Placer) HandleDistance(now time.Duration, region string, rtt time.Durat
 	case rtt == 0:
 		p.scheduleDistanceProbe(r, now+searchSummaryInterval)
 	case !r.wasAvailableAt(now):
-		r.rtt, p.isOrderOutdated = rtt, true
+		r.rtt, p.isOrderOutdated = rtt+probeMargin, true
 	}
 }
 

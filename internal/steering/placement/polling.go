@@ -95,12 +95,7 @@ func (p *summaryPoll) trackNeighbors() (needsRoom bool) {
 			continue
 		}
 		r.isSpillTarget = r.isSpillTarget || isBusy && isBetter && targetCount < minNeighborCount
-		// A region without edges is starting or has failed, and may return at any time.
-		if r.isSpillTarget || !isAvailable || len(r.pool.edges) == 0 {
-			p.fetchIfDue(r, busySummaryInterval)
-		} else {
-			p.fetchIfDue(r, idleSummaryInterval)
-		}
+		p.trackNeighbor(r)
 		if isBetter {
 			room, targetCount = room+max(r.pool.room, 0), targetCount+1
 		} else if r.isFetching && !r.hasSummary && !r.hasFailed {
@@ -114,6 +109,15 @@ func (p *summaryPoll) trackNeighbors() (needsRoom bool) {
 		}
 	}
 	return true
+}
+
+func (p *summaryPoll) trackNeighbor(r *remoteRegion) {
+	// A region without edges is starting or has failed, and may return at any time.
+	if r.isSpillTarget || !r.wasAvailableAt(p.now) || len(r.pool.edges) == 0 {
+		p.fetchIfDue(r, busySummaryInterval)
+	} else {
+		p.fetchIfDue(r, idleSummaryInterval)
+	}
 }
 
 // trackRestrictedRegions polls the nearest ones, so that the first of their viewers to ask this node need not return by rebalancing.

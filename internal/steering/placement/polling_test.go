@@ -73,7 +73,7 @@ func (f *polledFleet) findRegion(name string) (rank int, rtt time.Duration) {
 	if rank, _ = strconv.Atoi(name); rank < f.firstAliveRank {
 		return rank, 0
 	}
-	return rank, 5*time.Millisecond + time.Duration(rank)*100*time.Microsecond
+	return rank, time.Duration(1+rank) * 4 * time.Millisecond
 }
 
 func (f *polledFleet) expectNeighbors(expected ...string) {
