@@ -30,15 +30,20 @@ func (s *server) QueryShields() {
 }
 
 // collectChannelEnds asks the shields and steering nodes of the tree's roots, through which every entry has passed.
-// It continues with further regions only while no node knows a timeline, as when all roots have restarted too.
+// It continues with further regions until tree.RootCount nodes know a timeline, because the roots may have restarted too.
 func (s *server) collectChannelEnds() (statuses []upload.ShieldStatus) {
+	witnessCount := 0
 	for regions := range slices.Chunk(tree.RankRegions(s.env.GetConfig()), tree.RootCount) {
 		var batch config.Config
 		for _, region := range regions {
 			batch.Regions = append(batch.Regions, config.Region{Shields: region.Shields, Steering: region.Steering})
 		}
-		statuses = append(statuses, s.queryNodes(batch.ListNodes())...)
-		if slices.ContainsFunc(statuses, func(status upload.ShieldStatus) bool { return status.Position > 0 }) {
+		for _, status := range s.queryNodes(batch.ListNodes()) {
+			if statuses = append(statuses, status); status.Position > 0 {
+				witnessCount++
+			}
+		}
+		if witnessCount >= tree.RootCount {
 			break
 		}
 	}

@@ -60,7 +60,7 @@ type Edge interface {
 	ShouldViewersMove() bool
 	// FetchStatus asks another edge for its StatusPath.
 	FetchStatus(ctx context.Context, id wire.EdgeID) (Status, error)
-	// GetViewerAddress returns "" for an edge that the configuration lacks.
+	// GetViewerAddress returns "" for an edge that neither the configuration nor steering has named.
 	GetViewerAddress(id wire.EdgeID) string
 	// SharesRegion reports whether the edge with id is in the region of this one.
 	SharesRegion(id wire.EdgeID) bool

@@ -56,7 +56,7 @@ type Host interface {
 	SendMessage(message *Message)
 	// WriteRecord syncs records in call order, and reports them with HandleRecordsSynced.
 	WriteRecord(record *Record)
-	// QueryShields asks every shield, and calls HandleShieldStatus with the answers of those that are reachable.
+	// QueryShields asks the shields, and calls HandleShieldStatus with the answers of those that are reachable.
 	QueryShields()
 	// RunInBackground calls work concurrently with the Replica, and then its result like a method of the Replica.
 	RunInBackground(work func() (finish func()))

@@ -257,4 +257,5 @@ type MoveRequest struct {
 
 // MembershipPath and the pathway ID of an edge form the versioned path at which a steering node
 // answers with a JSON boolean whether that edge is in its configuration, or reports to it as an added one.
+// Only edges of version 0.5 ask. Later ones use loadreport.LookupPath.
 const MembershipPath = "/v1/edge-membership/"
