@@ -85,7 +85,7 @@ func (s *server) loadRegionSummary(ctx context.Context, request placement.Summar
 	s.updatePlacer(func(now time.Duration) { s.placer.HandleSummary(now, region, summary, rtt) })
 }
 
-// probeRegion measures the RTT to region with a TCP handshake, which costs a twentieth of a summary on a new connection.
+// probeRegion measures the RTT to region with a TCP handshake, which needs no TLS.
 func (s *server) probeRegion(ctx context.Context, region string) {
 	var rtt time.Duration
 	_ = s.askRegion(ctx, region, func(ctx context.Context, address string) (err error) { // After an error, rtt is 0.
