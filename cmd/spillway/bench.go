@@ -57,6 +57,7 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	flags.BoolVar(&f.options.Playback.FixedSpeed, "fixed-speed", false, "native viewers never change their playback speed")
 	flags.BoolVar(&f.options.Playback.DefaultTCP, "default-tcp", false, "serve HLS viewers without the kernel settings of spillway tune")
 	flags.BoolVar(&f.options.Playback.BackendPlacement, "backend-placement", false, "HLS viewers get an edge's URL from the broadcaster's backend")
+	flags.BoolVar(&f.options.Playback.LimitsSessions, "session-limit", false, "every viewer's token allows one session")
 	flags.StringVar(&f.options.Cluster.Executable, "node-program", "", "run the nodes from this `file`, such as another version of spillway")
 	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
 	flags.BoolVar(&f.options.Cluster.HasServiceAddresses, serviceAddressesFlagName, false,

@@ -162,6 +162,7 @@ func newSteeringPeerCommand() *cobra.Command {
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 256, "requests in flight")
 	command.Flags().BoolVar(&options.ComparesPrefixes, "prefixes", false, "compare steering with itself in a region that is restricted to a million prefixes, without haproxy")
 	command.Flags().StringSliceVar(&options.Databases, "database", nil, "with --prefixes, the absolute path of a MaxMind DB file for a third run")
+	command.Flags().BoolVar(&options.ComparesRights, "rights", false, "with --prefixes, repeat each run with a million revoked subjects and a session limit in every token")
 	requirePositiveFlags(command, "rounds", "duration", "concurrency")
 	return command
 }

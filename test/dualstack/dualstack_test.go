@@ -3,6 +3,7 @@ package dualstack_test
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"os"
@@ -53,9 +54,11 @@ func TestViewersOfEitherFamilyPlayOverUDP(t *testing.T) {
 	deployment.Start("shield-1", relaytest.ServeSource(source))
 	steeringNode := deployment.Start("steering-1", steering.Run).WaitUntilReady()
 	edgeNode := deployment.Start("edge-1", edge.Run).WaitUntilReady()
-	token := testutil.RequireValue(auth.MintToken(steeringNode.GetTokenKeys()[0], auth.Claims{
-		Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour),
-	}))
+	mintToken := func(prefixes ...netip.Prefix) string {
+		return testutil.RequireValue(auth.MintToken(steeringNode.GetTokenKeys()[0], auth.Claims{
+			Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour), Limits: auth.Limits{ClientPrefixes: prefixes},
+		}))
+	}
 
 	for network, localAddress := range map[string]string{"tcp4": "127.0.0.1", "tcp6": "::1"} {
 		t.Run(localAddress, func(t *testing.T) {
@@ -67,19 +70,30 @@ func TestViewersOfEitherFamilyPlayOverUDP(t *testing.T) {
 				connection.Close()
 			}
 			// A socket that is bound to an address reaches only that family.
-			stream, err := client.OpenStream(ctx, client.Options{
-				Token: token, Channel: "final", Regions: []client.Region{{Steering: []string{steeringNode.GetNode().ViewerAddress}}},
+			options := client.Options{
+				Token: mintToken(), Channel: "final", Regions: []client.Region{{Steering: []string{steeringNode.GetNode().ViewerAddress}}},
 				ReplayOffset: 20 * time.Second, Transport: client.TransportUDP, LocalAddress: netip.MustParseAddr(localAddress),
-			})
-			testutil.RequireSuccess(t, err)
-			defer stream.Close()
-			for segmentCount := 0; segmentCount < 2; {
-				event, err := stream.ReadEvent(ctx)
-				testutil.RequireSuccess(t, err)
-				if _, isSegment := event.(client.Segment); isSegment {
-					segmentCount++
-				}
+			}
+			readSegments(t, ctx, options)
+			// A viewer with both families must use the one to which its token is bound.
+			options.Token, options.LocalAddress = mintToken(netip.PrefixFrom(options.LocalAddress, 8)), netip.Addr{}
+			options.TLSConfig = &tls.Config{InsecureSkipVerify: true} // The certificate lacks the dual-stack names.
+			for _, options.Transport = range []client.Transport{client.TransportUDP, client.TransportHTTPS} {
+				readSegments(t, ctx, options)
 			}
 		})
+	}
+}
+
+func readSegments(t *testing.T, ctx context.Context, options client.Options) {
+	stream, err := client.OpenStream(ctx, options)
+	testutil.RequireSuccess(t, err)
+	defer stream.Close()
+	for segmentCount := 0; segmentCount < 2; {
+		event, err := stream.ReadEvent(ctx)
+		testutil.RequireSuccess(t, err)
+		if _, isSegment := event.(client.Segment); isSegment {
+			segmentCount++
+		}
 	}
 }

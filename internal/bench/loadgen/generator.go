@@ -27,6 +27,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/usage"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
@@ -38,6 +39,15 @@ type Playback struct {
 	DefaultTCP bool
 	// BackendPlacement gives HLS viewers a URL on an edge, from the placement API.
 	BackendPlacement bool
+	// LimitsSessions lets each viewer's token open one session.
+	LimitsSessions bool
+}
+
+func (p Playback) getTokenLimits() (limits auth.Limits) {
+	if p.LimitsSessions {
+		limits.MaxSessions = 1
+	}
+	return limits
 }
 
 // Config describes one generator's part of a run.

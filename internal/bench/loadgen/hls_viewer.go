@@ -57,7 +57,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 	channel := plan.Channels[visit.channel].Name
 	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{
 		Audience: auth.AudienceHLS, Subject: strconv.FormatUint(visit.id, 36), Channels: []string{channel},
-		ExpiresAt: s.config.Start.Add(plan.Duration + tokenLifetimeMargin),
+		ExpiresAt: s.config.Start.Add(plan.Duration + tokenLifetimeMargin), Limits: s.config.getTokenLimits(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create viewer %d: %w", visit.id, err)

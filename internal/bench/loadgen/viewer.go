@@ -103,7 +103,7 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	channel := s.plan.Channels[visit.channel].Name
 	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{
 		Audience: auth.AudienceUDP, Subject: strconv.FormatUint(visit.id, 36), Channels: []string{channel},
-		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin),
+		ExpiresAt: s.config.Start.Add(s.plan.Duration + tokenLifetimeMargin), Limits: s.config.getTokenLimits(),
 	})
 	if err = errors.Join(err, s.assignAddress(v)); err == nil {
 		config := viewer.Config{

@@ -56,6 +56,8 @@ type Options struct {
 	ComparesPrefixes bool
 	// Databases are MaxMind DB files for a third contender of that comparison.
 	Databases []string
+	// ComparesRights adds each contender of that comparison again, with revocations and session limits.
+	ComparesRights bool
 }
 
 // comparison is the state that all runs share.
@@ -64,6 +66,9 @@ type comparison struct {
 	cluster     *cluster.Cluster
 	serverCores testbed.Cores
 	tokens      []string
+	// limits are those of the tokens. They are set only for a contender of addRights.
+	limits     auth.Limits
+	hasRevoked bool
 }
 
 // Run measures the contenders alternately and prints the figures.
@@ -92,6 +97,11 @@ func Run(ctx context.Context, output io.Writer, options Options) (err error) {
 		if err != nil {
 			return err
 		}
+		for _, contender := range contenders {
+			if c.ComparesRights {
+				contenders = append(contenders, c.addRights(contender))
+			}
+		}
 		return testbed.Compare(ctx, output, c.RoundCount, contenders...)
 	}
 	return testbed.Compare(ctx, output, c.RoundCount,
@@ -107,7 +117,7 @@ func (c *comparison) mintTokens(key []byte) (err error) {
 	for index := 0; index < tokenCount && err == nil; index++ {
 		c.tokens[index], err = auth.MintToken(key, auth.Claims{
 			Audience: auth.AudienceUDP, Subject: fmt.Sprint("viewer-", index),
-			Channels: []string{channelName}, ExpiresAt: time.Now().Add(24 * time.Hour),
+			Channels: []string{channelName}, ExpiresAt: time.Now().Add(24 * time.Hour), Limits: c.limits,
 		})
 	}
 	return err

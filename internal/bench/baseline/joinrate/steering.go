@@ -68,6 +68,11 @@ func (c *comparison) measureSteering(ctx context.Context) (testbed.Figures, erro
 		}
 		reporters.Go(func() { reporter.Run(ctx) })
 	}
+	if c.limits.MaxSessions > 0 {
+		if err := c.startRights(ctx, executable, &reporters); err != nil {
+			return nil, err
+		}
+	}
 	clientCount := runtime.GOMAXPROCS(0)
 	return c.measureServer(ctx, server, clientCount, func(ctx context.Context, counts *outcomeCounts) error {
 		return run.runClient(ctx, counts, max(1, c.Concurrency/clientCount))
