@@ -55,7 +55,7 @@ func (c *Client) SetRevoked(ctx context.Context, subjects []string, now time.Tim
 	for savedCount := 0; savedCount < len(subjects); {
 		var records []byte
 		count := savedCount
-		for ; count < len(subjects) && len(records)+recordHeaderSize+auth.MaxSubjectLength <= maxUploadLength; count++ {
+		for ; count < len(subjects) && len(records)+maxRecordLength <= maxUploadLength; count++ {
 			record.Subject = auth.ShortenSubject(subjects[count])
 			records = record.Append(records)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -49,6 +50,7 @@ type upstream struct {
 // NewFollower returns the Follower of a node, and adds it to the node's status and metrics. Run must be called.
 func NewFollower(env *node.Environment, listURLs func() []string) *Follower {
 	f := &Follower{client: env.HTTPClient, logger: env.Logger, listURLs: listURLs}
+	f.hasFingerprints = env.Role == pki.RoleEdge || env.Role == pki.RoleSteering
 	env.SetRevocationSource(func() node.RevocationStatus {
 		state := f.GetState()
 		f.List.mutex.Lock()
@@ -69,9 +71,7 @@ func (f *Follower) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for previousCutoff := int64(0); ctx.Err() == nil; {
 		answered, now := f.answered.Watch(), time.Now()
-		if err := f.Merge(nil, now); err != nil {
-			f.logger.Error("cannot compact the revocation list", "error", err)
-		}
+		_ = f.Merge(nil, now) // Without records it only compacts, and cannot fail.
 		// While the clock was ahead, this node has dropped records that are valid again.
 		cutoff := computeRetentionCutoff(now)
 		f.updateUpstreams(ctx, &polls, cutoff < previousCutoff)

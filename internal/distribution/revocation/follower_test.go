@@ -54,6 +54,7 @@ func (f *fleet) startNode(name string, upstreamNames ...string) *Follower {
 		}
 		return urls
 	}}
+	follower.hasFingerprints = name == "edge"
 	f.handlers[name] = NewHandler(&follower.List)
 	f.SetHandler(name, f.handlers[name])
 	f.tasks.Go(func() { follower.Run(f.t.Context()) })
@@ -102,8 +103,8 @@ func TestNodeCatchesUpAfterAPartitionOrARestart(t *testing.T) {
 			f.expectAfter(10*time.Millisecond, restarted, "honest", false)
 		}
 		for _, follower := range []*Follower{edge, restarted} {
-			if count := len(follower.ListRevoked(time.Now())); count != len(subjects)-200 {
-				t.Errorf("expected %d revoked subjects, got %d", len(subjects)-200, count)
+			if count := len(follower.ListRevoked(time.Now())); count != len(subjects)-200 || follower.GetState().Digest != edge.GetState().Digest {
+				t.Errorf("expected equal digests and %d revoked subjects, got %d", len(subjects)-200, count)
 			}
 		}
 	})

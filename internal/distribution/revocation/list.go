@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -46,6 +45,8 @@ type State struct {
 
 // List is one node's copy of the revocations. The zero value is empty. It is safe for concurrent use.
 type List struct {
+	// hasFingerprints halves the memory of a list that no other node follows.
+	hasFingerprints bool
 	// table is nil until the first record.
 	table   atomic.Pointer[table]
 	changed wait.Signal
@@ -94,21 +95,18 @@ func (l *List) mergeUpTo(maxLength int, data []byte, now time.Time) error {
 		return nil
 	}
 	cutoff := computeRetentionCutoff(now)
-	t, err := l.compactIfNeeded(cutoff, now)
-	if err != nil {
-		return err
-	}
+	t := l.compactIfNeeded(cutoff, now)
 	defer func(previous State) {
 		if t.State != previous {
 			l.announceChange(now)
 		}
 	}(t.State)
-	var buffer [recordHeaderSize + auth.MaxSubjectLength]byte
+	var converted, merged [maxRecordLength]byte
 	for record := cutRecord(data); record != nil; record = cutRecord(data) {
-		data = data[len(record):]
+		data, record = data[len(record):], t.convertRecord(&converted, record)
 		known := t.findRecord(record.getSubject())
 		if known != nil {
-			record = mergeRecords(buffer[:], known, record)
+			record = mergeRecords(merged[:], known, record)
 		}
 		if bytes.Equal(record, known) || int64(record.getRetentionTime()) < cutoff {
 			continue
@@ -130,15 +128,12 @@ func (l *List) announceChange(now time.Time) {
 }
 
 // compactIfNeeded returns the table. It first replaces one that has records below cutoff, or a third of whose log is replaced records.
-func (l *List) compactIfNeeded(cutoff int64, now time.Time) (*table, error) {
+func (l *List) compactIfNeeded(cutoff int64, now time.Time) *table {
 	previous := l.table.Load()
 	if previous != nil && int64(previous.minRetentionTime) >= cutoff && previous.End.Offset <= previous.currentLength*3/2+pageLength {
-		return previous, nil
+		return previous
 	}
-	t, err := newTable()
-	if err != nil {
-		return nil, err
-	}
+	t := newTable(l.hasFingerprints)
 	if previous != nil {
 		for _, record := range previous.listRecords(0) {
 			if int64(record.getRetentionTime()) >= cutoff && previous.isCurrent(record) {
@@ -148,7 +143,7 @@ func (l *List) compactIfNeeded(cutoff int64, now time.Time) (*table, error) {
 	}
 	l.table.Store(t)
 	l.announceChange(now)
-	return t, nil
+	return t
 }
 
 // readPage appends to buffer the current records among about pageLength bytes of the log, from start or, if that is of another log, from its beginning.

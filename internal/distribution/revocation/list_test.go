@@ -98,6 +98,9 @@ func TestLookupsStayCorrectDuringGrowthAndCompaction(t *testing.T) {
 		}
 	}
 	merges.Wait()
+	if count := testing.AllocsPerRun(100, func() { list.IsRevoked(subjects[0], now) }); count > 0 {
+		t.Errorf("a lookup makes %v allocations", count)
+	}
 	if length := list.GetState().End.Offset; length > 2*len(encodeRecords(0, now, subjects...)) || len(list.ListRevoked(now)) != len(subjects)+1 {
 		t.Errorf("the log has %d bytes for %d subjects", length, len(list.ListRevoked(now)))
 	}

@@ -18,6 +18,7 @@ const (
 	expiryOffset     = 5
 	retentionOffset  = 9
 	recordHeaderSize = 13
+	maxRecordLength  = recordHeaderSize + auth.MaxSubjectLength
 )
 
 var errMalformed = errors.New("revocation record is truncated, or its subject has an invalid length")

@@ -46,6 +46,14 @@ type responseWriter struct {
 // the body is shorter than its Content-Length, so the server closes the connection.
 func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	r := writer.request
+	if denial := r.getDenial(); denial != 0 { // It has come while the request waited.
+		for _, name := range []string{"Content-Encoding", "Cache-Control"} {
+			writer.Header().Del(name)
+		}
+		r.isAborted = true
+		h.writeError(r.writer, r.Request, denial)
+		return
+	}
 	if r.session == nil && !h.reservePull(writer, len(body)) {
 		clear(writer.Header())
 		writer.Header().Set("Cache-Control", "no-store")
@@ -135,7 +143,8 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 	if err := h.options.Meter.WaitToWrite(r.Request, wireLength, time.Time{}); err != nil {
 		return err
 	}
-	if r.session != nil && !r.session.hasSlot() {
+	// A denied player gets the rest of a body. It would take an abort for a failure of the edge, and join again.
+	if r.session != nil && !r.session.hasSlot() && r.getDenial() == 0 {
 		return errFull
 	}
 	if err := tlsbatch.Write(w.ResponseWriter, r.Request, chunk); err != nil {

@@ -31,3 +31,13 @@ func (s *session) recordActivity(targetDuration time.Duration) {
 	defer s.mutex.Unlock()
 	s.options.Ledger.RecordActivity(s.options.Edge.GetTime(), s.admission, targetDuration)
 }
+
+// getDenial returns the denial with which the ledger has ended the session of r, or 0.
+func (r *mediaRequest) getDenial() wire.Denial {
+	if r.session == nil {
+		return 0
+	}
+	r.session.mutex.Lock()
+	defer r.session.mutex.Unlock()
+	return r.session.admission.GetEviction().GetDenial()
+}

@@ -66,7 +66,7 @@ type mailbox struct {
 // NewCounter returns the Counter of the steering node called name. Run must be called.
 func NewCounter(name string, httpClient *http.Client) *Counter {
 	c := &Counter{
-		clockID: rand.Uint64() | 1, table: table{subjects: map[string]*subject{}},
+		clockID: rand.Uint64() | 1, table: table{singles: map[uint64]entry{}, subjects: map[uint64]*subject{}},
 		queues: map[int]*queue{}, mailboxes: map[wire.EdgeID]*mailbox{},
 	}
 	c.Client = overlay.Client{HTTPClient: httpClient, Epoch: time.Now(), LocalName: name, HandleLocally: c.handleMessage}

@@ -4,11 +4,14 @@ package subjects
 
 import (
 	"cmp"
+	"hash/maphash"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/sessioncount"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	// TopCount bounds the subjects in a list of those with the most sessions.
 	TopCount = 10
 )
+
+var hashSeed = maphash.MakeSeed()
 
 // Count is the concurrent sessions of one subject in the whole fleet.
 type Count struct {
@@ -41,60 +46,77 @@ func SelectTop(counts []Count) (top []Count) {
 
 // table holds the records of a node's share of the subjects. It has no I/O, clock or lock.
 type table struct {
-	subjects map[string]*subject
+	// singles holds the subjects with one session, without pointers or names, and subjects the others.
+	// A key is a hash with a secret seed. Two of maxEntryCount collide with a probability under 10^-8.
+	singles  map[uint64]entry
+	subjects map[uint64]*subject
 	// changed holds the subjects with isChanged.
-	changed    []*subject
+	changed []*subject
+	// entryCount counts the entries in subjects.
 	entryCount int
 	scratch    []sessioncount.Record
 }
 
 type subject struct {
+	name string
 	// entries is never empty. While isChanged is set, it can have several entries for one session and edge.
 	entries   []entry
 	isChanged bool
 }
 
+// entry is a sessioncount.Record without its subject.
 type entry struct {
-	sessioncount.Record
-	expiryTime time.Duration
+	session                             wire.SessionID
+	edge                                wire.EdgeID
+	limit, count                        int32
+	startTime, activityTime, expiryTime time.Duration
 }
 
 // mergeEntry applies another report of the same session and edge. Reports can arrive out of order, and each shortens the true interval.
 func (e *entry) mergeEntry(other entry) {
-	if other.ActivityTime < e.ActivityTime {
+	if other.activityTime < e.activityTime {
 		*e, other = other, *e
 	}
-	if other.StartTime <= e.ActivityTime {
-		other.StartTime = min(other.StartTime, e.StartTime)
+	if other.startTime <= e.activityTime {
+		other.startTime = min(other.startTime, e.startTime)
 	}
 	other.expiryTime = max(other.expiryTime, e.expiryTime)
 	*e = other
 }
 
 func compareEntries(a, b entry) int {
-	return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Edge, b.Edge))
+	return cmp.Or(cmp.Compare(a.session, b.session), cmp.Compare(a.edge, b.edge))
 }
 
 func (t *table) addRecord(now time.Duration, record *sessioncount.Record) {
-	s, added := t.subjects[record.Subject], entry{*record, now + sessioncount.RecordLifetime}
-	if s != nil {
-		added.Subject = s.entries[0].Subject // The record's own keeps its whole message in memory.
+	added := entry{record.Session, record.Edge, record.Limit, record.Count, record.StartTime, record.ActivityTime, now + sessioncount.RecordLifetime}
+	key := maphash.String(hashSeed, record.Subject)
+	single, isSingle := t.singles[key]
+	if isSingle && compareEntries(single, added) == 0 {
+		single.mergeEntry(added)
+		t.singles[key] = single
+		return
 	}
-	switch {
-	case s != nil && len(s.entries) == 1 && compareEntries(s.entries[0], added) == 0:
-		s.entries[0].mergeEntry(added)
-	case t.entryCount >= maxEntryCount:
-	case s == nil:
-		added.Subject = strings.Clone(added.Subject)
-		t.subjects[added.Subject] = &subject{entries: []entry{added}}
-		t.entryCount++
-	default:
-		if !s.isChanged {
-			t.changed = append(t.changed, s)
-		}
-		s.entries, s.isChanged = append(s.entries, added), true
-		t.entryCount++
+	if len(t.singles)+t.entryCount >= maxEntryCount {
+		return
 	}
+	s := t.subjects[key]
+	if s == nil && !isSingle && added.count == 1 {
+		t.singles[key] = added
+		return
+	}
+	if s == nil {
+		s = &subject{name: strings.Clone(record.Subject)} // The record's own keeps its whole message in memory.
+		t.subjects[key] = s
+	}
+	if isSingle {
+		s.entries, t.entryCount = append(s.entries, single), t.entryCount+1
+		delete(t.singles, key)
+	}
+	if !s.isChanged {
+		t.changed = append(t.changed, s)
+	}
+	s.entries, s.isChanged, t.entryCount = append(s.entries, added), true, t.entryCount+1
 }
 
 // findExcess returns the verdicts for the subjects that have had a record since the last call.
@@ -120,8 +142,10 @@ func (t *table) findExcess() (verdicts []sessioncount.Record) {
 // copyRecords returns a slice that is valid until the next call.
 func (t *table) copyRecords(s *subject) []sessioncount.Record {
 	t.scratch = t.scratch[:0]
-	for index := range s.entries {
-		t.scratch = append(t.scratch, s.entries[index].Record)
+	for _, e := range s.entries {
+		t.scratch = append(t.scratch, sessioncount.Record{
+			Subject: s.name, Session: e.session, Edge: e.edge, Limit: e.limit, Count: e.count, StartTime: e.startTime, ActivityTime: e.activityTime,
+		})
 	}
 	return t.scratch
 }
@@ -129,16 +153,17 @@ func (t *table) copyRecords(s *subject) []sessioncount.Record {
 // removeExpired must directly follow findExcess. It returns the subjects with the most sessions, of those that have several.
 func (t *table) removeExpired(now time.Duration) (top []Count) {
 	minCount := 2
-	for name, s := range t.subjects {
+	maps.DeleteFunc(t.singles, func(_ uint64, e entry) bool { return e.expiryTime <= now })
+	for key, s := range t.subjects {
 		t.entryCount -= len(s.entries)
 		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return e.expiryTime <= now })
 		t.entryCount += len(s.entries)
-		count := Count{Subject: name}
+		count := Count{Subject: s.name}
 		for index := range s.entries {
-			count.SessionCount, count.Limit = count.SessionCount+int(s.entries[index].Count), max(count.Limit, int(s.entries[index].Limit))
+			count.SessionCount, count.Limit = count.SessionCount+int(s.entries[index].count), max(count.Limit, int(s.entries[index].limit))
 		}
 		if count.SessionCount == 0 {
-			delete(t.subjects, name)
+			delete(t.subjects, key)
 		} else if count.SessionCount >= minCount {
 			count.SessionCount = sessioncount.CountConcurrent(t.copyRecords(s))
 		}
