@@ -17,8 +17,8 @@ The same run then had no wrong segment. Initialization sections have no such tim
 | The time in the file name | A lost entry's gap has another time, and hls.js rejects a playlist in which more than a URI's query has changed. Edges of 0.5.0 would answer 404. |
 | A new directory after each start of all replicas | An edge that still has the lost entries would fill it with them. |
 
-**Still open.** After a restore with no shield, steering node or spool, the numbers are used again, and a viewer whose edges have all restarted is not told. [No origin can tell](origin-loss.md#why-a-witness-is-necessary) that from a power failure. We did not start a new timeline at every such start, because it would end all sessions after a power failure that lost nothing.
+**A limit.** After a restore with no shield, steering node or spool, the numbers are used again, and a viewer whose edges have all restarted is not told. [No origin can tell](origin-loss.md#why-a-witness-is-necessary) that from a power failure: every node has the same disk, clock and messages in both runs, so it chooses the same next number. We did not start a new timeline at every such start, because it would end all sessions after a power failure that lost nothing.
 
 **Cost.** A starting replica waits up to 1 s for a silent steering node. An announcement has 4 more bytes, which older viewers ignore. The CDN must be configured for `v`, and otherwise behaves as before. A viewer that omits `v` can make it pull a segment a second time.
 
-**Tests.** `TestSteeringKeepsTheNumbersThatNoShieldOrSpoolRemembers`, `TestEdgeDropsEntriesWhoseNumbersTheOriginUsesAgain`, `TestViewerStopsAtASegmentOfAnotherTimeline`, `TestReusedSequenceNumberHasAnotherURLOnTheCDN`, and `TestExcessViewersOverflowToCDN` for nginx. `TestRestoreWithoutAnyWitnessReusesNoSequenceNumber` is expected to fail.
+**Tests.** `TestSteeringKeepsTheNumbersThatNoShieldOrSpoolRemembers`, `TestEdgeDropsEntriesWhoseNumbersTheOriginUsesAgain`, `TestViewerStopsAtASegmentOfAnotherTimeline`, `TestReusedSequenceNumberHasAnotherURLOnTheCDN`, and `TestExcessViewersOverflowToCDN` for nginx. `TestRestoreKeepsLostSequenceNumbersOnlyWithAWitness` shows the limit.

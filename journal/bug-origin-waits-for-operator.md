@@ -1,4 +1,4 @@
-# The origin waits for an operator after two crashes (open)
+# The origin waits for an operator after two crashes (a limit)
 
 - **Found by** the origin's random fault test.
 - **Symptom.** Replicas A and B crash together, and only A returns. A and C save nothing until `spillway recover`.
@@ -14,4 +14,4 @@
 | A proves its disk current by an inode number, a change time or a marker | A snapshot of the volume restores those too. |
 | A shield or the spool vouches for the end | The one that saw n can be on B's side of the partition. If it answers, it shows the loss but cannot undo it. |
 
-- **Test.** `TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns` is the first run, and is expected to fail. `TestOldDiskWaitsForTheOnlyOtherCopy` is the second.
+- **Test.** `TestOneOfTwoCrashedReplicasWaitsForAnOperator` is the first run. It requires the wait, and that `spillway recover` then loses nothing. `TestOldDiskWaitsForTheOnlyOtherCopy` is the second.

@@ -146,16 +146,24 @@ func TestCorruptOnlyCopyInARecoveredLogDoesNotBlockIt(t *testing.T) {
 	s.requireConvergence()
 }
 
-func TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns(t *testing.T) {
+// The survivors have the same input as in TestOldDiskWaitsForTheOnlyOtherCopy. See journal/bug-origin-waits-for-operator.md.
+func TestOneOfTwoCrashedReplicasWaitsForAnOperator(t *testing.T) {
 	s, a, b, _ := startCluster(t)
+	a.saveSequence(1)
+	s.runFor(time.Second)
 	a.crashProcess()
 	b.crashProcess()
 	a.startProcess()
-	s.runFor(time.Minute)
-	testutil.ExpectFailure(t, "origin-waits-for-operator", `have no leader`, func() error {
-		if s.findLeader() == nil {
-			return errors.New("two running replicas have no leader after a minute")
-		}
-		return nil
-	})
+	if s.runFor(time.Minute); s.findLeader() != nil {
+		t.Fatal("expected no leader while the absent replica may hold the only copy of a saved segment")
+	}
+	if err := s.recoverWithout(b, false); !errors.Is(err, replica.ErrMayLoseSegments) {
+		t.Errorf("expected ErrMayLoseSegments, got %v", err)
+	}
+	testutil.RequireSuccess(t, s.recoverWithout(b, true))
+	s.requireWithin(5*time.Second, "the restarted replica is active", a.isActive)
+	s.requireWithin(5*time.Second, "the upload is acknowledged", a.startUpload(2))
+	if s.runFor(time.Second); len(s.checker.visible) != 2 || s.checker.lostCount != 0 {
+		t.Errorf("expected 2 saved entries and no lost one, got %d and %d", len(s.checker.visible), s.checker.lostCount)
+	}
 }

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"errors"
 	"math"
 	"reflect"
 	"testing"
@@ -189,16 +188,18 @@ func TestLateTrackBringsItsOwnFiles(t *testing.T) {
 	}
 }
 
-func TestRestoreWithoutAnyWitnessReusesNoSequenceNumber(t *testing.T) {
+// A restore that nothing reports leaves the same state as a power failure. See journal/bug-number-reused-without-witness.md.
+func TestRestoreKeepsLostSequenceNumbersOnlyWithAWitness(t *testing.T) {
 	state := newState(t, newEntry(1, 1, "a"))
-	restored := state.Clone()
+	backup := state.Clone()
 	lost := applyUpload(state, newEntry(1, 2, "b"), upload.ChannelStatus{}).Result
-	testutil.ExpectFailure(t, "number-reused-without-witness", `names two segments`, func() error {
-		if reflect.DeepEqual(applyUpload(restored, newEntry(1, 2, "c"), upload.ChannelStatus{}).Result, lost) {
-			return errors.New("sequence 2 of one timeline names two segments")
+	for hasWitness, known := range map[bool]upload.ChannelStatus{false: {}, true: lost.ChannelStatus} {
+		restored := backup.Clone()
+		applyUpload(restored, newEntry(1, 2, "c"), known)
+		if isGap := restored.Channels["match"].Entries[1].Renditions[0].IsGap(); isGap != hasWitness {
+			t.Errorf("sequence 2 must be a gap if and only if hasWitness is true, got %t for %t", isGap, hasWitness)
 		}
-		return nil
-	})
+	}
 }
 
 func TestLossKeepsTheDiscontinuitiesAndTracksThatAShieldHasSeen(t *testing.T) {

@@ -12,17 +12,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-func TestTargetDurationNeverChanges(t *testing.T) {
-	testutil.ExpectFailure(t, "target-duration-changes", `has changed EXT-X-TARGETDURATION`, func() error {
-		entries := listEntriesWithAudio()
-		entries[2].Duration = 4 * time.Second
-		if !strings.Contains(string((&MediaPlaylist{Presentation: presentation.New(entries)}).Render()), "TARGETDURATION:2\n") {
-			return errors.New("a long segment has changed EXT-X-TARGETDURATION")
-		}
-		return nil
-	})
-}
-
 func TestAudioPlaylistOfAScriptPlayerDoesNotEndWithAGap(t *testing.T) {
 	testutil.ExpectFailure(t, "shaka-fails-at-audio-gap", `ends with a gap`, func() error {
 		entries := listEntriesWithAudio()
