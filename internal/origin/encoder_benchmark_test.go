@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
+
+var encoderSegmentCount = flag.Int("segments", 15, "number of segments per channel in BenchmarkEncoderUpload; a stable p99 needs 100")
 
 // runEncoder submits segmentCount segments of stream in real time, as ingest does.
 func (c *testCluster) runEncoder(p *testPublisher, stream synthetic.Stream, startTime time.Time, segmentCount int) {
@@ -28,7 +31,7 @@ func (c *testCluster) runEncoder(p *testPublisher, stream synthetic.Stream, star
 
 // BenchmarkEncoderUpload measures the saves of 10 channels' encoders. A standby has its own publisher, and is 300 ms behind.
 func BenchmarkEncoderUpload(b *testing.B) {
-	const channelCount, segmentCount, standbyDelay = 10, 15, 300 * time.Millisecond
+	const channelCount, standbyDelay = 10, 300 * time.Millisecond
 	for _, encoderCount := range []int{1, 2} {
 		b.Run(fmt.Sprint("encoders=", encoderCount), func(b *testing.B) {
 			c := startCluster(b)
@@ -42,7 +45,7 @@ func BenchmarkEncoderUpload(b *testing.B) {
 					stream := newFullSizeStream(fmt.Sprint("live-", index))
 					stream.Seed += uint64(encoderIndex)
 					delay := stream.SegmentDuration*time.Duration(index)/channelCount + time.Duration(encoderIndex)*standbyDelay
-					encoders.Go(func() { c.runEncoder(p, stream, startTime.Add(delay), segmentCount) })
+					encoders.Go(func() { c.runEncoder(p, stream, startTime.Add(delay), *encoderSegmentCount) })
 				}
 			}
 			encoders.Wait()
