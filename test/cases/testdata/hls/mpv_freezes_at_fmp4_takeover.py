@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""mpv must play through a takeover whose fMP4 timestamps begin at 0, with separate audio. --control multiplexes the audio."""
+"""mpv must play through a takeover whose fMP4 timestamps begin at 0, with separate audio. With --control, the encoders share their timestamps."""
 import time
 
 from hls_harness import IS_CONTROL, Deployment, Encoder, encode_media, fetch_url, report_result, wait_until
@@ -11,8 +11,9 @@ def count_frames() -> int:
 
 
 deployment = Deployment(edge_counts=(1,))
-deployment.start_ingest()
-media_directory = encode_media("media", 100, "fmp4", videos=((160, 90, "60k"),), languages=() if IS_CONTROL else ("en",), frame_rate="10")
+flags = ["--shared-timestamps"] if IS_CONTROL else []
+deployment.start_ingest(*flags)
+media_directory = encode_media("media", 100, "fmp4", videos=((160, 90, "60k"),), languages=("en",), frame_rate="10")
 encoder = Encoder(deployment, media_directory).start_push(history_count=10)
 deployment.wait_for_sequence(11)
 deployment.start_process("mpv", ["mpv", "--no-config", "--ytdl=no", "--quiet", "--vo=null", "--ao=null", "--vf=lavfi=[showinfo]", "--msg-level=ffmpeg=v",
@@ -20,11 +21,13 @@ deployment.start_process("mpv", ["mpv", "--no-config", "--ytdl=no", "--quiet", "
 wait_until(lambda: count_frames() > 60, 40, "mpv has decoded 60 frames")
 encoder.stop_push()
 deployment.stop_process("publisher")
-deployment.start_publisher("--listen", "127.0.0.1:8081", "--spool", "standby-spool")
+deployment.start_publisher("--listen", "127.0.0.1:8081", "--spool", "standby-spool", *flags)
 wait_until(lambda: fetch_url("http://127.0.0.1:8081/status").status, 10, "the publisher listens")
 with open("standby-spool/ingest.token") as token_file:
     deployment.ingest_url = f"http://127.0.0.1:8081/token/{token_file.read().strip()}/ingest/"
-Encoder(deployment, media_directory).start_push()
+standby = Encoder(deployment, media_directory)
+standby.next_index = encoder.next_index if IS_CONTROL else 0
+standby.start_push()
 frame_count, progress_time, longest_freeze, deadline = 0, time.time(), 0.0, time.time() + 32
 while time.time() < deadline:
     time.sleep(0.2)
