@@ -44,8 +44,14 @@ Waiting instead broke the bound on how long saved media may wait, in over 25 of 
 | The same, before that successor had arrived. | The origin waits for it if another session could be earlier. |
 | A held end was appended between two uploads of a backlog, the second of which began another session. | An end waits for the backlog. |
 
-The oracle itself was corrected for what no publisher can know: how late the first file is that it receives after its downtime, and the age of a short segment whose successor an outage withholds.
-A sweep of 10,000 seeds then failed only seed 5656, which led to that last correction.
+The oracle itself was corrected for what no publisher can know: how late the first file is that it receives after its downtime.
+A model that had written neither check then found three allowances too wide:
+
+| Allowance | Verdict |
+|---|---|
+| In an outage, a short segment could step back by a whole one (seed 5656) | A defect of the product. The origin appended 0.6 s that the timeline had passed, because the upper bound has a margin that only the successor removes. It now ignores that margin once the session is unreachable. |
+| One late first file widened the skew of the whole broadcast | It now does so only around that file. |
+| Unlocked ffmpegs could lose 1 s plus any delay of the segment, so 16 s after a pause | They may lose only 100 ms plus the difference between the least delays of the two processes. A repetition lost the 1 s too. |
 
 `TestEveryAcknowledgedFrameIsSaved` found two repetitions between locked ffmpegs:
 
@@ -60,5 +66,7 @@ Unlocked ones changed 21 times, lost none of 6,641 frames, and repeated 570.
 
 - `BenchmarkEncoderUpload` ran three times alternately on 6 cores of a busy machine, with 150 saves each. The p50 was 35, 31 and 68 ms on 0.5.1, and 31, 30 and 68 ms now.
   The p99 was 50, 51 and 130 ms, against 65, 51 and 106 ms, which is within the noise. With a standby for every channel, it was 54, 43 and 148 ms.
+- Three idle runs then gave 37, 39 and 32 ms against 33, 30 and 34, but the p99 of 150 saves is the second slowest. Six alternating runs on a busy disk gave 42, 106, 39, 62, 65 and 81 ms
+  against 39, 55, 113, 39, 52 and 66. Eight runs side by side, which share the disk's stalls, gave 153, 82, 136, 54, 51, 56, 53 and 89 ms against 183, 76, 143, 54, 47, 65, 50 and 120, with equal medians.
 - Without shared timestamps, the origin keeps a segment as missed media when its arrival time lies outside the stream, although the channel may have its pictures. Three ported tests show that.
 - The tests that expected a stopped standby to end a dead primary's stream now expect an operator to.

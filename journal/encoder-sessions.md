@@ -17,7 +17,7 @@ because only it has numbers. A segment waits until a session lists it and lacks 
 | An ID from headers or the user name | ffmpeg omits `-headers` and `-http_user_agent` from subtitle playlists, and sends no user name with the token in the path. |
 | The sender as the identity | Splits an encoder behind a pool of addresses, or with its audio on another machine. It is only evidence, and only while a track's sender has been constant. |
 | Refuse every pair with equal paths and numbers | Two ffmpegs that start within 2 s have those, and 0.5.1 carried them. They are ranked instead by sender, timestamps, continuity counters and cadence. Only a tie in all of those is refused. |
-| Refuse both copies in a tie | Stops a stream that plays. The first copy is used, and the later playlist gets status 409. If the first encoder then stops, the other's segments continue the session, with its initialization section. |
+| Refuse both copies in a tie | Stops a stream that plays. The first copy is used, and the later playlist gets status 409. That holds only for equal initialization sections: see the last row below. |
 | One state file for each session | Headers precede the playlist that shows their session, so they need a common file anyway. One atomic write for each channel also keeps the rule for full disks. |
 
 ## What the ported tests found
@@ -40,12 +40,12 @@ The same schedules ran against both versions, on a simulated clock.
 |---|---|---|---|
 | One track's process restarts and misses no segment | Carried | Lost its first segment | The decision moved from the playlist's arrival to the entry's deadline, and the track takes its recent segments along. |
 | A subtitle process restarts | Carried | Stayed a standby | It moves too, once a standby would have sent its video. |
-| One AES-128 rendition restarts | Placed 3 or 4 segments early, or lost | Lost | Open. Without dates, only arrival times could place it. |
+| One AES-128 rendition restarts | Placed 3 or 4 segments early, or lost | Lost | It moves like subtitles. Its dates, or else its arrivals, select the nearest segment boundary of another track. |
 | The playlists of a 100 s pause arrive in any order | Carried | 4 of 4 seeds lost segments | The order of connections does not cover pools of addresses or of persistent connections. In a backlog, a version now waits for its predecessor. |
 | The same for 8 s, beside a standby | Carried | 29 of 100 seeds failed | That wait left 12. None fails since the primary is kept through the backlog, and a session gets no segment that it cannot have completed yet. |
 | A late rendition across a restart, without sequence numbers | Carried | Joined the next session | The predicted name is evidence. |
-| A primary's audio stops beside a standby | Took the standby's audio | No audio | Open. An entry must not mix two sessions, and candidates do not tell the origin which tracks they lack. |
-| A full tie between two fMP4 encodings | Wrong initialization section | The same, after a conflict | Open. Nothing shows which of the two has stopped. |
+| A primary's audio stops beside a standby | Took the standby's audio | No audio | The [whole standby takes over](stopped-tracks.md). |
+| A full tie between two fMP4 encodings | Wrong initialization section | The same, after a conflict | Nothing shows which of the two has sent a segment, or has stopped. The session drops both sections and keeps the segments as unplaced files, until a section arrives 1.5 target durations after the last conflict. |
 
 ## Limits that no receiver can remove
 
@@ -58,4 +58,5 @@ Each of these now ends in an error, and the file is kept, or else is stated in t
 | [An initialization section that never arrived](bug-init-section-never-received.md), also through a crash during its upload | Nothing else has the decoder's configuration. |
 | [A lagging AES-128 rendition without dates, joined in mid-stream](bug-undated-encrypted-rendition.md) | A rendition whose numbers an outage has shifted sends the same. Refusing both would stop the latter, which ffmpeg produces. |
 | Packed audio without timestamps, whose video is uploaded later and begins under 10 s after timestamp 0 | Video that starts after its audio, between two keyframes, sends the same. Refusing such audio would stop ffmpeg's, which is aligned by its upload times. |
+| A CMAF track that is named like a numbered `.mp4` segment | Until its playlist is overdue, a self-initializing first segment sends the same. Other names are refused at the first fragment, which costs such a segment with the extension `.cmfv` if it precedes its playlist. |
 | ffmpeg with fMP4 exits if it starts while the publisher is down | No receiver is running. |

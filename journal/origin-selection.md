@@ -42,10 +42,13 @@ The rejected options in this table were not built.
 - **A model that tested the write path independently** found four more. A backlog with many restarts drained in real time, because each change of session was paced.
   An end that followed an upgrade, a session that continued an ended one, and an input that restarted with the same timestamps counted as covered.
 - **Real encoders found three more.** The selector measured the drift of shared timestamps but never stored it. After a 100 s file that was pushed faster than real time, all 11 s of the next encoder counted as covered.
-  Each appended timestamp now sets the drift. Timestamps of an open stream's last 30 s can still count as a delayed standby's.
+  Each appended timestamp now sets the drift. A shorter file needed [another rule](shared-timestamp-rewind.md).
   Of six 1 s clips that alternated between two publishers, one was dropped as an equal ending, and three in simulation. That rule now excludes a session's first segment, so a redundant clip of one segment can play twice.
   After a dropout of the common input, the active session's first segment keeps its earlier cadence, so the standby's copy lies in skipped time and becomes missed media.
-  That false alarm remains: the segment may really be old, and then counting the copy as covered would lose it.
+  Moving the skip before that segment would lose the copy if the segment really was old, and leaves the alarm if the two encoders cut at other times.
+  A skip and a candidate now each record their session's pause. If both begin and end within one segment of each other, the skip has no media for that session. It still has for any other.
+- **A takeover repeated an audio file** that 0.5.1 did not, if audio trailed by 3 s: the standby's segment ended 0.4 s after the saved audio, so it was appended whole.
+  0.5.1 discarded it, which loses those 0.4 s if they are no skew. A segment whose pictures and most of whose audio are saved is now missed media, at the cost of an alarm that skew can cause.
 - The replica simulation failed 3 of 1,500 seeds through its new checker: it ordered an entry after a lost one whose candidate had become missed media.
 
 ## Costs

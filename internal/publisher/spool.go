@@ -48,6 +48,8 @@ type record struct {
 	ContinuedSession    uint64        `json:"continued_session,omitempty"`
 	AudioLag            time.Duration `json:"audio_lag,omitempty"`
 	HasSharedTimestamps bool          `json:"shared_timestamps,omitempty"`
+	HasEndList          bool          `json:"end_list,omitempty"`
+	HasStoppedTrack     bool          `json:"stopped_track,omitempty"`
 	// HoldDuration is the time from SubmitTime until the record was spooled.
 	HoldDuration time.Duration `json:"hold_duration,omitempty"`
 	// These are as in upload.Candidate. A late record has the Index of the record whose gaps it fills.

@@ -31,6 +31,10 @@ type Submission struct {
 	AudioLag time.Duration
 	// HasSharedTimestamps means that all encoders of the channel give one frame the same timestamp.
 	HasSharedTimestamps bool
+	// HasEndList means that the encoder has sent EXT-X-ENDLIST.
+	HasEndList bool `json:"-"`
+	// HasStoppedTrack is as in upload.Candidate.
+	HasStoppedTrack bool `json:"-"`
 	// Discontinuity marks a timestamp or encoding change since the previous submission.
 	Discontinuity bool
 	// HasEncoderDate means that ProgramTime is the encoder's, and no estimate.
@@ -78,7 +82,7 @@ func (s *Submission) newRecord(publisherID uint64) (*record, error) {
 	stored := &record{
 		Version: spoolVersion, Session: s.Session, ContinuedSession: s.ContinuedSession, AudioLag: s.AudioLag, HasSharedTimestamps: s.HasSharedTimestamps,
 		Entry: entry, SubmitTime: time.Now().Add(-delay), HoldDuration: delay, SourceState: s.SourceState, resumesSource: s.ResumesSource,
-		mayBeStandby: s.MayBeStandby,
+		mayBeStandby: s.MayBeStandby, HasEndList: s.HasEndList, HasStoppedTrack: s.HasStoppedTrack,
 	}
 	// The origin would refuse the segments along with an invalid name.
 	if named := (upload.Entry{Channel: s.Channel, Candidate: upload.Candidate{Session: 1, Index: 1, Kind: upload.KindIdle, Name: s.SessionName}}); named.Validate() == nil {

@@ -65,6 +65,8 @@ type segment struct {
 	// sendTime is that of the low rendition, which the high one follows by lateness.
 	sendTime, lateness                       time.Duration
 	isUnsent, isRetried, hasDiscontinuityTag bool
+	// stoppedCount is the number of its last renditions that the encoder no longer sends.
+	stoppedCount int
 
 	// isAccepted says which renditions ingest has answered with status 200, with their playlists.
 	isAccepted [2]bool
@@ -223,7 +225,7 @@ func (b *broadcast) pushRun(pushed *run, target *simulatedPublisher) {
 		return true
 	}
 	for _, next := range slices.DeleteFunc(slices.Clone(pushed.segments), func(next *segment) bool { return next.isUnsent }) {
-		for index, name := range renditionNames {
+		for index, name := range renditionNames[:len(renditionNames)-next.stoppedCount] {
 			time.Sleep(next.sendTime + time.Duration(index)*next.lateness - time.Since(target.uplink.origin.startTime))
 			path, data := fmt.Sprintf("%s/%d.ts", name, next.sequence), b.encodeSegment(next, index)
 			if next.isAccepted[index] = putFile(path, data) && putFile(name+"/index.m3u8", formatPlaylist(next)); next.isRetried {
@@ -329,6 +331,7 @@ func TestRareBroadcasts(t *testing.T) {
 		"backlog resumes later than its cadence says":       479,
 		"backlog begins another session after an end":       4117,
 		"first segment after downtime may be old":           9145,
+		"outage follows a short segment":                    5656,
 	} {
 		runSeed(t, name, seed)
 	}

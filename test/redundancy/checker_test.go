@@ -8,9 +8,6 @@ import (
 	"time"
 )
 
-// maxAssemblyDelay bounds the time from a segment's arrival until the publisher dates it: the default --rendition-deadline, and scheduling.
-const maxAssemblyDelay = time.Second
-
 // clip is the pictures of one entry or candidate.
 type clip struct {
 	name, encoder string
@@ -31,13 +28,24 @@ type recording struct {
 	channel, missed, acknowledged []clip
 }
 
-// countSkewFrames returns by how many frames a publisher can have misjudged the source time of described: its delay beyond the least of any clip.
-func (r *recording) countSkewFrames(described clip) int {
+// getClockStart returns the earliest getFeedStart of the clips that the encoder process of described has sent up to it.
+// No publisher can see that much delay. The difference between those of two processes is their skew.
+func (r *recording) getClockStart(described clip) time.Time {
+	start := described.getFeedStart()
+	for _, sent := range r.acknowledged {
+		if sent.encoder == described.encoder && !sent.arrivalTime.After(described.arrivalTime) && sent.getFeedStart().Before(start) {
+			start = sent.getFeedStart()
+		}
+	}
+	return start
+}
+
+// countSkewFrames returns by how many frames the origin can have misjudged the time between two clips.
+func (r *recording) countSkewFrames(a, b clip) int {
 	if r.isLocked {
 		return 0
 	}
-	earliest := slices.MinFunc(r.acknowledged, func(a, b clip) int { return a.getFeedStart().Compare(b.getFeedStart()) })
-	return int((described.getFeedStart().Sub(earliest.getFeedStart()) + maxAssemblyDelay) / frameDuration)
+	return int((r.getClockStart(a).Sub(r.getClockStart(b)).Abs() + tolerance) / frameDuration)
 }
 
 func countFrames(clips []clip) map[int]int {
@@ -54,12 +62,12 @@ func (r *recording) listViolations() []error {
 	return slices.Concat(r.checkOrder(), r.checkLoss(), r.checkMissed())
 }
 
-// checkOrder permits a repetition only at a change between unlocked encoders, of one segment and the skew.
+// checkOrder permits a repetition only at a change between unlocked encoders, of one segment, the skew and the width of its interval.
 func (r *recording) checkOrder() (errs []error) {
 	for index, next := range r.channel[1:] {
 		previous, maxRepeatedCount := r.channel[index], 0
 		if !r.isLocked && next.encoder != previous.encoder {
-			maxRepeatedCount = len(next.frames) + r.countSkewFrames(next)
+			maxRepeatedCount = len(next.frames) + r.countSkewFrames(previous, next) + int(next.getFeedStart().Sub(r.getClockStart(next))/frameDuration)
 		}
 		if repeatedCount := previous.getLastFrame() + 1 - next.frames[0]; repeatedCount > maxRepeatedCount || !slices.IsSorted(next.frames) {
 			errs = append(errs, fmt.Errorf("repetition: %s has the frames %d to %d, after frame %d", next.name, next.frames[0], next.getLastFrame(), previous.getLastFrame()))
@@ -68,13 +76,14 @@ func (r *recording) checkOrder() (errs []error) {
 	return errs
 }
 
-// checkLoss permits only the loss of one skew: that of the candidate, or of the entry before the hole.
+// checkLoss permits only the loss of the skew between a candidate and an entry beside the hole.
 func (r *recording) checkLoss() (errs []error) {
 	savedCounts := countFrames(slices.Concat(r.channel, r.missed))
 	for _, sent := range r.acknowledged {
 		lostFrames := slices.DeleteFunc(slices.Clone(sent.frames), func(frame int) bool { return savedCounts[frame] > 0 })
-		if len(lostFrames) > r.countSkewFrames(sent) && !slices.ContainsFunc(r.channel, func(saved clip) bool {
-			return saved.getLastFrame() < lostFrames[0] && slices.Max(lostFrames) <= saved.getLastFrame()+r.countSkewFrames(saved)
+		if len(lostFrames) > 0 && !slices.ContainsFunc(r.channel, func(saved clip) bool {
+			skewCount := r.countSkewFrames(saved, sent)
+			return lostFrames[0] >= saved.frames[0]-skewCount && slices.Max(lostFrames) <= saved.getLastFrame()+skewCount
 		}) {
 			errs = append(errs, fmt.Errorf("loss: the frames %d to %d of %s are not saved", lostFrames[0], slices.Max(lostFrames), sent.name))
 		}
@@ -117,6 +126,8 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		return created
 	}
 	a0, a50, a100, b49, b60, b100 := newClip("a", 0), newClip("a", 50), newClip("a", 100), newClip("b", 49), newClip("b", 60), newClip("b", 100)
+	earlyB10 := newClip("b", 10)
+	earlyB10.arrivalTime = a0.arrivalTime
 	for name, testCase := range map[string]struct {
 		recording
 		expected string
@@ -125,7 +136,8 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		"repeated frame":             {recording{true, []clip{a0, b49}, nil, []clip{a0}}, "[repetition"},
 		"lost frames":                {recording{true, []clip{a0, b60}, nil, []clip{a0, a50}}, "[loss"},
 		"needless missed entry":      {recording{true, []clip{a0, a50}, []clip{a50}, []clip{a0}}, "[duplicate"},
-		"unlocked, within the skew":  {recording{false, []clip{a0, b60, a100}, nil, []clip{a0, a50}}, "[]"},
+		"unlocked, within the skew":  {recording{false, []clip{a0, b60}, nil, []clip{a0, earlyB10}}, "[]"},
+		"unlocked, without a skew":   {recording{false, []clip{a0, b60, a100}, nil, []clip{a0, a50}}, "[loss"},
 		"unlocked, two repeated":     {recording{false, []clip{a100, b49}, nil, []clip{a100}}, "[repetition"},
 		"unlocked, one segment lost": {recording{false, []clip{a0, b100}, nil, []clip{a0, a50}}, "[loss"},
 	} {

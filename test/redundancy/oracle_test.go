@@ -30,20 +30,24 @@ func (b *broadcast) hasOutage() bool {
 	return len(slices.Concat(b.outages[:]...)) > 0 || b.downtimes != [3]interval{}
 }
 
-// getUnknownSkew returns the error of the source times. Shared timestamps have none.
-func (b *broadcast) getUnknownSkew() time.Duration {
+// getUnknownSkew returns the error of the source times around content. Shared timestamps have none.
+func (b *broadcast) getUnknownSkew(content interval) time.Duration {
 	if b.isLocked {
 		return 0
 	}
 	skew := b.maxSkew
 	for _, sent := range b.listAccepted() {
 		// A publisher that was down cannot know how late the first rendition or backlog is that it then receives.
+		var delay time.Duration
 		if !sent.isAccepted[0] {
-			skew = max(skew, b.maxSkew+sent.lateness)
+			delay = sent.lateness
 		}
 		previous, isInBacklog := sent.run.segments[max(0, sent.sequence-1)], sent.sendTime > sent.content.end+sent.run.skew
 		if isInBacklog && !previous.isAccepted[0] {
-			skew = max(skew, b.maxSkew+sent.sendTime-sent.run.segments[max(0, sent.sequence-2)].content.end)
+			delay = max(delay, sent.sendTime-sent.run.segments[max(0, sent.sequence-2)].content.end)
+		}
+		if content.end >= sent.content.start-delay && content.start <= sent.content.end+delay+segmentDuration {
+			skew = max(skew, b.maxSkew+delay)
 		}
 	}
 	return skew
@@ -96,11 +100,11 @@ func (b *broadcast) checkOrder() error {
 	for index, saved := range entries {
 		next, limit := saved.getSegment(), time.Duration(0)
 		if !b.isLocked {
-			limit = next.content.end - next.content.start + b.getUnknownSkew()
+			limit = next.content.end - next.content.start + b.getUnknownSkew(next.content)
 		}
 		if !b.isLocked && b.hasOutage() {
-			// An outage can withhold the successor that shows how old a delayed or short segment is.
-			limit += next.sendTime - next.content.end - next.run.skew + segmentDuration - (next.content.end - next.content.start)
+			// An outage can withhold the part of a burst that shows how old the segment is.
+			limit += next.sendTime - next.content.end - next.run.skew
 		}
 		if end-next.content.start > limit {
 			return fmt.Errorf("repetition: %v follows content up to %v", next, end)
@@ -163,9 +167,8 @@ func (b *broadcast) getPassedTime(instant time.Duration) (passedTime time.Durati
 
 // checkLoss permits missing content only if it was not saved in time, and is among the missed media.
 func (b *broadcast) checkLoss() error {
-	limit := tolerance + b.getUnknownSkew()
 	for _, sent := range b.listAccepted() {
-		switch {
+		switch limit := tolerance + b.getUnknownSkew(sent.content); {
 		case measureMissing(sent.content, b.entries) <= limit:
 		case measureMissing(sent.content, slices.Concat(b.entries, b.missed)) > limit:
 			return fmt.Errorf("silent loss: %v is not among the missed media", sent)

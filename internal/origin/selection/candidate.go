@@ -15,6 +15,10 @@ type Candidate struct {
 	Duration, TargetDuration            time.Duration
 	Lag, AudioLag, SpoolDelay, EndDelay time.Duration
 	IsOperatorEnd, MayBeStandby         bool
+	HasEndList, HasStoppedTrack         bool
+	// HasDiscontinuity is Entry.Discontinuity.
+	HasDiscontinuity bool
+	Tracks           Tracks
 	// Length is the size of its segments in bytes. HasEncoderSegment is false if all of them are filler.
 	Length            int
 	HasEncoderSegment bool
@@ -27,6 +31,10 @@ type Candidate struct {
 	// The Selector sets the remaining fields.
 	SaveClock   time.Duration
 	FollowsIdle bool
+	// Pause is the newest of its session, or zero.
+	Pause Pause
+	// LiveTracks is Tracks without late segments.
+	LiveTracks Tracks
 	// Predecessor is the candidate after which this one is no discontinuity, or zero.
 	Predecessor upload.CandidateKey
 	// Shortfall is how much shorter it is than the previous candidate of its session, or else than TargetDuration.

@@ -19,6 +19,8 @@ type Skip struct {
 	Start, End time.Duration
 	// By is the first appended candidate after Start.
 	By upload.CandidateKey
+	// Pause is zero unless the candidate before Start has followed one, and may belong at End.
+	Pause Pause
 }
 
 // extendCoverage moves the timeline's end to that of candidate, and reports whether that skips time.
@@ -26,7 +28,10 @@ func (s *Selector) extendCoverage(candidate *Candidate) (hasSkip bool) {
 	if candidate.Kind == upload.KindMedia && s.IsOpen && s.isSuccessor(candidate) && candidate.MaxEnd+tolerance < s.Newest.MinEnd {
 		s.correctNewest(candidate.getStart())
 	}
-	skip := Skip{s.VideoEnd, candidate.MinEnd, candidate.CandidateKey}
+	skip := Skip{Start: s.VideoEnd, End: candidate.MinEnd, By: candidate.CandidateKey}
+	if s.Newest.FollowsIdle && s.isSuccessor(candidate) && candidate.hasPictures() && !candidate.FollowsIdle {
+		skip.Pause = s.Newest.Pause
+	}
 	minDuration := tolerance
 	switch {
 	case candidate.Kind == upload.KindEnd:
@@ -49,7 +54,7 @@ func (s *Selector) extendCoverage(candidate *Candidate) (hasSkip bool) {
 	}
 	s.CoveredEnd = max(s.CoveredEnd, skip.End)
 	if s.Skips = append(s.Skips, skip); len(s.Skips) > maxSkipCount {
-		s.Skips[0].End = s.Skips[1].End
+		s.Skips[0].End, s.Skips[0].Pause = s.Skips[1].End, Pause{}
 		s.Skips = slices.Delete(s.Skips, 1, 2)
 	}
 	return true
@@ -74,6 +79,10 @@ func (s *Selector) mayHavePassed(candidate *Candidate) bool {
 func (s *Selector) dropPassed(decisions []Decision, session *Session) []Decision {
 	for len(session.Held) > 0 {
 		next := &session.Held[0]
+		if s.precedesInput(next) {
+			decisions = append(decisions, dropCandidate(session.takeOldest(), true, s.Newest.CandidateKey))
+			continue
+		}
 		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *Session) bool {
 			return other != session && len(other.Held) > 0 && other.Held[0].Kind != upload.KindEnd && other.Held[0].getStart() < next.MinEnd
 		})
@@ -94,7 +103,7 @@ func (s *Selector) ClassifyLate(late Candidate) Decision {
 func (s *Selector) classifyPassed(candidate Candidate) Decision {
 	remaining := cmp.Or(candidate.getTimestampError(), min(tolerance, candidate.Duration/2))
 	for _, skip := range s.Skips {
-		if remaining -= max(0, min(skip.End, candidate.MinEnd)-max(skip.Start, candidate.getStart())); remaining < 0 {
+		if remaining -= max(0, min(skip.getMissingEnd(&candidate), candidate.MinEnd)-max(skip.Start, candidate.getStart())); remaining < 0 {
 			return dropCandidate(candidate, true, skip.By)
 		}
 	}
@@ -129,11 +138,7 @@ func (s *Selector) dropRepeats(decisions []Decision, session *Session, clock tim
 		// They were held for their audio.
 		for len(session.Held) > 0 && session.Held[0].Kind != upload.KindEnd && session.Held[0].getExpiryTime() <= newest.MinEnd {
 			next := session.takeOldest()
-			decision := s.classifyPassed(next)
-			if next.MinEnd-next.AudioLag > s.CoveredEnd+tolerance {
-				decision = dropCandidate(next, true, newest.CandidateKey)
-			}
-			decisions = append(decisions, decision)
+			decisions = append(decisions, s.classifyRepeat(next, next.MinEnd-next.AudioLag))
 		}
 		// The timeline has the first frames of this segment, from an encoder that has stopped within it.
 		if len(session.Held) > 0 && session.Held[0].hasPictures() && (session.Held[0].getStart()-newest.getStart()).Abs() <= maxTimestampError {
@@ -157,6 +162,28 @@ func (s *Selector) dropRepeats(decisions []Decision, session *Session, clock tim
 			}
 			decisions = append(decisions, decision)
 		}
+	case session.isRunning():
+		// An outage withholds the successor that would remove the Shortfall from MaxEnd.
+		if next := &session.Held[0]; next.hasPictures() && max(next.MinEnd, next.MaxEnd-next.Shortfall) <= s.CoveredEnd {
+			decisions = append(decisions, s.classifyPassed(session.takeOldest()))
+		}
+	}
+	if len(session.Held) > 0 && s.repeatsMostAudio(&session.Held[0]) {
+		next := session.takeOldest()
+		decisions = append(decisions, s.classifyRepeat(next, next.MinEnd))
 	}
 	return decisions
+}
+
+// repeatsMostAudio reports whether the timeline has all pictures of candidate, and the audio for over half of their time.
+func (s *Selector) repeatsMostAudio(candidate *Candidate) bool {
+	return candidate.hasPictures() && candidate.MaxEnd <= min(s.VideoEnd, s.CoveredEnd+candidate.Duration/2)
+}
+
+// classifyRepeat decides on a candidate whose pictures the timeline has passed, and whose audio ends at audioEnd.
+func (s *Selector) classifyRepeat(candidate Candidate, audioEnd time.Duration) Decision {
+	if audioEnd > s.CoveredEnd+tolerance {
+		return dropCandidate(candidate, true, s.NewestPictures.CandidateKey)
+	}
+	return s.classifyPassed(candidate)
 }

@@ -244,7 +244,7 @@ func (b *broadcast) checkOrder(entries []*record) error {
 		if isChange := previous.Session != entry.Session; isChange != entry.decision.IsDiscontinuity || !isChange && entry.Index <= previous.Index {
 			return fmt.Errorf("order: %+v follows %+v", entry.Candidate, previous.Candidate)
 		} else if isChange && previous.Kind == upload.KindMedia {
-			if successor := b.records[slices.Index(b.records, previous)+1]; successor.Kind == upload.KindMedia && !successor.isDelayed {
+			if successor := b.records[slices.Index(b.records, previous)+1]; successor.Kind == upload.KindMedia && !successor.isDelayed && !successor.HasStoppedTrack {
 				return fmt.Errorf("stability: %+v replaces a session without a fault", entry.Candidate)
 			}
 		}

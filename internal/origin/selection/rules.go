@@ -23,9 +23,13 @@ const (
 // AdvanceTimeline returns the decisions that are due. It runs after each upload and each step of the log's clock.
 func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
 	for {
+		s.resolveRewinds(clock)
 		selected := s.FindSession(s.Newest.Session)
 		isContinuing := selected != nil && s.isContinuing(selected, clock)
 		for _, session := range s.Sessions {
+			if session.IsRewound {
+				continue
+			}
 			if !isContinuing {
 				decisions = s.dropRepeats(decisions, session, clock)
 			}
@@ -42,13 +46,13 @@ func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
 	}
 }
 
-// isContinuing reports whether the active session keeps the channel. It does until it has a gap or an end, is idle, or lets its lease expire.
+// isContinuing reports whether the active session keeps the channel. It does until it has a gap or an end, is idle, lets its lease expire, or lacks a track that another has.
 func (s *Selector) isContinuing(active *Session, clock time.Duration) bool {
 	if len(active.Held) == 0 {
 		return (active.IsLive(clock) || s.sharesOutage(active, clock)) && (active.Last.Kind == upload.KindMedia || active.Last.Session == NumberedSession)
 	}
 	next := &active.Held[0]
-	return next.Kind == upload.KindMedia && !next.FollowsIdle && !s.isTruncated(active, clock)
+	return next.Kind == upload.KindMedia && !next.FollowsIdle && !s.isTruncated(active, clock) && s.findSubstitute(active, clock) == nil
 }
 
 // sharesOutage reports whether all sessions that could take over are on the publisher of active. That reports a silent encoder as idle,
@@ -70,7 +74,14 @@ func (s *Selector) isEarly(next *Candidate, clock time.Duration) bool {
 // selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie.
 func (s *Selector) selectEarliest(clock time.Duration) (selected *Session) {
 	for _, session := range s.Sessions {
-		if len(session.Held) == 0 {
+		if len(session.Held) == 0 || session.IsRewound {
+			continue
+		}
+		if substitute := s.findSubstitute(session, clock); substitute != nil {
+			if session.Last.Session == s.Newest.Session && substitute.Last.MinEnd < session.Held[0].MinEnd-tolerance {
+				// The track can have stopped in their common input.
+				return nil
+			}
 			continue
 		}
 		if selected == nil {
@@ -127,7 +138,7 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 	// A running session can still have media for the time that would be skipped.
 	for _, other := range s.Sessions {
 		switch {
-		case other == selected || !other.isRunning() || other.Last.MinEnd >= resumeTime:
+		case other == selected || other.IsRewound || !other.isRunning() || other.Last.MinEnd >= resumeTime:
 		case next.IsOperatorEnd:
 			deadline = max(deadline, other.getLeaseEnd())
 		case !slices.ContainsFunc(s.Sessions, (*Session).holdsMedia):
@@ -158,6 +169,9 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 		s.Drift = candidate.Drift
 	}
 	if s.Newest, s.IsOpen = candidate, candidate.Kind != upload.KindEnd; candidate.hasPictures() {
+		if candidate.TimestampOffset != s.NewestPictures.TimestampOffset {
+			s.InputStart, s.InputDrift = candidate.getStart(), candidate.Drift
+		}
 		s.NewestPictures = candidate
 	}
 	return decision

@@ -35,6 +35,8 @@ type Selector struct {
 	TimestampOffsets []time.Duration
 	// Drift is how far shared timestamps have moved source time from the origin's time.
 	Drift time.Duration
+	// InputStart is the start of the first appended pictures with the TimestampOffset of NewestPictures, and InputDrift their Drift.
+	InputStart, InputDrift time.Duration
 }
 
 // Clone returns a copy that later calls do not change.
@@ -124,6 +126,8 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Sess
 	session.UnverifiedLag = min(session.UnverifiedLag, candidate.Lag)
 	candidate.MaxEnd += session.UnverifiedLag
 	s.alignCandidate(&candidate, last)
+	candidate.Pause, candidate.LiveTracks = candidate.findPause(last), candidate.Tracks
+	s.recordRewind(session, &candidate)
 	session.narrowIntervals(&candidate)
 	session.RecentIndexes = appendBounded(session.RecentIndexes, candidate.Index, maxRecentIndexCount)
 	session.Last, session.Held, session.IsIdle = candidate, append(session.Held, candidate), false
@@ -181,5 +185,5 @@ func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
 func (s *Selector) UpdateContent(merged Candidate) {
 	session := s.FindSession(merged.Session)
 	held := &session.Held[slices.IndexFunc(session.Held, func(held Candidate) bool { return held.Index == merged.Index })]
-	held.Kind, held.Length, held.HasEncoderSegment = merged.Kind, merged.Length, merged.HasEncoderSegment
+	held.Kind, held.Length, held.HasEncoderSegment, held.Tracks = merged.Kind, merged.Length, merged.HasEncoderSegment, merged.Tracks
 }

@@ -29,6 +29,8 @@ type Session struct {
 	RecentIndexes []uint64
 	// IsIdle means that the publisher has reported the encoder's silence since Last.
 	IsIdle bool
+	// IsRewound means that Held begins with a candidate for which isRewind is true, and awaits resolveRewinds.
+	IsRewound bool
 	// UnverifiedLag is the Lag that it had when the newest session began. If that was pauses of the common source, the new session lacks it.
 	UnverifiedLag time.Duration
 }

@@ -104,6 +104,6 @@ func (s *Selector) isTruncated(session *Session, clock time.Duration) bool {
 		return held.hasPictures() && (held.getStart()-next.getStart()).Abs() <= maxTimestampError && held.MinEnd > next.MinEnd+maxTimestampError
 	}
 	return slices.ContainsFunc(s.Sessions, func(other *Session) bool {
-		return next.isAlignedWith(&other.Last) && (other.IsLive(clock) && other.Last.MinEnd < next.getExpiryTime() || slices.ContainsFunc(other.Held, isWhole))
+		return next.isAlignedWith(&other.Last) && !other.IsRewound && (other.IsLive(clock) && other.Last.MinEnd < next.getExpiryTime() || slices.ContainsFunc(other.Held, isWhole))
 	})
 }

@@ -192,6 +192,7 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 		CandidateKey: uploaded.GetKey(), Kind: uploaded.Kind, ContinuedSession: uploaded.ContinuedSession, IsOperatorEnd: uploaded.IsOperatorEnd,
 		PublisherID: request.PublisherID, Duration: request.Duration, TargetDuration: request.TargetDuration, HasEncoderSegment: request.HasEncoderSegment(), MayBeStandby: uploaded.MayBeStandby,
 		Lag: uploaded.Lag, AudioLag: max(0, uploaded.AudioLag), SpoolDelay: max(0, uploaded.SpoolDelay), EndDelay: max(0, uploaded.EndDelay),
+		HasEndList: uploaded.HasEndList, HasStoppedTrack: uploaded.HasStoppedTrack, HasDiscontinuity: request.Discontinuity, Tracks: selection.DescribeTracks(request),
 		MinEnd: now - max(0, uploaded.MaxEndAge), MaxEnd: now - max(0, uploaded.MinEndAge),
 	}
 	for _, segment := range upload.AppendSegments(nil, request.Renditions, request.Tracks...) {

@@ -63,6 +63,10 @@ type Candidate struct {
 	EndDelay time.Duration `json:"end_delay,omitempty"`
 	// IsOperatorEnd marks a KindEnd that does not wait for unreachable sessions. It is a session of its own.
 	IsOperatorEnd bool `json:"operator_end,omitempty"`
+	// HasStoppedTrack means that the entry lacks a rendition or audio track which the encoder no longer sends.
+	HasStoppedTrack bool `json:"stopped_track,omitempty"`
+	// HasEndList means that the encoder has announced its end, for which KindEnd follows later.
+	HasEndList bool `json:"end_list,omitempty"`
 	// HasSharedTimestamps means that the renditions' FirstTimestamp aligns the session exactly with other such sessions.
 	// The ages are still required. They align a candidate whose renditions have no TimeScale.
 	HasSharedTimestamps bool `json:"shared_timestamps,omitempty"`

@@ -114,6 +114,24 @@ func (c *catalog) alignClock(now time.Time, track string, clock *playlistClock) 
 	}
 }
 
+// joinClock places the playlist of a process that has restarted within the stream by its dates, or else by its arrivals.
+// Segments are aligned across tracks, so it takes the nearest boundary of a rendition.
+func (c *catalog) joinClock(track string) {
+	clock, tracks := c.clocks[track], c.findLadder(track)
+	var reference *playlistClock
+	for name, other := range c.clocks {
+		isReference := name != track && (tracks.isEmpty() || tracks.hasVariant(name) || len(tracks.Variants) == 1 && tracks.hasAudioTrack(name))
+		if isReference && (reference == nil || other.getZeroTime().Before(reference.getZeroTime())) {
+			reference = other
+		}
+	}
+	if clock.beginsStream = false; reference != nil {
+		referenceEnd := reference.end + reference.offset
+		lead := clock.end + clock.offset + clock.getZeroTime().Sub(reference.getZeroTime()) - referenceEnd
+		clock.offset, clock.isExact = referenceEnd+lead.Round(c.listings[reference.lastPath].duration)-clock.end, true
+	}
+}
+
 // followOpaquePeers reports whether an audio or video playlist is opaque. Its
 // clock then takes the offset of a rendition that has had timestamps.
 func (c *catalog) followOpaquePeers(listed listing) (hasOpaquePeer bool) {

@@ -134,7 +134,7 @@ func measureInitSections(sections iter.Seq[*initSection]) (length int) {
 // findInitSection returns the stored section at path that is most probably from the process of s, or nil.
 func (c *channel) findInitSection(s *session, path string, sender uint32) (best *initSection) {
 	for _, section := range c.headers.InitSections {
-		if section.fileKey == (fileKey{s.id, path}) && (best == nil ||
+		if section.fileKey == (fileKey{s.id, path}) && !s.isContested(section) && (best == nil ||
 			cmp.Or(preferTrue(!c.isResent(section, s), !c.isResent(best, s)), preferTrue(section.Sender == sender || section.Time.Sub(best.Time) > reorderWindow, best.Sender == sender)) <= 0) {
 			best = section
 		}
@@ -152,6 +152,7 @@ func (c *channel) isResent(section *initSection, s *session) bool {
 // assignInitSections gives s the sections that its pending segments need. It keeps one until
 // a marked discontinuity, because another encoder can overwrite the file, and packagers revise its statistics.
 func (c *channel) assignInitSections(s *session) {
+	c.dropContestedSegments(s)
 	for _, file := range s.catalog.pending {
 		listed := s.catalog.listings[file.path]
 		own := s.catalog.initSections[listed.initPath]

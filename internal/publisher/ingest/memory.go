@@ -80,9 +80,12 @@ func readBody(reader io.Reader, account *memoryAccount) (body []byte, release fu
 		last := &parts[len(parts)-1]
 		count, err := reader.Read((*last)[len(*last):chunkLength])
 		*last, length = (*last)[:len(*last)+count], length+count
-		if errors.Is(err, io.EOF) && length <= MaxUploadLength {
+		switch {
+		case errors.Is(err, io.EOF) && length <= MaxUploadLength:
 			return slices.Concat(parts...), release, nil
-		} else if err != nil && length <= MaxUploadLength {
+		case errors.Is(err, errCMAFIngest):
+			return nil, release, err
+		case err != nil && length <= MaxUploadLength:
 			return nil, release, fmt.Errorf("upload is incomplete after %d bytes: %w", length, err)
 		}
 	}

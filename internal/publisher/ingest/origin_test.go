@@ -22,7 +22,7 @@ import (
 )
 
 // simulatedOrigin selects among the sessions of the channel "final", with the production Publisher and timeline.
-// Each submission reaches it as one rendition that holds its position in the recordingSink.
+// Each submission reaches it with segments that hold only its position in the recordingSink.
 type simulatedOrigin struct {
 	publisher *publisher.Publisher
 	startTime time.Time
@@ -49,14 +49,23 @@ func (o *simulatedOrigin) addSubmission(position int, submission *publisher.Subm
 	reduced := *submission
 	reduced.HasSharedTimestamps = false
 	reduced.Channel, reduced.Container, reduced.SourceState = "final", media.ContainerMPEGTS, nil
-	reduced.Renditions, reduced.Segments = []media.Rendition{{Bitrate: 1000}}, [][]byte{nil}
 	reduced.Program = media.Program{Tags: fmt.Sprintf("#EXT-X-POSITION:%d\n", position), IsEnd: submission.IsEnd, BeginsEncoder: submission.BeginsEncoder}
-	segments := submission.Segments
-	if submission.Duration != remainderDuration {
-		segments = segments[:len(submission.Renditions)]
-	}
-	if slices.ContainsFunc(segments, func(segment []byte) bool { return segment != nil }) {
-		reduced.Segments[0] = []byte(reduced.Tags)
+	reduced.Renditions, reduced.Segments = nil, make([][]byte, len(submission.Segments))
+	for index, segment := range submission.Segments {
+		if trackIndex := index - len(submission.Renditions); trackIndex < 0 {
+			reduced.Renditions = append(reduced.Renditions, media.Rendition{Bitrate: int64(1000 + index)})
+		} else {
+			track := submission.Tracks[trackIndex]
+			reduced.Tracks = append(reduced.Tracks, media.Track{
+				Kind: track.Kind, Group: "g", Name: fmt.Sprint(index), Container: track.Container, IsEmbedded: track.IsEmbedded, IsDeferred: track.IsDeferred, Rendition: media.Rendition{Bitrate: 1},
+			})
+			if track.IsDeferred {
+				continue
+			}
+		}
+		if segment != nil {
+			reduced.Segments[index] = []byte(reduced.Tags)
+		}
 	}
 	_, err := o.publisher.Submit(context.Background(), &reduced)
 	return err

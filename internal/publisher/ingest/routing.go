@@ -98,6 +98,7 @@ func (c *channel) findSession(version *playlistVersion, file *upload) *session {
 			best, second = second, best
 		}
 		c.removeSession(second)
+		c.recordConflict(best, version.arrivalTime)
 	}
 	return best
 }
@@ -159,6 +160,7 @@ func (c *channel) openSession(version *playlistVersion, file *upload) (*session,
 		position, isRunning := s.tracks[version.path], s.isRunning(version.arrivalTime)
 		if s.id == version.id && position != nil && isRunning && position.measureStep(version) == 0 && position.Sequence != position.FirstSequence &&
 			position.Sender == version.sender && c.measureTimestampError(s, version.path, version.getNewest(), file) <= audioEndTolerance {
+			c.recordConflict(s, version.arrivalTime)
 			return nil, errAmbiguousEncoder
 		}
 		if !isRunning && (oldest == nil || s.getLastUploadTime().Before(oldest.getLastUploadTime())) {

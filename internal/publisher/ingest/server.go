@@ -48,11 +48,7 @@ const (
 	uploadMethods   = "OPTIONS, PUT, POST, DELETE, MKCOL, GET, HEAD, PROPFIND"
 )
 
-var (
-	emptySegments = regexp.MustCompile(`/(\.?/)+`)
-	// cmafTrackPath matches the URL of a track in DASH-IF's CMAF ingest and in Smooth Streaming, whose POST lasts as long as the stream.
-	cmafTrackPath = regexp.MustCompile(`(?i)(^|/)Streams\([^/]*\)(/|$)`)
-)
+var emptySegments = regexp.MustCompile(`/(\.?/)+`)
 
 // Sink receives the submissions. *publisher.Publisher implements it.
 type Sink interface {
@@ -234,7 +230,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 
 func receiveFile(request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
 	if cmafTrackPath.MatchString(path) {
-		return http.StatusBadRequest, errors.New("CMAF ingest is not supported: set the encoder's output to HLS, with one upload for each segment and playlist")
+		return http.StatusBadRequest, errCMAFIngest
 	}
 	if request.Header.Get("Content-Range") != "" {
 		return http.StatusBadRequest, errors.New("upload must be a whole file, got the header Content-Range")
@@ -257,7 +253,7 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 	}
 	target.beginUpload(path)
 	ticket := getTicket(request)
-	body, release, err := readBody(&ticketReader{reader, ticket}, target.uploadMemory)
+	body, release, err := readBody(&cmafReader{reader: &ticketReader{reader, ticket}, channel: target.channel, path: path, query: request.URL.RawQuery}, target.uploadMemory)
 	defer release()
 	if err == nil {
 		target.blockedUploadCount.Add(1)

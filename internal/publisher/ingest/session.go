@@ -38,6 +38,8 @@ type session struct {
 	history       []upload
 	// firstEntryTime is that of its first submission in this process.
 	firstEntryTime time.Time
+	// initConflictTime is zero, or that of the last conflict with an encoder that has other initialization sections.
+	initConflictTime time.Time
 	// endListTime is when a rendition's playlist last had EXT-X-ENDLIST. It is zero once the end is submitted or cancelled.
 	endListTime time.Time
 	// isEnded means that the last submission was the end. isFlushed means that submitRemainders has run since the last video.
@@ -155,6 +157,7 @@ func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Subm
 				submission.AssemblyDelay = max(0, time.Since(arrivalTime)-submission.HoldDuration)
 			}
 			submission.AudioLag, submission.HasSharedTimestamps = s.sequencer.measureAudioLag(next.slot), s.options.HasSharedTimestamps
+			submission.HasEndList, submission.HasStoppedTrack = !s.endListTime.IsZero(), s.hasStoppedTrack(submission)
 			s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || submission.Discontinuity || s.isEnded
 			s.isEnded, s.isProvisional, s.history, s.firstEntryTime = submission.IsEnd, false, nil, cmp.Or(s.firstEntryTime, now)
 		}
@@ -175,6 +178,31 @@ func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Subm
 	for _, err := range errs {
 		s.reporter.reportError(s.assembler.channel, err)
 	}
+}
+
+// hasStoppedTrack reports whether entry lacks a rendition or audio track that has been silent while others continued.
+// One that is only late, or has lost a file, is no reason for a takeover.
+func (s *session) hasStoppedTrack(entry *publisher.Submission) bool {
+	isStopped := func(track string, segmentIndex int) bool {
+		if segmentIndex >= len(entry.Segments) || entry.Segments[segmentIndex] != nil {
+			return false
+		}
+		last, position := s.sequencer.passed[track], cmp.Or(s.tracks[track], &trackPosition{Time: s.openTime})
+		timeout := max(s.getTimeout(), last.duration*3/2)
+		return s.updateTime.Sub(position.Time) > timeout || s.updateTime.Sub(cmp.Or(last.arrivalTime, s.firstEntryTime, s.updateTime)) > max(timeout, maxLateness)
+	}
+	tracks := s.assembler.activeLadder
+	for index, listed := range tracks.Variants {
+		if isStopped(listed.Track, index) {
+			return true
+		}
+	}
+	for index, listed := range tracks.Alternates {
+		if listed.Kind == media.TrackAudio && !listed.IsEmbedded && isStopped(listed.Path, len(tracks.Variants)+index) {
+			return true
+		}
+	}
+	return false
 }
 
 // submitOutput does not use the request's context: ffmpeg closes its connection without waiting for the response.

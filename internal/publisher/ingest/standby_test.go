@@ -219,13 +219,9 @@ func TestTakeoverLosesNoAudioThatTrailsByASegment(t *testing.T) {
 	for _, failureOffset := range []time.Duration{39 * tick, 50 * tick, 60 * tick} {
 		runScheduled(t, failureOffset, func(t *testing.T, source *encoder) {
 			source.pushUploads(scheduleTakeover(t, segments, 3*time.Second, 3*tick, failureOffset))
-			// Without shared timestamps, a takeover repeats at most one segment.
-			names := slices.Compact(slices.Sorted(slices.Values(source.listNames("a"))))
-			if repeatCount := len(source.listNames("a")) - len(names); repeatCount > 1 {
-				t.Errorf("track a is %q, expected at most 1 repeated file", source.formatLabels("a"))
-			}
+			names := source.listNames("a")
 			if expected := joinNames(segments); "|"+strings.Join(names, " ") != expected {
-				t.Errorf("track a is %q, expected the files of %q", source.formatLabels("a"), expected)
+				t.Errorf("track a is %q beside the video %q, expected the files of %q", source.formatLabels("a"), source.formatLabels("v"), expected)
 			}
 		})
 	}

@@ -55,9 +55,9 @@ func (c *channel) listContinuingVersions(now time.Time, owner, current *session,
 	hasAllTracks := owner.updateTime.Sub(position.FirstTime) > owner.getTimeout()/2
 	hasOnlyText := !slices.ContainsFunc(slices.Collect(maps.Keys(current.tracks)), func(other string) bool { return owner.assembler.textQueues[other] == nil })
 	for index, recent := range position.recentVersions {
-		// A subtitle file can lack timestamps, so only its arrival shows whether it continues the track.
+		// A subtitle file can lack timestamps, and AES-128 hides them, so only its arrival shows whether it continues the track.
 		isSameSender := !stopped.hasOtherSender(recent.upload)
-		if hasOnlyText && (hasAllTracks || isSameSender && missesFirstDeadline) && recent.arrivalTime.After(stopTime) ||
+		if (hasOnlyText || recent.getNewest().isOpaque) && (hasAllTracks || isSameSender && missesFirstDeadline) && recent.arrivalTime.After(stopTime) ||
 			(hasAllTracks || isSameSender) && c.continuesTimeline(now, owner, recent) {
 			return position.recentVersions[index:]
 		}
@@ -77,6 +77,9 @@ func (c *channel) moveTrack(owner, current *session, versions []recentVersion) {
 			owner.addSegment(*recent.file)
 			current.history = slices.DeleteFunc(current.history, func(file upload) bool { return file.path == recent.file.path })
 		}
+	}
+	if versions[0].getNewest().isOpaque {
+		owner.catalog.joinClock(track)
 	}
 	delete(current.tracks, track)
 	c.hasUnsavedState = true

@@ -29,9 +29,10 @@ func TestProcessOfOneTrackRestartsWithinItsSession(t *testing.T) {
 			}
 		},
 	} {
-		for _, track := range []testTrack{{name: "high"}, {name: "low", isEnded: true}, {name: "a"}, {name: "s"}, {name: "high", width: 160}} {
+		for _, track := range []testTrack{{name: "high"}, {name: "low", isEnded: true}, {name: "a"}, {name: "s"}, {name: "high", width: 160},
+			{name: "high", isEncrypted: true}, {name: "low", isEncrypted: true, isEnded: true}, {name: "a", isEncrypted: true}} {
 			for _, missedCount := range []int{0, 1, 8} {
-				runScheduled(t, fmt.Sprint(name, " ", track.name, track.width, " ", missedCount), func(t *testing.T, source *encoder) {
+				runScheduled(t, fmt.Sprint(name, " ", track.name, track.width, track.isEncrypted, " ", missedCount), func(t *testing.T, source *encoder) {
 					sampleIfShort(t)
 					uploads, restartedUploads, expectedNames := scheduleTrackRestart(t, track, missedCount)
 					for index := range restartedUploads {
