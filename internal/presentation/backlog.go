@@ -1,58 +1,101 @@
 package presentation
 
 import (
-	"slices"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
+// After a pause, the origin saves a backlog of entries faster than real time. A live player that played
+// all of it would stay behind by the length of the pause. See journal/live-after-pause.md.
 const (
 	// After minPauseTargetCount target durations without a save, a live player has run out of media.
 	minPauseTargetCount = 2
-	// A backlog is saved at least minBacklogSpeed times faster than real time.
-	minBacklogSpeed = 2
+	// A player that resumes at an entry which is maxLatenessTargetCount target durations late
+	// has the rest of the lag limit, a quarter of one, and its grace period to download it.
+	maxLatenessTargetCount = 1.75
+	// Each entry of a backlog follows within maxBacklogIntervalFraction of a target duration.
+	maxBacklogIntervalFraction = 0.75
 	// maxBacklogLength entries before a live window of six that withholds no gap are known to every node.
 	maxBacklogLength = 10
-	// keptCount entries at the end of a backlog stay in the live window.
-	keptCount = media.MaxLiveLagSegments - 1
 )
 
-// SkipBacklog makes a live window begin within the lag limit of the end of a backlog that has followed a pause.
-// A player that has stalled in that pause finds its position missing, and jumps. It would otherwise stay that far behind for good.
-// It reports whether an entry before the known ones could change the result.
-func (p *Presentation) SkipBacklog() (needsEarlierEntry bool) {
-	for index := len(p.Entries) - 1; index >= keptCount; index-- {
-		isBacklog, isKnown := p.isBacklog(index)
-		if needsEarlierEntry = needsEarlierEntry || !isKnown; isBacklog {
-			p.ClipStart(p.Entries[index+1-keptCount].Start)
-			break
-		}
-	}
-	return needsEarlierEntry
+// Backlog says which entries of a live window a player must pass to return to the lag limit.
+type Backlog struct {
+	// skippedMask has a bit for each of the newest 64 entries, from the lowest bit for lastSequence.
+	skippedMask, lastSequence uint64
+	// DecisionDelay, unless 0, is the time after the newest entry's save within which more of its backlog can follow.
+	DecisionDelay time.Duration
+	// NeedsEarlierEntry is set if an entry before the known ones could change the result.
+	NeedsEarlierEntry bool
 }
 
-// isBacklog reports whether a player can jump to the entry at index and its predecessor, and they were saved in a burst soon after a pause of their stream.
-// A backlog can arrive in several bursts.
-func (p *Presentation) isBacklog(index int) (isBacklog, isKnown bool) {
-	entry, previous := p.Entries[index], p.Entries[index-1]
-	if entry.SavedAt.Sub(previous.SavedAt) > entry.Duration/minBacklogSpeed || !canJumpTo(previous, entry) {
-		return false, true
-	}
-	for length := 2; length <= maxBacklogLength; length++ {
-		if entry, previous = previous, p.GetEntry(index-length); previous == nil || previous.IsEnd {
-			return false, previous != nil
-		}
-		if entry.SavedAt.Sub(previous.SavedAt) > minPauseTargetCount*entry.TargetDuration {
-			return length > keptCount, true
-		}
-	}
-	return false, true
+// IsSkipped reports whether live players pass entry.
+func (b Backlog) IsSkipped(entry *media.Entry) bool {
+	return b.skippedMask>>(b.lastSequence-entry.Sequence)&1 != 0
 }
 
-// canJumpTo reports whether a live window can consist of first and second. After a jump to just before a step in the dates,
-// hls.js freezes again, and so does Shaka Player if that step is a discontinuity. Such a step can follow any filler.
-func canJumpTo(first, second *media.Entry) bool {
-	return HasPicture(first) && first.Discontinuity == second.Discontinuity &&
-		second.GetProgramTime().Sub(first.GetProgramTime()) < first.Duration+first.TargetDuration/2 &&
-		slices.ContainsFunc(second.Renditions, func(rendition media.Rendition) bool { return rendition.HasMedia() })
+// HasJustEnded reports whether a player resumes at one of the two newest entries.
+func (b Backlog) HasJustEnded() bool { return b.skippedMask&0b110 != 0 }
+
+// FindBacklog returns the Backlog of the live window p. An entry is skipped if it is too late, and a player can resume later in its backlog.
+func (p *Presentation) FindBacklog() Backlog {
+	backlog, canResume := Backlog{lastSequence: p.GetLastEntry().Sequence}, false
+	for distance := range p.Entries {
+		index := len(p.Entries) - 1 - distance
+		entry, next := p.Entries[index], p.GetEntry(index+1)
+		lateness, isKnown := p.measureLateness(index)
+		maxInterval := scaleTarget(entry, maxBacklogIntervalFraction)
+		switch backlog.NeedsEarlierEntry = backlog.NeedsEarlierEntry || !isKnown; {
+		case next == nil && lateness > entry.TargetDuration:
+			backlog.DecisionDelay = maxInterval
+			fallthrough
+		case lateness <= scaleTarget(entry, maxLatenessTargetCount) || next.SavedAt.Sub(entry.SavedAt) > maxInterval:
+			canResume = HasPicture(entry)
+		default:
+			if canResume = canResume && isContinuous(entry, next); canResume {
+				backlog.skippedMask |= 1 << distance
+			}
+		}
+	}
+	return backlog
+}
+
+// ClipBacklog makes p begin after the last entry that backlog skips.
+func (p *Presentation) ClipBacklog(backlog Backlog) {
+	for _, entry := range p.Entries {
+		if backlog.IsSkipped(entry) {
+			p.ClipStart(entry.GetEnd())
+		}
+	}
+}
+
+// measureLateness returns how long after its time in the cadence before a pause the entry at index was saved, or 0 unless it is part of a backlog.
+func (p *Presentation) measureLateness(index int) (lateness time.Duration, isKnown bool) {
+	entry := p.Entries[index]
+	for length, next := 1, entry; length <= maxBacklogLength && !entry.IsEnd; length++ {
+		previous := p.GetEntry(index - length)
+		if previous == nil || previous.IsEnd || !isContinuous(previous, next) {
+			return 0, previous != nil
+		}
+		switch interval := next.SavedAt.Sub(previous.SavedAt); {
+		case interval > scaleTarget(next, minPauseTargetCount):
+			return entry.SavedAt.Sub(previous.SavedAt) - (entry.GetEnd() - previous.GetEnd()), true
+		case interval > scaleTarget(next, maxBacklogIntervalFraction):
+			return 0, true
+		}
+		next = previous
+	}
+	return 0, true
+}
+
+// isContinuous reports whether neither the timestamps nor the dates step from first to second.
+// After a jump to just before such a step, hls.js and Shaka Player freeze again.
+func isContinuous(first, second *media.Entry) bool {
+	return first.Discontinuity == second.Discontinuity &&
+		(first.ProgramTime.IsZero() || second.ProgramTime.Sub(first.ProgramTime) < first.Duration+first.TargetDuration/2)
+}
+
+func scaleTarget(entry *media.Entry, factor float64) time.Duration {
+	return time.Duration(factor * float64(entry.TargetDuration))
 }

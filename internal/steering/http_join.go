@@ -36,6 +36,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		if start.sendFirstFiles(writer, request, playlist) {
 			return
 		}
+	case start.isStreamLate(playlist): // Only an edge holds a reload until a backlog.
 	case !player.IsPinned() && start.canOfferPathway(time.Now(), playlist):
 		playlist.StartRenditionCount = 1
 		// Apple's rules allow neither a start position nor the redirect of a segment.

@@ -234,3 +234,11 @@ func writeBody(writer http.ResponseWriter, request *http.Request, body []byte) {
 		_, _ = writer.Write(body)
 	}
 }
+
+func (s *startServer) isStreamLate(playlist *hlsformat.Multivariant) bool {
+	if len(playlist.Recent) == 0 {
+		return false
+	}
+	newest := playlist.Recent[len(playlist.Recent)-1]
+	return hlsformat.IsStreamLate(newest, time.Since(s.server.relay.GetSavedTime(newest)))
+}

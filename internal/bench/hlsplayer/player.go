@@ -38,13 +38,15 @@ const (
 	EventRefusal
 	// EventFailed is a fatal error after the start of playback. The player has stopped.
 	EventFailed
+	// EventStreamLate is each time at which the code of docs/guides/hls.md shows its notice of an interruption.
+	EventStreamLate
 )
 
 // Event is one observation of a player.
 type Event struct {
 	Kind                   EventKind
 	Sequence, LastSequence uint64
-	// IsGap is set for a skip that the playlist marks.
+	// IsGap is set for a skip of media that the playlist marks as missing.
 	IsGap bool
 
 	// Data is valid during Config.HandleEvent. Host sent it, and Bitrate is its variant's average.

@@ -349,3 +349,18 @@ func TestRecordSocketFollowsRecordsAcrossReads(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsALateStreamOnlyWhileItsPlaylistsSaySo(t *testing.T) {
+	playFor(t, 20*time.Second, func(n *testNetwork) {
+		n.editBody = func(response *http.Response, body string) io.Reader {
+			if response.Header.Set("Spillway-Age", "2900"); n.getTime() > 10*time.Second {
+				response.Header.Set("Spillway-Age", "3100")
+			}
+			return strings.NewReader(body)
+		}
+	}, func(n *testNetwork) {
+		if notices := n.listEvents(EventStreamLate); len(notices) == 0 || notices[0].time < 10*time.Second {
+			t.Errorf("got the notices %v, expected the first after 10s", notices[:min(len(notices), 1)])
+		}
+	})
+}

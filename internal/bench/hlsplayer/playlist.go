@@ -45,7 +45,8 @@ type segment struct {
 	sequence uint64
 	url      *url.URL
 	duration time.Duration
-	isGap    bool
+	// isBacklog is set for a gap whose media the replay has. It changes only the report.
+	isGap, isBacklog bool
 	// headLength and headDuration are those of the first byte range, if the playlist lists the segment as two entries.
 	headLength   int
 	headDuration time.Duration
@@ -174,6 +175,8 @@ func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
 			playlist.hasEnded = true
 		case "#EXT-X-GAP":
 			next.isGap = true
+		case "#EXT-X-SPILLWAY-SKIP":
+			next.isBacklog = true
 		case "#EXTINF":
 			seconds, _, _ := strings.Cut(value, ",")
 			next.duration = parseSeconds(seconds)

@@ -192,7 +192,10 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 		}
 		p.followPreconnectLinks(httpResponse.Header)
 		result.body.Grow(int(min(max(0, httpResponse.ContentLength), maxBodyLength)) + bytes.MinRead)
-		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), recordProgress})
+		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), func(length int) {
+			recordProgress(length)
+			p.reportAge(httpResponse.Header)
+		}})
 	}
 	switch {
 	case errors.Is(context.Cause(ctx), errTimeout):
@@ -223,6 +226,14 @@ func (p *player) reportRefusal(result *response) {
 	if seconds, err := strconv.Atoi(result.header.Get("Retry-After")); err == nil && result.err != nil {
 		p.retryAfter = time.Duration(seconds) * time.Second
 		p.HandleEvent(Event{Kind: EventRefusal})
+	}
+}
+
+// reportAge is the guide's listener for the progress of a response.
+func (p *player) reportAge(header http.Header) {
+	const noticeAgeMilliseconds = 3000
+	if age := header["Spillway-Age"]; age != nil && parseNumber(age[0]) > noticeAgeMilliseconds {
+		p.post(func() { p.HandleEvent(Event{Kind: EventStreamLate}) })
 	}
 }
 

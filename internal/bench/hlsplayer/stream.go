@@ -143,7 +143,7 @@ func (p *player) loadNextSegment() {
 	}
 	for stream.request == nil && stream.nextSequence <= playlist.getLastSequence() {
 		if stream.segment = playlist.segments[stream.nextSequence-playlist.getFirstSequence()]; stream.segment.isGap {
-			p.skipUntil(stream.nextSequence+1, true)
+			p.skipUntil(stream.nextSequence+1, !stream.segment.isBacklog)
 			continue
 		}
 		stream.levelIndex, stream.isMonitored = p.levels.loadIndex, true

@@ -148,6 +148,8 @@ func (v *hlsViewer) handleEvent(source *hlsplayer.Event, now time.Duration) {
 		}
 	case hlsplayer.EventSkip:
 		event.Kind, event.LastSequence, event.IsMissing = history.KindSkip, source.LastSequence, source.IsGap
+	case hlsplayer.EventStreamLate:
+		event.Kind = history.KindStreamLate
 	case hlsplayer.EventRefusal:
 		event.Kind, v.edge = history.KindRetryAfter, history.NoEdge
 	case hlsplayer.EventFailed:

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -56,7 +59,78 @@ func TestHeldReloadWaitsForTheWholeBacklog(t *testing.T) {
 	})
 }
 
+var skippedFilePattern = regexp.MustCompile(`#EXT-X-SPILLWAY-SKIP:.*"late"\n#EXT-X-GAP\n(?:#.*\n)*(.*)`)
+
+func expectSkippedFiles(t *testing.T, text, expected string) {
+	t.Helper()
+	var names []string
+	for _, match := range skippedFilePattern.FindAllStringSubmatch(text, -1) {
+		names = append(names, match[1])
+	}
+	if actual := strings.Join(names, " "); actual != expected || strings.Count(text, "#EXT-X-GAP") != len(names) {
+		t.Errorf("the playlist skips %q, expected %q and no other gap:\n%s", actual, expected, text)
+	}
+}
+
 func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
+	// The newest entry is 0.2 s and 1.8 s late.
+	for pause, expected := range map[time.Duration]string{8200 * time.Millisecond: "7.ts 8.ts", 9800 * time.Millisecond: "7.ts 8.ts 9.ts"} {
+		synctest.Test(t, func(t *testing.T) {
+			source, audio := feedtest.NewSource(), media.Track{Name: "English", Container: media.ContainerMPEGTS}
+			appendEntries := func(count int) {
+				for range count {
+					source.Append(media.Entry{
+						Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
+						Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tracks: []media.Track{audio}},
+					}, []byte("video"), []byte("audio"))
+				}
+			}
+			appendEntries(6)
+			edge := startTestEdge(t, source, ampleCapacity)
+			time.Sleep(pause)
+			appendEntries(1)
+			time.AfterFunc(100*time.Millisecond, func() { appendEntries(3) })
+			synctest.Wait()
+			// The first request arrives within the burst.
+			for _, directory := range []string{presentation.FormatTrackID(&audio), "0"} {
+				expectSkippedFiles(t, edge.getText(edge.issueTicket(), directory+"/live.m3u8", "Origin", ""), expected)
+				expectSkippedFiles(t, edge.getText(edge.issueTicket(), directory+"/replay.m3u8", "Origin", ""), "")
+				expectSkippedFiles(t, edge.getText(edge.issueTicket(), directory+"/live.m3u8", ffmpegFields...), "")
+			}
+			time.Sleep(time.Second)
+			appendEntries(1)
+			otherEdge := startTestEdge(t, source, ampleCapacity)
+			expectSkippedFiles(t, otherEdge.getText(otherEdge.issueTicket(), "0/live.m3u8", "Origin", ""), expected)
+			if actual := edge.getText(edge.issueTicket(), "0/7.ts", "Origin", ""); actual != "video" {
+				t.Errorf("a skipped segment has the body %q, expected its media", actual)
+			}
+		})
+	}
+}
+
+func TestBuiltInPlayerThatJoinsDuringAPauseLearnsOfTheBacklogAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		time.Sleep(7500 * time.Millisecond)
+		ticket := edge.issueTicket()
+		if text := edge.getText(ticket, "0/live.m3u8", "Origin", ""); !strings.Contains(text, hlsplaylist.BlockingReloadTag) || !strings.Contains(text, "TIME-OFFSET=-0.400") {
+			t.Fatalf("expected blocking reload and a start 0.4s before the end in\n%s", text)
+		}
+		saveTime := time.Now().Add(500 * time.Millisecond)
+		time.AfterFunc(time.Until(saveTime), func() {
+			for range 4 {
+				appendEntry(source, media.ContainerMPEGTS, 0)
+			}
+		})
+		if expectSkippedFiles(t, edge.getText(ticket, "0/live.m3u8?_HLS_msn=7", "Origin", ""), "7.ts 8.ts"); time.Since(saveTime) > 50*time.Millisecond {
+			t.Errorf("the reload ended %v after the backlog's save, expected at once", time.Since(saveTime))
+		}
+	})
+}
+
+// journal/live-after-pause.md shows how such players fail if their playlist does skip it.
+func TestPinnedPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(6, media.ContainerMPEGTS)
 		time.Sleep(5 * feedtest.SegmentDuration)
@@ -64,12 +138,28 @@ func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 			appendEntry(source, media.ContainerMPEGTS, 0)
 		}
 		edge := startTestEdge(t, source, ampleCapacity)
-		testutil.ExpectFailure(t, "built-in-player-stays-behind-after-pause", `continues with`, func() error {
-			if strings.Contains(edge.getText(edge.issueTicket(), "0/live.m3u8", "Origin", ""), "\n7.ts\n") {
+		testutil.ExpectFailure(t, "pinned-player-stays-behind-after-pause", `continues with`, func() error {
+			if strings.Contains(edge.getText(edge.issueTicket(), "0/live.m3u8", ffmpegFields...), "\n7.ts\n") {
 				return errors.New("the player continues with segment 7, five segments behind the live point")
 			}
 			return nil
 		})
+	})
+}
+
+func TestStreamThatResumesWithoutABacklogLosesNoSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(6, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		time.Sleep(10 * time.Second)
+		for index := range 4 {
+			saveTime := appendEntry(source, media.ContainerMPEGTS, 0).SavedAt
+			synctest.Wait()
+			if expectSkippedFiles(t, edge.getText(edge.issueTicket(), "0/live.m3u8", "Origin", ""), ""); index > 0 && time.Since(saveTime) > 50*time.Millisecond {
+				t.Errorf("the playlist after save %d took %v, expected no delay", index, time.Since(saveTime))
+			}
+			time.Sleep(time.Until(saveTime.Add(feedtest.SegmentDuration)))
+		}
 	})
 }
 

@@ -266,7 +266,7 @@ func TestBusyEdgeAnswersReloadForLateEntryAtOnce(t *testing.T) {
 		const saveDelay = feedtest.SegmentDuration * 5 / 2
 		time.AfterFunc(saveDelay, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
 		startTime := time.Now()
-		edge.getText(edge.issueTicket(), "0/live.m3u8?_HLS_msn=2")
+		edge.getText(edge.issueTicket(), "0/live.m3u8?reload=blocking&_HLS_msn=2")
 		if delay := time.Since(startTime) - saveDelay; delay > 50*time.Millisecond {
 			t.Errorf("the reload ended %s after the save, expected no wait for the viewer's turn", delay)
 		}

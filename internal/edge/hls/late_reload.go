@@ -8,34 +8,54 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
-	// lateTargetCount target durations after the newest save, a live player is about to run out of media.
-	lateTargetCount = 1.5
 	// maxLateReloadHold is below the 20 s that hls.js allows for a playlist.
 	maxLateReloadHold = 18 * time.Second
-	// A backlog is complete once no entry has followed for a target duration divided by backlogIntervalDivisor.
-	backlogIntervalDivisor = 4
 	// keepAliveInterval is below the 1.5 s of silence after which the manual lets Shaka Player abort a request.
 	keepAliveInterval = 500 * time.Millisecond
 )
 
 var (
 	playlistHeaderPart = viewerhttp.NewTextPart([]byte(hlsplaylist.Header))
-	// keepAlivePart is a comment. Shaka Player counts fewer than 16,000 bytes, after decompression, as silence.
-	keepAlivePart = viewerhttp.NewTextPart([]byte(strings.Repeat("#", 16_000) + "\n"))
+	// keepAliveParts holds a comment for each profile whose reloads are held. Shaka Player counts fewer than 16,000 bytes, after decompression, as silence.
+	keepAliveParts = map[hlsformat.Profile]viewerhttp.TextPart{
+		hlsformat.ProfileScript:  viewerhttp.NewTextPart([]byte(strings.Repeat("#", 16_000) + "\n")),
+		hlsformat.ProfileBuiltIn: viewerhttp.NewTextPart([]byte("#\n")),
+	}
 )
 
-// isLateReload reports whether r would repeat a rendition's playlist while the stream is late, for a player that has requested all of it.
-// If the audio has carried the playhead of hls.js past the video's end, each such playlist makes it play the last segment again.
-func (h *Handler) isLateReload(r *mediaRequest) bool {
+// isLateReload reports whether r would repeat a playlist of video or audio while the stream is late, for a player that has requested all of it.
+// The player would learn of a backlog only at its next reload. And if the audio has carried the playhead of hls.js
+// past the video's end, each such playlist makes it play the last segment again.
+func (h *Handler) isLateReload(r *mediaRequest, isBlocking bool) bool {
 	newest := r.findLastListedEntry(r.recent)
-	isLate := time.Since(h.options.Timeline.GetSavedTime(newest)).Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
-	return isLate && !newest.IsEnd && r.file.TrackID == "" && r.Method == http.MethodGet && !viewerhttp.HasRange(r.Request) &&
-		r.session.hasListed(r.file.Track, newest.Sequence) && r.session.isPollingAfter(newest)
+	if !r.file.Profile.SkipsBacklog() || !h.isStreamLate(r) || r.Method != http.MethodGet || viewerhttp.HasRange(r.Request) {
+		return false
+	}
+	if isBlocking {
+		return true
+	}
+	if r.file.TrackID != "" {
+		requested := r.session.requestedAudio.Load()
+		return r.session.heldReloadCount.Load() > 0 && requested != nil && requested.TrackID == r.file.TrackID && !requested.PrecedesMedia(newest)
+	}
+	return r.session.hasListed(r.file.Track, newest.Sequence) && r.session.isPollingAfter(newest)
+}
+
+// needsBlockingReload reports whether the player must reload at once, so that its request is held when a backlog follows.
+// That excludes a Shaka Player that has played before the pause.
+func (h *Handler) needsBlockingReload(r *mediaRequest) bool {
+	return r.file.Profile.SkipsBacklog() && h.isStreamLate(r) &&
+		(r.file.Profile == hlsformat.ProfileBuiltIn || r.session.ticket.IssuedAt.After(h.options.Timeline.GetSavedTime(r.getNewestEntry()).Add(r.getNewestEntry().Duration)))
+}
+
+// isStreamLate reports whether the next entry of the playlist of r is overdue.
+func (h *Handler) isStreamLate(r *mediaRequest) bool {
+	newest := r.findLastListedEntry(r.recent)
+	return hlsformat.IsStreamLate(newest, time.Since(h.options.Timeline.GetSavedTime(newest)))
 }
 
 func (r *mediaRequest) findLastListedEntry(recent []*media.Entry) *media.Entry {
@@ -58,6 +78,7 @@ func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route,
 	if err := h.holdLateReload(writer, &encoder); err != nil {
 		return err
 	}
+	h.waitForBacklog(writer.request, waitSegmentCount*writer.request.getNewestEntry().TargetDuration)
 	ctx, cancel := writer.request.newWaitContext()
 	defer cancel()
 	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex)
@@ -74,24 +95,22 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.setAgeHeader(r)
-	for part := playlistHeaderPart; ; part = keepAlivePart {
+	r.session.heldReloadCount.Add(1)
+	defer r.session.heldReloadCount.Add(-1)
+	for part := playlistHeaderPart; ; part = keepAliveParts[r.file.Profile] {
 		if _, err := writer.Write(encoder.EncodePart(part)); err != nil {
 			return err
 		}
+		changed := h.options.Timeline.GetWindow().WatchChannel(listed.Channel)
 		recent, err := h.store.listRecent(listed.Channel)
-		if err != nil || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
+		if err != nil || r.findLastListedEntry(recent).Sequence != listed.Sequence || h.options.Edge.ShouldViewersMove() || !time.Now().Before(deadline) {
 			return err
 		}
-		delay := keepAliveInterval
-		if newest := r.findLastListedEntry(recent); newest.Sequence != listed.Sequence {
-			// A player that gets the beginning of a backlog plays all of it, instead of jumping to its end.
-			delay = min(delay, newest.TargetDuration/backlogIntervalDivisor-time.Since(h.options.Timeline.GetSavedTime(newest)))
-			if delay <= 0 || newest.IsEnd {
-				return nil
-			}
-		}
-		if err := wait.Sleep(r.Context(), delay); err != nil {
-			return err
+		select {
+		case <-changed:
+		case <-time.After(keepAliveInterval):
+		case <-r.Context().Done():
+			return r.Context().Err()
 		}
 	}
 }

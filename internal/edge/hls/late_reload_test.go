@@ -18,8 +18,8 @@ func TestScriptPlayerGetsNoUnchangedPlaylistOfALateStream(t *testing.T) {
 		age, interval, expectedDelay time.Duration
 		hasNewEntry, isDrained       bool
 	}{
-		"new entry":           {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 8400 * time.Millisecond, true, false},
-		"replay":              {"0/2.ts", "0/replay.m3u8", 4 * time.Second, time.Second, 8400 * time.Millisecond, true, false},
+		"new entry":           {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 9600 * time.Millisecond, true, false},
+		"replay":              {"0/2.ts", "0/replay.m3u8", 4 * time.Second, time.Second, 7900 * time.Millisecond, true, false},
 		"drain":               {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 8 * time.Second, false, true},
 		"long outage":         {"0/2.ts", "0/live.m3u8", 4 * time.Second, time.Second, 18 * time.Second, false, false},
 		"constant interval":   {"0/2.ts", "0/live.m3u8", 4 * time.Second, 2 * time.Second, 0, false, false},

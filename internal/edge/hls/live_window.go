@@ -15,7 +15,32 @@ const (
 	maxLiveWindowLength = 4 * feed.WindowLength
 	// liveLookupTimeout bounds the delay of a live playlist that needs more entries than the origin pushes.
 	liveLookupTimeout = 250 * time.Millisecond
+	// maxSilentBacklogWait is within the time for which the CDN and the manual's Shaka Player wait for a header.
+	maxSilentBacklogWait = time.Second
+	// feedDelayMargin is the time in which a save usually reaches every edge.
+	feedDelayMargin = 200 * time.Millisecond
 )
+
+// waitForBacklog delays a live playlist for up to timeout while a backlog is being saved, because a player that is listed its beginning plays all of it.
+// It updates r.recent.
+func (h *Handler) waitForBacklog(r *mediaRequest, timeout time.Duration) {
+	for channel, deadline := r.getNewestEntry().Channel, time.Now().Add(timeout); ; {
+		changed := h.options.Timeline.GetWindow().WatchChannel(channel)
+		if recent := h.options.Timeline.ListRecent(channel); len(recent) > 0 {
+			r.recent = recent
+		}
+		playlist := hlsformat.NewLivePlaylist(r.recent, r.file.Track, r.file.Profile)
+		if playlist.DecisionDelay == 0 || r.file.Playlist != hlsformat.LivePlaylist {
+			return
+		}
+		decisionTime := h.options.Timeline.GetSavedTime(playlist.GetLastEntry()).Add(playlist.DecisionDelay + feedDelayMargin)
+		select {
+		case <-changed:
+		case <-time.After(min(time.Until(decisionTime), time.Until(deadline))):
+			return
+		}
+	}
+}
 
 // buildLivePlaylist returns the live playlist of the track of r. If a lookup fails, it has fewer entries.
 func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) hlsformat.MediaPlaylist {

@@ -42,24 +42,27 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
-	if query.Has("_HLS_msn") || query.Has("_HLS_part") {
+	r.file.Profile = r.player.GetProfile(route.IsBlocking)
+	_, nextNumber := r.file.GetNumbers(r.getNewestEntry())
+	isLateReload := !route.IsBlocking && h.isLateReload(r, query.Get("_HLS_msn") == strconv.FormatUint(nextNumber, 10))
+	if !isLateReload && (query.Has("_HLS_msn") || query.Has("_HLS_part")) {
 		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
 			return err
 		}
 	}
-	r.file.Profile = r.player.GetProfile(route.IsBlocking || query.Has("_HLS_msn"))
 	if r.player == hlsformat.PlayerChromium {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
 	}
 	h.holdEarlyReload(ctx, r)
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
-	if r.file.Profile == hlsformat.ProfileScript && h.isLateReload(r) {
+	if isLateReload {
 		if h.serveLateReload(writer, route, maxIndex) != nil {
 			panic(http.ErrAbortHandler) // Status 200 has been sent.
 		}
 		return nil
 	}
+	h.waitForBacklog(r, maxSilentBacklogWait)
 	prefix, text, err := h.renderPlaylist(ctx, r, route, maxIndex)
 	if err != nil {
 		return err
@@ -71,13 +74,10 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 
 // renderPlaylist returns the playlist after its first line, as the viewer's own tags and the shared text. It sets the headers that describe it.
 func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
-	if r.recent, err = h.store.listRecent(r.getNewestEntry().Channel); err != nil {
-		return "", text, err
-	}
-	header, newest := r.writer.Header(), r.getNewestEntry()
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
+	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
 		if playlist.Kind == hlsformat.LivePlaylist {
 			h.getStartTag(r, &playlist, route) // The grant plans from the start position.
@@ -101,8 +101,8 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		return "", text, err
 	}
 	prefix = h.getStartTag(r, &playlist, route)
-	if route.IsBlocking && route.ReplayOffset == 0 {
-		// A blocked reload occupies a connection, so only a player that asks for it gets it (journal/hls-join.md).
+	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
+	if route.ReplayOffset == 0 && (route.IsBlocking || h.needsBlockingReload(r)) {
 		prefix += hlsplaylist.BlockingReloadTag
 	}
 	return prefix, text, nil
@@ -114,6 +114,9 @@ func (h *Handler) setAgeHeader(r *mediaRequest) {
 
 // applyGrant limits a rendition's playlist to the viewer's share.
 func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist, maxIndex int) {
+	if playlist.HasJustEnded() {
+		maxIndex /= 2 // All players resume together, and each keeps the time of its first download as lag.
+	}
 	if shareIndex, isLimited := r.session.grantPlaylist(playlist, maxIndex, r.player); isLimited {
 		r.writer.Header().Set(HeaderMaxRendition, strconv.Itoa(shareIndex))
 	}

@@ -70,6 +70,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		writer.WriteHeader(http.StatusFound)
 		return nil
 	}
+	h.waitForBacklog(r, maxSilentBacklogWait)
 	text, err := h.getPulledPlaylist(ctx, r)
 	if err != nil {
 		return err

@@ -64,7 +64,9 @@ type session struct {
 	hasRequestedTrack atomic.Bool
 	// requestedAudio is the latest requested segment of an audio track, or nil.
 	requestedAudio atomic.Pointer[hlsformat.File]
-	replayClock    replayClock
+	// heldReloadCount requests are in holdLateReload.
+	heldReloadCount atomic.Int32
+	replayClock     replayClock
 	// isReplay is set while the latest playlist is that of a replay.
 	isReplay atomic.Bool
 	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.

@@ -24,6 +24,11 @@ const BlockingReloadTag = "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
 // maxDiscontinuityCount bounds the tags before one segment. After a loss, a period's number can have any value.
 const maxDiscontinuityCount = 64
 
+// FormatSkipTag returns the line that marks the entries from first to last, inclusive, as passed. Stock players ignore it.
+func FormatSkipTag(first, last uint64, reason string) string {
+	return fmt.Sprintf("#EXT-X-SPILLWAY-SKIP:FIRST=%d,LAST=%d,REASON=%q\n", first, last, reason)
+}
+
 // Item is a segment with its names.
 type Item struct {
 	*presentation.Segment

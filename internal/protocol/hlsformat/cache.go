@@ -17,13 +17,14 @@ type PlaylistVersion struct {
 	Kind        PlaylistKind
 	Options     Options
 	Substitutes string
+	Backlog     presentation.Backlog
 	// FirstEntry has the InlineSegment, if there is one.
 	FirstEntry *media.Entry
 }
 
 // ComputeVersion returns the version of p, without a FirstEntry.
 func (p *MediaPlaylist) ComputeVersion() PlaylistVersion {
-	return PlaylistVersion{Version: p.Presentation.ComputeVersion(), Track: p.Track, Kind: p.Kind, Options: p.Options, Substitutes: string(p.Substitutes)}
+	return PlaylistVersion{Version: p.Presentation.ComputeVersion(), Track: p.Track, Kind: p.Kind, Options: p.Options, Substitutes: string(p.Substitutes), Backlog: p.Backlog}
 }
 
 // Cache holds a value for each PlaylistVersion, until its channel has another newest entry.

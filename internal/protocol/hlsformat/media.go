@@ -30,19 +30,20 @@ type MediaPlaylist struct {
 	Inline InlineSegment
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry
-	// NeedsEarlierEntry is set if the start of a live playlist can depend on an entry before those that NewLivePlaylist has got.
-	NeedsEarlierEntry bool
+	// Backlog is that of a live playlist whose Profile skips one. Its NeedsEarlierEntry also covers the start of the window.
+	presentation.Backlog
 }
 
 // NewLivePlaylist returns the live playlist of track. recent holds the channel's newest entries.
 func NewLivePlaylist(recent []*media.Entry, track presentation.Track, profile Profile) MediaPlaylist {
-	window := presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist))
-	needsEarlierEntry := window.GetEntry(-1) == nil
-	// Media3 would fail with BehindLiveWindowException, and ffmpeg would leave the backlog out of its recording.
-	if profile == ProfileScript {
-		needsEarlierEntry = window.SkipBacklog() || needsEarlierEntry
+	p := MediaPlaylist{Presentation: presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist)), Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}}
+	if profile.SkipsBacklog() {
+		p.Backlog = p.FindBacklog()
 	}
-	return MediaPlaylist{Presentation: window, Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}, NeedsEarlierEntry: needsEarlierEntry}
+	if p.NeedsEarlierEntry = p.NeedsEarlierEntry || p.GetEntry(-1) == nil; profile == ProfileScript {
+		p.ClipBacklog(p.Backlog)
+	}
+	return p
 }
 
 // Render returns the playlist.
@@ -113,7 +114,16 @@ func (p *MediaPlaylist) nameSegment(segment *presentation.Segment) hlsplaylist.I
 	if segment.Format.InitLength > 0 {
 		item.InitURI = p.Inline.formatURI(File{Track: source, IsInit: true, Number: uint64(segment.Period)}, directory+FormatInitName(segment.Period))
 	}
+	if p.isInBacklog(segment) {
+		segment.Content, item.Notices = presentation.ContentGap, hlsplaylist.FormatSkipTag(entry.Sequence, entry.Sequence, "late")
+	}
 	return item
+}
+
+// isInBacklog reports whether segment is video or audio from the time of a skipped entry.
+func (p *MediaPlaylist) isInBacklog(segment *presentation.Segment) bool {
+	return p.Profile == ProfileBuiltIn && (p.Track.TrackID == "" || p.Track.IsAudio()) &&
+		p.IsSkipped(p.Entries[presentation.FindPosition(p.Entries, segment.GetStart()+segment.Duration/2)])
 }
 
 // listsData is false for a segment that has arrived after a live playlist had listed it as a gap, which must not change.

@@ -2,7 +2,7 @@ package hlsformat
 
 import "strings"
 
-// Profile is the form of media playlist that a kind of player needs. Apart from the dates, they differ only at missing media and discontinuities.
+// Profile is the form of media playlist that a kind of player needs. Apart from the dates, they differ only at missing media, discontinuities and backlogs.
 type Profile uint8
 
 const (
@@ -10,13 +10,18 @@ const (
 	ProfilePlain Profile = iota
 	// ProfileBlocking lists a lower rendition's media in place of filler. A blocking reload must list the entry for which it has waited.
 	ProfileBlocking
-	// ProfileScript is ProfileBlocking, but never ends with a short gap.
+	// ProfileScript is ProfileBlocking, but never ends with a short gap, and a live playlist begins after a backlog.
 	ProfileScript
 	// ProfileChromium has no dates, and has a discontinuity after each gap in MPEG-TS.
 	ProfileChromium
 	// ProfileVLC never ends with a gap, and repeats the initialization section after one and after a discontinuity.
 	ProfileVLC
+	// ProfileBuiltIn lists a backlog as gaps in a live playlist. Media3 passes those at once, and fails if its position leaves the playlist.
+	ProfileBuiltIn
 )
+
+// SkipsBacklog reports whether a live playlist returns its player to the lag limit after a pause.
+func (p Profile) SkipsBacklog() bool { return p == ProfileScript || p == ProfileBuiltIn }
 
 // A pull of the CDN has no header that shows the player, so the name of a playlist states its Profile there.
 const scriptSuffix, vlcPlaylistName, undatedPrefix = "-script.m3u8", "live-vlc.m3u8", "undated-"
@@ -32,6 +37,8 @@ func (p Player) GetProfile(isBlocking bool) Profile {
 		return ProfileBlocking
 	case p == PlayerScript:
 		return ProfileScript
+	case p == PlayerUnknown:
+		return ProfileBuiltIn
 	default:
 		return ProfilePlain
 	}

@@ -22,11 +22,20 @@ const (
 	minStartFraction = 0.5
 	// coldStartSegments cover the 1 s after which a lost SYN is repeated, and the round trips that follow it.
 	coldStartSegments = 0.65
+	// lateTargetCount target durations after the newest save, a live player is about to run out of media.
+	lateTargetCount = 1.5
+	// A player that joins a late stream plays at least minLateStartSegments, so that it shows a picture.
+	minLateStartSegments = 0.2
 )
 
 // FormatStartTag returns the line that starts playback replayOffset behind the live point.
 func FormatStartTag(replayOffset time.Duration) string {
 	return fmt.Sprintf("#EXT-X-START:TIME-OFFSET=%.3f\n", -replayOffset.Seconds())
+}
+
+// IsStreamLate reports whether the entry after newest, which has age, is overdue.
+func IsStreamLate(newest *media.Entry, age time.Duration) bool {
+	return !newest.IsEnd && age.Seconds() > lateTargetCount*newest.TargetDuration.Seconds()
 }
 
 // ChooseLivePosition returns the media time at which a live player starts inside the lag limit. age is the time since newest was due.
@@ -47,7 +56,12 @@ func ChooseColdPosition(newest *media.Entry, age time.Duration) time.Duration {
 }
 
 func countStartSegments(newest *media.Entry, age time.Duration, startSegments float64) float64 {
-	segmentCount := media.MaxLiveLagSegments - startSegments - min(max(age.Seconds()/newest.TargetDuration.Seconds(), 0), 1)
+	ageSegments := max(age.Seconds()/newest.TargetDuration.Seconds(), 0)
+	if IsStreamLate(newest, age) {
+		// A backlog can follow at any time, and a player passes it only once its buffer is empty.
+		return max(media.MaxLiveLagSegments-startSegments-ageSegments, minLateStartSegments)
+	}
+	segmentCount := media.MaxLiveLagSegments - startSegments - min(ageSegments, 1)
 	if whole, fraction := math.Modf(segmentCount); fraction < minStartFraction && whole > 1 {
 		return whole
 	}

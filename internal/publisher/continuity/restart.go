@@ -35,14 +35,14 @@ func (s *session) measureMissingTime(now time.Time, first *publisher.Submission)
 	return missing
 }
 
-// choosePause returns how much of the missing time before first becomes filler. A live player has already stalled for the part
-// beyond its buffer, so more would freeze it twice. But less makes the dates jump, after which Shaka Player misplaces every cue.
+// choosePause returns how much of the missing time before first becomes filler. Beyond its buffer, a live player has already stalled,
+// and needs only one segment to regain a margin. But less than all of that time makes the dates jump, after which Shaka Player misplaces every cue.
 func choosePause(missing time.Duration, first *publisher.Submission) (pause time.Duration, needsDiscontinuity bool) {
 	hasCues := slices.ContainsFunc(first.Tracks, func(track media.Track) bool { return track.Kind == media.TrackSubtitles })
-	if hasCues && missing <= windowSegments*first.TargetDuration {
+	if missing <= bufferSegments*first.TargetDuration || hasCues && missing <= windowSegments*first.TargetDuration {
 		return missing, false
 	}
-	return min(missing, bufferSegments*first.TargetDuration), hasCues
+	return first.TargetDuration, hasCues
 }
 
 // continueWith returns the session of first, whose entries follow those of s without a discontinuity. They are filler for the pause, and then first.

@@ -84,8 +84,8 @@ func TestPauseBecomesMarkedFiller(t *testing.T) {
 		pause, expected time.Duration
 		isDiscontinuity bool
 	}{
-		{withoutCues, 3 * time.Second, 3 * time.Second, false}, {withoutCues, time.Minute, 4 * time.Second, false},
-		{withCues, 10 * time.Second, 10 * time.Second, false}, {withCues, time.Minute, 4 * time.Second, true},
+		{withoutCues, 3 * time.Second, 3 * time.Second, false}, {withoutCues, time.Minute, 2 * time.Second, false},
+		{withCues, 10 * time.Second, 10 * time.Second, false}, {withCues, time.Minute, 2 * time.Second, true},
 	} {
 		run, pause, expected := test.run, test.pause, test.expected
 		f := runFixture(t, func(f *fixture) {

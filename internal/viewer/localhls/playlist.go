@@ -1,7 +1,6 @@
 package localhls
 
 import (
-	"fmt"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -70,10 +69,9 @@ func (w *Window) BuildPlaylist(name string) *hlsplaylist.Playlist {
 	return playlist
 }
 
-func formatSkips(skips []Skip) string {
-	var text []byte
+func formatSkips(skips []Skip) (text string) {
 	for _, skip := range skips {
-		text = fmt.Appendf(text, "#EXT-X-SPILLWAY-SKIP:FIRST=%d,LAST=%d,REASON=%q\n", skip.First, skip.Last, skip.Reason)
+		text += hlsplaylist.FormatSkipTag(skip.First, skip.Last, skip.Reason)
 	}
-	return string(text)
+	return text
 }

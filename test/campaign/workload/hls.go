@@ -148,6 +148,9 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 }
 
 func (p *hlsPlayer) fetchSegment(ctx context.Context, variants []*url.URL, index int, entry playlistEntry) (record.Event, error) {
+	if len(entry.skips) > 0 {
+		return entry.skips[0], nil
+	}
 	if entry.isGap || entry.isFiller {
 		return record.Event{
 			Type: record.EventSkip, Sequence: entry.sequence, LastSequence: entry.sequence, RenditionIndex: index, Detail: record.SkipGap,
@@ -214,7 +217,7 @@ func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *ur
 		return "", errAudioNotListed
 	}
 	var segment []byte
-	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.isGap || getNumber(entry) != sequence }) {
+	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.isGap && entry.skips == nil || getNumber(entry) != sequence }) {
 		if segment != nil {
 			entry.initFileName = ""
 		}

@@ -40,7 +40,7 @@ type playlistEntry struct {
 	isGap        bool
 	isFiller     bool
 	endsStream   bool
-	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment in a gateway's playlist.
+	// skips holds the EXT-X-SPILLWAY-SKIP tags that precede the segment. On an edge, one marks the segment itself as part of a backlog.
 	skips []record.Event
 }
 

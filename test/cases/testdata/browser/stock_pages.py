@@ -10,21 +10,24 @@ browser_harness.RECORDER_SCRIPT = "performance.setResourceTimingBufferSize(1e5);
     "Array.from(video.textTracks)", "Array.from(window.stock?.textTracks?.() ?? video.textTracks)")
 LIBRARY_PATHS = {"hls.js": "hls.js/dist/hls.min.js", "shaka": "shaka-player/dist/shaka-player.compiled.js", "video.js": "video.js/dist/video.min.js"}
 START_STATEMENTS = {
-    "hls.js": "window.stock = new Hls(); stock.on(Hls.Events.ERROR, (_, e) => recordEvent('error', e.details + (e.fatal ? ' fatal' : '')));"
+    "hls.js": "window.stock = new Hls(isEncrypted ? { emeEnabled: true, drmSystems: { 'org.w3.clearkey': { licenseUrl: '/license' } } } : {});"
+              "stock.on(Hls.Events.ERROR, (_, e) => recordEvent('error', e.details + (e.fatal ? ' fatal' : '')));"
               "stock.attachMedia(video); stock.loadSource(url)",
     "shaka": "window.stock = new shaka.Player(); stock.addEventListener('error', (e) => recordEvent('error', [e.detail.code, e.detail.severity]));"
+             "if (isEncrypted) stock.configure('drm.servers', { 'org.w3.clearkey': origin + '/license' });"
              "await stock.attach(video); await stock.load(url); stock.getTextTracks().slice(0, 1).forEach((track) => stock.selectTextTrack(track))",
     "video.js": "window.stock = videojs(video); stock.src({ src: url, type: 'application/x-mpegURL' }); stock.play()",
     "native": "video.crossOrigin = 'anonymous'; video.onerror = () => recordEvent('error', video.error.message); video.src = url",
 }
 
 
-def open_stock_page(browser: Browser, player_name: str, url: str, label: str = "") -> Page:
+def open_stock_page(browser: Browser, player_name: str, url: str, label: str = "", is_encrypted: bool = False) -> Page:
     path = LIBRARY_PATHS.get(player_name)
     body = open(f"{os.environ['BROWSER_CHECKOUT']}/node_modules/{path}", "rb").read() if path else b""
     browser.routes[f"/library/{player_name}"] = lambda _: (200, "text/javascript", body)
     page = Page(browser, f"{player_name} {label}")
     page.evaluate_expression(
+        f"window.isEncrypted = {json.dumps(is_encrypted)};"
         "window.player = Object.assign(new EventTarget(), { getStatus: () => ({ isLive: false, state: document.querySelector('video').paused ? 'paused' : 'playing' }) });"
         f"document.head.append(Object.assign(document.createElement('script'), {{ src: '/library/{player_name}',"
         f"async onload() {{ const url = {json.dumps(url)}; {START_STATEMENTS[player_name]} }} }})); 0")

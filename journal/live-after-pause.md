@@ -1,0 +1,46 @@
+# Live stock players after a pause
+
+## Problem
+
+After a publisher's pause, the origin saves a backlog within about 100 ms. A stock player plays all of it, and stays that far behind.
+In `peak-failures-broadcast.yaml`, a pause of 7 s gave about 1,100 violations each of `live_lag` and `silent_stall`.
+A frozen player is beyond the lag limit from the backlog's fourth save, so it has 500 ms to move. It polls once per second.
+
+## How a player passes the backlog
+
+| Option | Outcome |
+|---|---|
+| Leave it out, with contiguous numbers from the origin | Not built. Each track of each entry would need a second number and discontinuity number, and an edge of 0.5.1 would number the same URL differently. The timestamps jump all the same. |
+| **Begin the playlist after it** | Chosen for hls.js, Shaka Player and video.js. Media3 throws `BehindLiveWindowException`. |
+| **Mark it with `EXT-X-GAP`** | Chosen for unknown players. Numbers and URIs stay, so a player that ignores the tag behaves as before. |
+
+In the source of Media3 1.11.2, `HlsMediaChunk` loads nothing for a gap, and `DefaultAudioSink` moves its clock to a sample that is over 200 ms ahead. That was read, not run.
+Its `DefaultHttpDataSource` did run on a JVM against an edge: the guide's listener got `Spillway-Age` every 0.5 s of a held reload. The benchmark's models gained only that notice.
+
+We also shortened the playlists of the pinned players. `interruption_matrix.py`, one run each:
+
+| Player | Pause, MPEG-TS with multiplexed audio | Dropout of 6 s, either container |
+|---|---|---|
+| Chromium | Fails | Waits out the hole in MPEG-TS, and jumps in fMP4 |
+| VLC | Waits out the hole | The same |
+| mpv | Returns, but loses 2 s more of media, and freezes twice | The same |
+| GStreamer | Freezes for good | Freezes as long as before |
+
+They therefore keep the backlog, and so does AVPlayer, which we cannot run.
+
+## When it learns of it
+
+The rule reads only `SavedAt`, so all edges agree. It also skips the filler of a dropout, which can only be saved after that.
+The table has 300 viewers of that scenario's links on six cores, with twice its rate of joins. It counts the violations around the pause, in one run for each of two phases.
+
+| Change | `live_lag` | `silent_stall` |
+|---|---|---|
+| Gaps, held reloads and the notice | Only viewers that joined in the pause were seen | 0 |
+| Such a viewer starts 1 s before the end, and a built-in one is offered blocking reload | 2 and 2 | 0 |
+| It starts 0.4 s before the end, and all resume one segment earlier in the second phase | 0 and 4, all hls.js on the start pathway | 0 |
+| No start pathway, and blocking reload of video for hls.js | 2 in the second phase, which waited for their audio | 0 |
+
+Resuming at the newest segment always keeps the lag limit, but left HLS viewers a stall ratio of 0.011 in the next 20 s. One segment earlier it was 0.0055, mostly of one lossy viewer.
+That leaves under 1 s for the first download, so the edge halves the rendition index there.
+
+Holding a joiner's first playlist was not built. A monitor or a viewer would see nothing in a long outage.
