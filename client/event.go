@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -120,6 +121,8 @@ type End struct {
 	PlayAt time.Time
 	// HasRestarted means that the channel has already started again, as in a replay across a break.
 	HasRestarted bool
+	// Tags holds the encoder's lines that no Segment has carried, as after a skip just before the end. Each ends in a newline.
+	Tags string
 }
 
 // SkipReason says why segments were not delivered.
@@ -237,7 +240,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 			Program: convertTags(event),
 		}
 	case viewer.EventEnd:
-		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted}
+		return End{Sequence: event.Sequence, PlayAt: epoch.Add(event.PlayAt), HasRestarted: event.HasRestarted, Tags: strings.Join(append(event.SkippedTags, ""), "\n")}
 	case viewer.EventSkip:
 		skip := Skip{First: event.Sequence, Last: event.LastSequence, Duration: event.Duration, Reason: SkipReason(event.SkipReason)}
 		if len(event.Data) > 0 {

@@ -21,7 +21,7 @@ The player skips the gap's time, so that its buffer shrinks. After 6 s of gaps a
 
 **Remaining.**
 
-- On the CDN and in fMP4, a first gap is still empty (`chromium-fails-to-start-at-gap`). With separate audio, a join just after a gap can fail too.
+- On the CDN and in fMP4, a gap is empty, so its playlists now omit leading gaps. With separate audio, a join just after a gap can fail too.
 - A gap in only the audio, or in fMP4 in only the video, shifts the sound (`chromium_shifts_sound_at_audio_gap`). No fix was tried. Listing the other track as a gap too would lose its media.
 
 **Tests.** `TestChromiumGetsADiscontinuityAfterAGapInMPEGTS`, `TestChromiumSeesANewDiscontinuityNumberWhenAnEarlierGapLeaves`, `TestChromiumGetsNullPacketsForEveryGapInMPEGTS`.

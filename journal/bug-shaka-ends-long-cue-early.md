@@ -6,11 +6,12 @@
 
 **Cause.** Before it appends a file, Shaka Player evicts every cue that overlaps the time before the playlist's start, even one that is still showing. The gateway lists four segments.
 
-**Fix.** A browser gets each cue that is longer than a segment again in the following files, so that the append restores it. Players ignore a repeat with the same times.
-Shaka Player, hls.js and video.js each showed cues of 7, 4.5 and 1 s once, and until their end.
+| Option | Outcome |
+|---|---|
+| A longer playlist | Not built. It lets a player stay beyond the lag limit. |
+| Repeat the cue in the following files | It worked, except under another timestamp map, and after a change of rendition, where hls.js shows a repeat twice. |
+| The same with an identifier for each cue | hls.js still showed it twice, because it adds the discontinuity number to an identifier. |
+| Cut the cue at each segment's end | Not built. It needs the video's timestamps, which AES-128 hides. |
+| **Divide the cue into pieces of 2 s within its own file** | Shaka Player evicts only pieces that have ended. It needs no state. |
 
-**Not built.** A longer playlist lets a player stay beyond the lag limit. Cues that are cut at each segment's end would no longer have the encoder's times.
-
-**Remaining.** After a change of rendition, hls.js would show a repeat twice, and the gateway cannot tell it from Shaka Player (`shaka-ends-cue-after-rendition-change`). Under another timestamp map, a repeat's times would round differently.
-
-**Test.** `TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd`
+**Test.** `TestBrowserGetsALongLiveCueInPieces` and `shaka_ends_long_cue_early_behind_gateway`

@@ -16,7 +16,7 @@ Each case ran once, on a busy machine.
 | 50 copies of the keyframe | It plays, but has 3.8 MB at 1080p. It remains for codecs without skip frames. |
 | **The keyframe and skip frames** | 81 KB. They need only the parameter sets, and so no content key. |
 
-An H.265 CRA picture becomes a BLA picture, because a repeated CRA has a duplicate order count. In `cbcs` audio, ffmpeg refuses subsamples, so a silent frame of under 16 bytes has none.
+The intra frame of an open H.264 GOP gets the slice headers of an IDR picture. An H.265 CRA picture becomes a BLA picture, because a repeated CRA has a duplicate order count. In `cbcs` audio, ffmpeg refuses subsamples, so a silent frame of under 16 bytes has none.
 
 ## Late media
 
@@ -35,6 +35,9 @@ Filler can only follow the pause, when a live player has already stalled. The ta
 | All of the pause | 2 to 9 s, and up to 13 s | Right |
 | Two segments, and a discontinuity | Up to 2 s, but 5 s in VLC | 45% missing |
 | Two segments, and a jump in the dates | Up to 1.1 s, for 11 s missing | 5 s early or missing |
+
+Two segments of filler delayed the new picture by about 5 s, so a pause of more than two now gets one. After an outage of 20 s, the extra freeze of seven players
+fell from -1.0 to 3.5 s to -3.7 to -0.3 s. With subtitles, Shaka Player's fell from 11.3 to 0.9 s.
 
 A channel without subtitles gets the third. One with subtitles gets the first up to six segments, and then the second.
 Shaka Player places video by its dates, and keeps one offset of the cues for each discontinuity. **Wrong guess:** that an `X-TIMESTAMP-MAP` would make them follow.

@@ -39,6 +39,7 @@ The table has 300 viewers of that scenario's links on six cores, with twice its 
 | Such a viewer starts 1 s before the end, and a built-in one is offered blocking reload | 2 and 2 | 0 |
 | It starts 0.4 s before the end, and all resume one segment earlier in the second phase | 0 and 4, all hls.js on the start pathway | 0 |
 | No start pathway, and blocking reload of video for hls.js | 2 in the second phase, which waited for their audio | 0 |
+| **Blocking reload of audio too** | 0 in the second phase | 0 |
 
 Resuming at the newest segment always keeps the lag limit, but left HLS viewers a stall ratio of 0.011 in the next 20 s. One segment earlier it was 0.0055, mostly of one lossy viewer.
 That leaves under 1 s for the first download, so the edge halves the rendition index there.

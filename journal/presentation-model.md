@@ -36,6 +36,9 @@ CPU time of the edge's handler with 3,600 entries, without sockets and with the 
 
 A URL of 0.5.1 therefore still spans the streams up to the one of its join. It loses those before its start, and those that began after its join.
 
+A change from fMP4 to another container ends a stream without an entry that nodes keep. Once all of it had expired, its URL listed the next stream.
+Each later entry now carries that change. A parameter in the URL would not have reached the CDN's names, or survived a change back to fMP4.
+
 The cost: a stock player no longer runs from the first half into the second.
 
 ## `EXT-X-START`
@@ -78,7 +81,7 @@ The table has default Shaka Player in the 16 s of media after an outage of 20 s,
 Without subtitles, the dates jump without a discontinuity. After an outage of 22 s, a jump to the last filler froze hls.js for 30 s in all, and it skipped 5 s of media.
 Without the jump it froze for 24 s, and Shaka Player and video.js for up to 2 s longer than with it (one run for each container). With 0.5.1, which has no filler, hls.js froze for 19 s.
 
-Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they keep the backlog and stay behind.
+Media3 fails when its position leaves the playlist, and ffmpeg would lose media from a recording, so they kept the backlog. [A later rule](live-after-pause.md) replaced this one.
 
 ## What an edge infers of a replay
 

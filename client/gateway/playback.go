@@ -64,7 +64,6 @@ type playback struct {
 	// fetchedCounts holds the media sequence number after the newest file that the player has requested, by playlist.
 	fetchedCounts map[string]uint64
 	converter     converter
-	cueRepeater   cueRepeater
 	aligner       audioAligner
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
@@ -282,7 +281,7 @@ func (p *playback) applyEvent(event client.Event) {
 		if event.HasRestarted { // No player continues after EXT-X-ENDLIST.
 			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: endSkipReason})
 		} else {
-			p.window.MarkEnded()
+			p.window.MarkEnded(event.Tags)
 		}
 	case client.RetryAfter:
 		p.retryAfter = event

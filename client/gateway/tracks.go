@@ -46,7 +46,7 @@ func (p *playback) addSegment(event *client.Segment) error {
 	}
 	p.extractEmbeddedAudio(event)
 	if p.player.IsBrowser() && !p.IsReplay() {
-		p.cueRepeater.repeatCues(event)
+		splitLongCues(event)
 	}
 	if err := p.chooseAudioLayout(event); err != nil {
 		return err

@@ -90,9 +90,18 @@ type Entry struct {
 	// Discontinuity counts the timestamp or encoding changes up to and including this entry.
 	Discontinuity uint32    `json:"discontinuity,omitempty"`
 	Container     Container `json:"container,omitempty"`
+	// ContainerChange is the latest up to and including this entry, or zero. It outlasts the entries that show it.
+	ContainerChange ContainerChange `json:"container_change,omitzero"`
 	// Renditions is in ascending order of Bitrate, and is never empty.
 	Renditions []Rendition `json:"renditions"`
 	Program
+}
+
+// ContainerChange is the end of a stream without an entry with IsEnd: no player can follow from fMP4 to another container.
+type ContainerChange struct {
+	// End and Discontinuity are those of the last entry before the change.
+	End           time.Duration `json:"end"`
+	Discontinuity uint32        `json:"discontinuity"`
 }
 
 // Program is what the encoder says about an Entry besides its renditions. It passes unchanged from the publisher to viewers.

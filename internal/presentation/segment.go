@@ -1,6 +1,7 @@
 package presentation
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -76,7 +77,9 @@ func (p *Presentation) ListSegments(track Track) (firstNumber uint64, segments [
 	}
 	startIndex := 0
 	// A subtitle file can outlast many entries, and its cues have their own times.
-	if previous := p.GetEntry(-1); previous != nil && track.IsAudio() {
+	if first := p.Entries[0]; first.Start > 0 && track.IsAudio() {
+		// The expiry of the previous entry must not bring its audio back.
+		previous := cmp.Or(p.GetEntry(-1), &media.Entry{Start: first.Start, Discontinuity: first.Discontinuity})
 		for startIndex < endIndex && segments[startIndex].isLateFor(previous) {
 			startIndex++
 		}

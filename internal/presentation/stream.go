@@ -46,6 +46,15 @@ func FindPeriod(timeline []*media.Entry, number uint64) int {
 	return sort.Search(len(timeline)-1, func(index int) bool { return uint64(timeline[index].Discontinuity) >= number })
 }
 
+// FindContainerChange returns the ContainerChange of the last entry of timeline. The others must have theirs.
+func FindContainerChange(timeline []*media.Entry) media.ContainerChange {
+	lastIndex := len(timeline) - 1
+	if index := findPeriodStart(timeline, lastIndex); index > 0 && dropsInitSection(timeline, index) {
+		return media.ContainerChange{End: timeline[index].Start, Discontinuity: timeline[index-1].Discontinuity}
+	}
+	return timeline[max(0, lastIndex-1)].ContainerChange
+}
+
 // HasPicture reports whether a rendition of entry has media or filler.
 func HasPicture(entry *media.Entry) bool {
 	_, hasMedia := getVideoContainer(entry)

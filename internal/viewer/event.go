@@ -119,7 +119,7 @@ type Event struct {
 	InitLength    int
 	Discontinuity uint32
 	ProgramTime   time.Time
-	// SkippedTags holds the encoder's tags of earlier gaps and skipped segments, in an EventSegment and its first EventPart.
+	// SkippedTags holds the encoder's tags of earlier gaps and skipped segments, in an EventSegment and its first EventPart, or in an EventEnd.
 	SkippedTags []string
 	// DefersTags says that the host must ignore the tags in Data. They follow older ones, in the SkippedTags of a later segment.
 	DefersTags bool

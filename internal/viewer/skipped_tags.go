@@ -97,7 +97,7 @@ func (t *skippedTags) handleAnnouncement(announcement *wire.Announcement) {
 	}
 }
 
-// handleEvent records a skip, and sets the SkippedTags of media.
+// handleEvent records a skip, and sets the SkippedTags of media and of an end.
 func (t *skippedTags) handleEvent(event *Event) {
 	switch {
 	case event.Kind == EventSkip && (event.SkipReason == SkipLate || event.SkipReason == SkipSuspended):
@@ -106,6 +106,8 @@ func (t *skippedTags) handleEvent(event *Event) {
 	case event.Kind == EventPart && event.Offset == 0:
 		t.current, t.partSequence = t.takeTags(event.Sequence), event.Sequence
 		t.current.copyToEvent(event)
+	case event.Kind == EventEnd && !event.HasRestarted:
+		event.SkippedTags, t.waiting = t.waiting, nil
 	case event.Kind == EventSegment:
 		if event.Sequence != t.partSequence {
 			t.current = t.takeTags(event.Sequence)

@@ -22,6 +22,9 @@ func (s *simulation) checkSkippedTags() error {
 			for sequence := max(event.Sequence, start.Sequence+1); sequence <= event.LastSequence; sequence++ {
 				expected = append(expected, strings.Fields(s.getTags(sequence))...)
 			}
+		case event.Kind == EventEnd:
+			actual = append(actual, event.SkippedTags...)
+			skippedCount += len(event.SkippedTags)
 		case event.Kind == EventSegment && event.Sequence == start.Sequence:
 			if !slices.Equal(event.SkippedTags, start.SkippedTags) || event.DefersTags != start.DefersTags {
 				return fmt.Errorf("segment %d has the skipped tags %q and DefersTags %t, expected its first part's %q and %t",
@@ -309,10 +312,20 @@ func TestPendingTagsAreDeliveredBeforeTheEndOfTheStream(t *testing.T) {
 		s.start()
 		s.runFor(12 * second)
 		s.endSequence = s.getLastEvent(EventSegment).Sequence + 300 + remainingCount
+		s.getSaveTime = func(sequence uint64) time.Duration {
+			if sequence > s.endSequence {
+				return time.Hour + time.Duration(sequence)*segmentDuration
+			}
+			return time.Duration(sequence) * segmentDuration
+		}
 		s.suspendFor(300 * segmentDuration)
 		s.runFor(90 * second)
+		if endCount, attachCount := len(s.listEvents(EventEnd)), len(s.listEvents(EventAttached)); endCount != 1 || attachCount > 2 {
+			return fmt.Errorf("%d segments before the end: got %d ends and %d attaches, expected 1 and 2", remainingCount, endCount, attachCount)
+		}
 		return s.checkSkippedTags()
 	}
-	testutil.RequireSuccess(t, checkTags(40))
-	testutil.ExpectFailure(t, "end-overtakes-pending-tags", `^got \d+ tags .* expected 3\d\d tags`, func() error { return checkTags(4) })
+	for _, remainingCount := range []uint64{40, 6, 4, 3, 2} {
+		testutil.RequireSuccess(t, checkTags(remainingCount))
+	}
 }

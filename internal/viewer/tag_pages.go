@@ -60,7 +60,20 @@ func (t *skippedTags) finishDownload(end uint64) {
 	t.download, t.readsBatches = tagDownload{}, t.readsBatches && len(t.missing) > 0
 }
 
+// isEndWaitingForTags reports whether the next entry ends the channel, so that no segment would carry the batches that are still missing.
+func (v *Viewer) isEndWaitingForTags() bool {
+	p := &v.playhead
+	if !p.tags.readsBatches || !p.tags.hasBatches || p.live.newestSequence > p.nextSequence {
+		return false
+	}
+	next := v.receiver.Find(p.nextSequence)
+	return next != nil && next.EndsStream
+}
+
 func (v *Viewer) getTagRequest() wire.TagRequest {
+	if t := &v.playhead.tags; v.isEndWaitingForTags() {
+		return t.download.buildRequest(t.missing[0].first, wire.TagBatchSequence)
+	}
 	if v.playhead.tags.readsBatches {
 		return v.playhead.tags.getBatchRequest()
 	}
@@ -99,7 +112,11 @@ func (v *Viewer) handleTagPage(now time.Duration, page *wire.TagPage) {
 	}
 	if page.Sequence == wire.TagBatchSequence {
 		_, last, _ := download.tags.ParseRange()
-		v.playhead.tags.finishDownload(last + 1)
+		wasEndWaiting := v.isEndWaitingForTags()
+		if v.playhead.tags.finishDownload(last + 1); wasEndWaiting {
+			v.recordProgress(now)
+			v.deliverMedia(now)
+		}
 		return
 	}
 	segment := v.receiver.Find(page.Sequence)

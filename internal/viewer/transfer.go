@@ -184,6 +184,8 @@ func (v *Viewer) getDeliveryTime(segment *receiver.Segment) time.Duration {
 	switch {
 	case segment == nil, v.playhead.isPaused(), v.playhead.tags.getRequest(&segment.Announcement).Sequence != 0:
 		return NoDeadline
+	case v.isEndWaitingForTags():
+		return NoDeadline
 	case segment.IsComplete():
 		return immediately
 	case segment.IsRemainder, len(segment.GetPrefix()) <= v.playhead.partial.length, !v.playhead.isStarted && !v.canStartEarly():

@@ -22,6 +22,8 @@ export class CueQueue {
   /** @type {Map<number, TaggedFragment>} The segments with tags that the picture has not reached, by the origin's number. */
   #pendingSegments = new Map();
   #historyRequestCount = 0;
+  /** @type {TaggedFragment | undefined} The tags that follow the last segment of a stream, with the number of its end. */
+  #finalTags;
   /** @type {Sample[]} The metadata of the buffered segments. */
   #samples = [];
   #lastTime = -Infinity;
@@ -82,6 +84,16 @@ export class CueQueue {
   }
 
   /**
+   * Keeps the tags that no segment has carried, until the picture reaches the last segment.
+   * @param {number} sequence
+   * @param {string} lines
+   */
+  addFinalTags(sequence, lines) {
+    const tagList = Array.from(lines.matchAll(/#(.+)/g), ([, line]) => line.split(":"));
+    this.#finalTags = { sn: sequence, tagList, programDateTime: null, start: this.#lastTime };
+  }
+
+  /**
    * Continues on the timeline of a new engine.
    * @param {number} time The position of the previous picture on that timeline.
    */
@@ -97,6 +109,7 @@ export class CueQueue {
   seekTo(time) {
     [this.#lastSequence, this.#lastTime, this.#dateRanges, this.#listedSequence, this.#engineSequence] = [undefined, time, [], -Infinity, -Infinity];
     this.#pendingSegments.clear();
+    this.#finalTags = undefined;
   }
 
   /**
@@ -120,6 +133,10 @@ export class CueQueue {
           this.#dispatchTags(dueSequence, fragment);
         }
       }
+    }
+    if (this.#finalTags && this.#historyRequestCount === 0 && (playingIndex === fragments.at(-1)?.sn || sequence > Number(this.#finalTags.sn))) {
+      this.#dispatchTags(Number(this.#finalTags.sn), { ...this.#finalTags, start: time });
+      this.#finalTags = undefined;
     }
     for (const { type, data, pts, duration } of this.#samples.filter(({ pts }) => this.#lastTime < pts && pts <= time)) {
       this.#dispatchEvent("metadata", { scheme: type, data, time: pts, durationSeconds: duration });

@@ -290,6 +290,9 @@ export class ViewerSource extends EventTarget {
         break;
       case "ended":
         [this.#playlists, this.#condition] = [event.playlists, "ended"];
+        if (event.tags) {
+          this.#context.cues.addFinalTags(event.sequence, event.tags);
+        }
         if (this.#start) {
           this.dispatchEvent(new Event("ended"));
           this.#stopWorkers();

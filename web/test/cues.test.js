@@ -25,3 +25,12 @@ test("a date range that a playlist repeats is dispatched once", () => {
   }
   assert.deepEqual(sequences, [1]);
 });
+
+test("the tags of an end are dispatched once, in the last segment", () => {
+  const tags = [];
+  const queue = new CueQueue((_, { tag }) => tags.push(tag));
+  const fragments = [0, 1].map((sn) => ({ sn, start: 2 * sn, tagList: [], programDateTime: 0 }));
+  queue.addFinalTags(2, "#EXT-X-CUE-OUT:DURATION=4\n#EXT-X-CUE-IN");
+  const advanceTo = (time) => queue.advanceTo(time, Math.floor(time / 2), fragments, Number) ?? tags.splice(0);
+  assert.deepEqual([1, 2, 3].map(advanceTo), [[], ["#EXT-X-CUE-OUT:DURATION=4", "#EXT-X-CUE-IN"], []]);
+});

@@ -94,9 +94,9 @@ func (h *host) convertEvent(event *viewer.Event) map[string]any {
 		if event.Sequence < h.nextSequence {
 			return nil // A change of tracks has repeated the end of the previous stream.
 		}
-		h.window.MarkEnded()
+		h.window.MarkEnded("")
 		h.nextSequence = event.Sequence + 1
-		return map[string]any{"kind": "ended", "playlists": h.renderPlaylists()}
+		return map[string]any{"kind": "ended", "sequence": event.Sequence, "tags": strings.Join(event.SkippedTags, "\n"), "playlists": h.renderPlaylists()}
 	case viewer.EventJump:
 		// The page reports the part in delivered media when its picture seeks.
 		h.hasJumped = true

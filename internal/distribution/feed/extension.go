@@ -7,10 +7,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// A frame ends in one extension for each of its entries, with the timestamps and the filler marks.
+// A frame ends in one extension for each of its entries, with the change of container, the timestamps and the filler marks.
 // Nodes before 0.6.0 ignore these bytes and send none, so both versions share the feed during a rolling upgrade.
 
 func appendExtension(buffer []byte, entry *media.Entry) []byte {
+	buffer = appendUvarints(buffer, uint64(entry.ContainerChange.End), uint64(entry.ContainerChange.Discontinuity))
 	for index := range entry.CountSegments() {
 		segment := entry.GetSegment(index)
 		buffer = appendUvarints(appendSegmentExtension(buffer, segment, getFiles(entry, index)), encodeFlag(segment.ReplacedFiller != nil))
@@ -25,6 +26,7 @@ func readExtension(reader *wire.Reader, entry *media.Entry) {
 	if reader.GetRemainingLength() == 0 {
 		return
 	}
+	entry.ContainerChange = media.ContainerChange{End: readDuration(reader), Discontinuity: uint32(reader.ReadUvarint(math.MaxUint32))}
 	for index := range entry.CountSegments() {
 		segment := entry.GetSegment(index)
 		if readSegmentExtension(reader, segment, getFiles(entry, index)); readFlag(reader) {

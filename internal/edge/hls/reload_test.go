@@ -3,6 +3,7 @@ package hls
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"path"
 	"slices"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // appendFiller saves an entry like the newest one, in which the renditions at fillerIndices are filler.
@@ -143,13 +143,17 @@ func TestReplayThatAChangeOfContainerHasEndedStaysEndedAfterItsExpiry(t *testing
 		for range 20 {
 			appendEntry(source, media.ContainerMPEGTS, 1)
 		}
-		before, after := reloadAfterExpiry(t, source, "0/replay.m3u8?replay=6s&live_end=6s", 5)
-		testutil.ExpectFailure(t, "expired-fmp4-replay-reopens", `has reopened`, func() error {
-			if before.hasEnded && !after.hasEnded {
-				return fmt.Errorf("the playlist has reopened at segment %d", after.firstNumber)
-			}
-			return nil
-		})
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		if !parsePlaylist(edge.getText(ticket, "0/replay.m3u8?replay=6s&live_end=6s")).hasEnded {
+			t.Fatal("the replay has not ended at the change of container")
+		}
+		source.ExpireBefore(testChannel, 8)
+		time.Sleep(20 * time.Second)
+		edge.expectStatus(ticket, "0/replay.m3u8?replay=6s&live_end=6s", http.StatusNotFound)
+		edge.expectStatus(ticket, "0/replay-0-0.m3u8", http.StatusNotFound)
+		edge.expectStatus(ticket, "0/replay.m3u8?replay=2s&live_end=8s", http.StatusOK)
+		edge.expectStatus(ticket, "0/replay-1-1.m3u8", http.StatusOK)
 	})
 }
 
@@ -160,11 +164,8 @@ func TestExpiryDoesNotMoveTheStartOfLateAudioBackwards(t *testing.T) {
 			encoder.saveEntry(feedtest.SegmentDuration, encoder.end, false)
 		}
 		before, after := reloadAfterExpiry(t, encoder.source, presentation.FormatTrackID(&media.Track{Name: "en"})+"/replay.m3u8?replay=51s&live_end=60s", 5)
-		testutil.ExpectFailure(t, "expiry-prepends-late-audio", `has decreased`, func() error {
-			if after.firstNumber < before.firstNumber {
-				return fmt.Errorf("the media sequence number has decreased from %d to %d", before.firstNumber, after.firstNumber)
-			}
-			return nil
-		})
+		if after.firstNumber < before.firstNumber {
+			t.Errorf("the media sequence number has decreased from %d to %d", before.firstNumber, after.firstNumber)
+		}
 	})
 }

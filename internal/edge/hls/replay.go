@@ -68,7 +68,11 @@ func (h *Handler) listReplayHistory(ctx context.Context, r *mediaRequest, follow
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(h.options.Timeline.GetWindow().ListStreamEnds(channel), func(end *media.Entry) bool { return end.Sequence < history[0].Sequence && followsStream(end) }) {
+	ends := h.options.Timeline.GetWindow().ListStreamEnds(channel)
+	if change := history[0].ContainerChange; change.End > 0 {
+		ends = append(ends, &media.Entry{Start: change.End, Discontinuity: change.Discontinuity})
+	}
+	if slices.ContainsFunc(ends, func(end *media.Entry) bool { return end.Sequence < history[0].Sequence && followsStream(end) }) {
 		return nil, media.ErrExpired
 	}
 	return r.file.Profile.ClipTimeline(history, hlsformat.ReplayPlaylist), nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -23,6 +24,28 @@ func (t *Text) WithHeader(header []byte, delay, expectedTime time.Duration) *Tex
 		converted.Cues = append(converted.Cues, Cue{cue.Start + shift, cue.End + shift, cue.FormatPayload(origin - shift), origin})
 	}
 	return converted
+}
+
+// SplitLongCues divides each cue of a WebVTT file into adjacent ones of at most maxDuration. Only the first keeps the identifier.
+// It returns body if no cue is longer.
+func SplitLongCues(body []byte, maxDuration time.Duration) []byte {
+	const maxPieceCount, maxAddedLength = 64, 64 << 10
+	text := ParseWebVTT(body, 0)
+	if !IsWebVTT(body) || !slices.ContainsFunc(text.Cues, func(cue Cue) bool { return cue.End-cue.Start > maxDuration }) {
+		return body
+	}
+	divided := text.Header
+	for _, cue := range text.Cues {
+		for count, start, isLast := 1, cue.Start, false; !isLast; count++ {
+			end := start + maxDuration
+			if isLast = end >= cue.End || count == maxPieceCount || len(divided) > len(body)+maxAddedLength; isLast {
+				end = cue.End
+			}
+			divided = append(divided, cue.replaceTiming(formatWebVTTTime(start-cue.Offset)+" --> "+formatWebVTTTime(end-cue.Offset))...)
+			start, cue.Payload = end, cue.Payload[strings.Index(cue.Payload, cueTiming.FindString(cue.Payload)):]
+		}
+	}
+	return divided
 }
 
 // DelayFMP4Cues returns a copy of the fragments in body whose WebVTT cues are later by delay. TTML, whose documents state their own times, is unchanged.

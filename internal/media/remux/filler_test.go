@@ -244,10 +244,25 @@ func TestSubtitleFillerIsEmpty(t *testing.T) {
 	}
 }
 
-func TestOpenGOPInH264HasNoFiller(t *testing.T) {
-	template := parseStoredTemplate(t, mediatest.EncodeTrack(t, media.ContainerMPEGTS, pictureInput+x264Output+"-x264-params open-gop=1"), 1)
-	if _, err := template.BuildFiller(template.End, template.End+time.Second, nil); err == nil || !strings.Contains(err.Error(), "IDR") {
-		t.Errorf("got %v, expected an error that names the IDR picture", err)
+func TestFillerHoldsTheKeyframeOfAnOpenGOP(t *testing.T) {
+	for _, arguments := range []string{"-coder cabac", "-coder cavlc -slices 3", "-flags +ildct"} {
+		for _, container := range segmentContainers {
+			t.Run(arguments+"/"+container.GetName(), func(t *testing.T) {
+				t.Parallel()
+				source := mediatest.EncodeTrack(t, container, pictureInput+x264Output+"-x264-params open-gop=1:repeat-headers=1 "+arguments)
+				template := parseStoredTemplate(t, source, 1)
+				parts, counters := [][]byte{source.InitSection, source.Bodies[0], source.Bodies[1]}, Counters{}
+				for index := range time.Duration(2) {
+					parts = append(parts, testutil.RequireValue(template.BuildFiller(template.End+index*2*time.Second, template.End+(index+1)*2*time.Second, nil)).Body)
+				}
+				for _, part := range parts {
+					counters.Renumber(part)
+				}
+				frames := mediatest.DecodeFrames(t, "v", "", parts...)
+				expectHeldPicture(t, frames[len(frames)-100:][:50], frames[50])
+				expectHeldPicture(t, frames[len(frames)-50:], frames[50])
+			})
+		}
 	}
 }
 

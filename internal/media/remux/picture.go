@@ -46,6 +46,12 @@ func newHeldPicture(t *track, index int, protection *sampleProtection) *heldPict
 		if p.Codec == astits.StreamTypeH265Video {
 			markBrokenLink(units)
 		}
+		// After an error, buildFrames reports that the keyframe is no IDR picture.
+		if p.Codec == astits.StreamTypeH264Video && protection == nil && (t.stream == nil || t.stream.StreamType == p.Codec) {
+			if converted, err := convertToIDR(p.ParameterSets, units); err == nil {
+				units = converted
+			}
+		}
 		// SEI messages would repeat the keyframe's captions.
 		if protection == nil {
 			p.Keyframe = p.joinUnits(slices.DeleteFunc(units, p.isSEI)...)

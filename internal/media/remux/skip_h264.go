@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/bits"
@@ -21,36 +22,51 @@ type h264Skipper struct {
 	firstOrderCount, macroblockCount uint
 }
 
-// newH264Skipper takes the parameter sets and the NAL units of a keyframe. It reads the slice header only if isClear.
-func newH264Skipper(units [][]byte, isClear bool) (_ *h264Skipper, err error) {
-	s, sequenceSets, pictureSets := &h264Skipper{}, make(map[uint32]*avc.SPS), make(map[uint32]*avc.PPS)
+// h264Parameters holds the parameter sets of a keyframe by their IDs.
+type h264Parameters struct {
+	sequenceSets    map[uint32]*avc.SPS
+	pictureSets     map[uint32]*avc.PPS
+	firstPictureSet *avc.PPS
+}
+
+func parseH264Parameters(units [][]byte) (*h264Parameters, error) {
+	p := &h264Parameters{sequenceSets: make(map[uint32]*avc.SPS), pictureSets: make(map[uint32]*avc.PPS)}
 	for _, unit := range units {
-		switch avc.GetNaluType(unit[0]) {
-		case avc.NALU_SPS:
+		switch {
+		case len(unit) == 0:
+		case avc.GetNaluType(unit[0]) == avc.NALU_SPS:
 			sps, err := avc.ParseSPSNALUnit(unit, false)
 			if err != nil {
 				return nil, fmt.Errorf("parse H.264 SPS: %w", err)
 			}
-			sequenceSets[sps.ParameterID] = sps
-		case avc.NALU_PPS:
-			pps, err := avc.ParsePPSNALUnit(unit, sequenceSets)
+			p.sequenceSets[sps.ParameterID] = sps
+		case avc.GetNaluType(unit[0]) == avc.NALU_PPS:
+			pps, err := avc.ParsePPSNALUnit(unit, p.sequenceSets)
 			if err != nil {
 				return nil, fmt.Errorf("parse H.264 PPS: %w", err)
 			}
-			pictureSets[pps.PicParameterSetID], s.pps = pps, cmp.Or(s.pps, pps)
-		case avc.NALU_IDR:
-			if isClear {
-				header, err := avc.ParseSliceHeader(unit, sequenceSets, pictureSets)
-				if err != nil {
-					return nil, fmt.Errorf("parse H.264 slice header: %w", err)
-				}
-				s.pps, s.firstOrderCount = pictureSets[header.PicParamID], uint(header.PicOrderCntLsb)
-			}
-			return s, s.selectSequenceSet(sequenceSets)
-		default:
+			p.pictureSets[pps.PicParameterSetID], p.firstPictureSet = pps, cmp.Or(p.firstPictureSet, pps)
 		}
 	}
-	return nil, errors.New("an H.264 keyframe must be an IDR picture to be held")
+	return p, nil
+}
+
+// newH264Skipper takes the parameter sets and the NAL units of a keyframe. It reads the slice header only if isClear.
+func newH264Skipper(units [][]byte, isClear bool) (*h264Skipper, error) {
+	sets, err := parseH264Parameters(units)
+	index := slices.IndexFunc(units, func(unit []byte) bool { return avc.GetNaluType(unit[0]) == avc.NALU_IDR })
+	if err != nil || index < 0 {
+		return nil, cmp.Or(err, errors.New("an H.264 keyframe must be an IDR picture or a clear intra frame to be held"))
+	}
+	s := &h264Skipper{pps: sets.firstPictureSet}
+	if isClear {
+		header, err := avc.ParseSliceHeader(units[index], sets.sequenceSets, sets.pictureSets)
+		if err != nil {
+			return nil, fmt.Errorf("parse H.264 slice header: %w", err)
+		}
+		s.pps, s.firstOrderCount = sets.pictureSets[header.PicParamID], uint(header.PicOrderCntLsb)
+	}
+	return s, s.selectSequenceSet(sets.sequenceSets)
 }
 
 func (s *h264Skipper) selectSequenceSet(sets map[uint32]*avc.SPS) error {

@@ -154,7 +154,7 @@ func newTemplateTrack(source *track, body []byte, isProtected bool) (added templ
 		added.ID = source.initTrack.ID
 	}
 	index := len(source.samples) - 1
-	for source.kind == kindVideo && !source.samples[index].isSync {
+	for source.kind == kindVideo && !source.samples[index].isSync && (index > 0 || !mayBeginOpenGOP(source)) {
 		if index--; index < 0 {
 			return added, errors.New("segment has no keyframe")
 		}

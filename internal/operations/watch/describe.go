@@ -39,6 +39,8 @@ func (d *describer) describeEvent(event client.Event) (lines []description) {
 	case client.Skip:
 		lines, d.partTags = describeTags(event.First, d.partTags), nil
 		return append(lines, describeNotice(event))
+	case client.End:
+		return append(describeTags(event.Sequence, strings.FieldsFunc(event.Tags, func(character rune) bool { return character == '\n' })), describeNotice(event))
 	case client.Segment:
 		if tracks := describeTracks(event.Tracks); tracks.text != d.tracks {
 			lines, d.tracks = append(lines, tracks), tracks.text

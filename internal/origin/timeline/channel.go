@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -168,6 +169,7 @@ func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change
 	}
 	normalizeEntry(entry)
 	c.Entries, c.SaveClocks, change.Entries = append(c.Entries, entry), append(c.SaveClocks, saveClock), append(change.Entries, entry)
+	entry.ContainerChange = presentation.FindContainerChange(c.Entries)
 }
 
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {

@@ -84,7 +84,8 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 			p.addParserResets(items)
 		}
 	}
-	playlist.Items = p.removeTrailingGaps(items)
+	gapCount := p.countUnlistedLeadingGaps(items)
+	playlist.Items, playlist.FirstNumber = p.removeTrailingGaps(items[gapCount:]), playlist.FirstNumber+uint64(gapCount)
 	return playlist
 }
 

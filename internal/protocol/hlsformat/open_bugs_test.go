@@ -37,11 +37,8 @@ func listEntriesWithGaps(gapSequences ...uint64) (entries []*media.Entry) {
 }
 
 func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
-	testutil.ExpectFailure(t, "chromium-fails-to-start-at-gap", `first file is a gap`, func() error {
-		playlist := MediaPlaylist{Presentation: presentation.SelectLive(listEntriesWithGaps(4)), Kind: LivePlaylist, Options: Options{Profile: ProfileChromium}}
-		if firstTags, _, _ := strings.Cut(string(playlist.Render()), "#EXTINF"); strings.Contains(firstTags, "#EXT-X-GAP") {
-			return errors.New("the first file is a gap, whose body is empty on the CDN and in fMP4")
-		}
-		return nil
-	})
+	playlist := NewLivePlaylist(listEntriesWithGaps(4), presentation.Track{}, ProfileChromium)
+	if firstTags, _, _ := strings.Cut(string(playlist.Render()), "#EXTINF"); strings.Contains(firstTags, "#EXT-X-GAP") || !strings.Contains(firstTags, "MEDIA-SEQUENCE:5\n") {
+		t.Errorf("the playlist begins with\n%s\nexpected the segment after the gap", firstTags)
+	}
 }

@@ -8,6 +8,17 @@ import (
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 )
 
+// countUnlistedLeadingGaps returns the number of gaps that a playlist omits at its start. Chromium's own player detects
+// the container from the first file. It starts at the last three, so a gap among those stays unless all tracks lose it.
+func (p *MediaPlaylist) countUnlistedLeadingGaps(items []hlsplaylist.Item) int {
+	if p.Profile != ProfileChromium {
+		return 0
+	}
+	return max(0, slices.IndexFunc(items, func(item hlsplaylist.Item) bool {
+		return item.HasData() || item.Number+media.MaxLiveLagSegments > items[len(items)-1].Number && presentation.HasPicture(item.Entry)
+	}))
+}
+
 // addParserResets raises the periods of a rendition's items after each gap in MPEG-TS, for Chromium's own player.
 // That player removes a gap from its audio timeline, but from its video timeline only at a discontinuity. Without one it fails
 // with multiplexed audio, and plays separate audio ahead of the video. If the audio has no gap, the video must keep its own.

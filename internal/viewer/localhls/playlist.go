@@ -65,7 +65,9 @@ func (w *Window) BuildPlaylist(name string) *hlsplaylist.Playlist {
 			playlist.Items = append(playlist.Items, item)
 		}
 	}
-	playlist.EndTags = notices + formatSkips(w.pendingSkips)
+	if playlist.EndTags = notices + formatSkips(w.pendingSkips); name == MediaPlaylistName {
+		playlist.EndTags += w.endTags
+	}
 	return playlist
 }
 

@@ -75,6 +75,7 @@ type Window struct {
 	pendingSkips   []Skip
 	targetDuration time.Duration
 	hasEnded       bool
+	endTags        string
 	// firstListedIndex is the lowest Entry.Index that a playlist may list.
 	firstListedIndex uint64
 	// publishedCount is the Entry.Index after the last playlist called MediaPlaylistName, or 0 before the first.
@@ -130,8 +131,8 @@ func (w *Window) AddSkip(skip Skip) {
 // UnlistEntries removes all present entries from the playlists. Their files can still be fetched.
 func (w *Window) UnlistEntries() { w.firstListedIndex = w.nextIndexes[MediaPlaylistName] }
 
-// MarkEnded closes the playlist with EXT-X-ENDLIST.
-func (w *Window) MarkEnded() { w.hasEnded = true }
+// MarkEnded closes the playlist with the lines of tags and EXT-X-ENDLIST.
+func (w *Window) MarkEnded(tags string) { w.hasEnded, w.endTags = true, tags }
 
 // HasEnded reports whether MarkEnded was called.
 func (w *Window) HasEnded() bool { return w.hasEnded }

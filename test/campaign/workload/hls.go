@@ -217,7 +217,9 @@ func fetchAudioDigest(ctx context.Context, httpClient *http.Client, audioURL *ur
 		return "", errAudioNotListed
 	}
 	var segment []byte
-	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.isGap && entry.skips == nil || getNumber(entry) != sequence }) {
+	for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool {
+		return entry.isGap && entry.skips == nil || getNumber(entry) != sequence
+	}) {
 		if segment != nil {
 			entry.initFileName = ""
 		}

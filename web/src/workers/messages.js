@@ -22,7 +22,7 @@
  * @typedef {SegmentEvent
  *   | Playhead
  *   | {kind: "tracks"} & Pick<SegmentEvent, "index" | "files" | "playlists">
- *   | {kind: "ended", playlists: Record<string, string>}
+ *   | {kind: "ended", sequence: number, tags: string, playlists: Record<string, string>}
  *   | {kind: "jump", seconds: number}
  *   | {kind: "refusal", seconds: number}
  *   | {kind: "skip", first: number, last: number}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 )
 
 // SegmentDuration is the duration of the entries that AppendRandom creates.
@@ -98,6 +99,7 @@ func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
 		s.storeSegment(entry.GetSegment(index), segment)
 	}
 	s.channels[entry.Channel] = append(s.channels[entry.Channel], &entry)
+	entry.ContainerChange = presentation.FindContainerChange(s.channels[entry.Channel])
 	s.publishEntry(&entry)
 	return &entry
 }
