@@ -190,11 +190,12 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 		if httpResponse.StatusCode == http.StatusOK {
 			result.body.Reset()
 		}
-		p.followPreconnectLinks(httpResponse.Header)
+		header := httpResponse.Header
+		p.followPreconnectLinks(header)
 		result.body.Grow(int(min(max(0, httpResponse.ContentLength), maxBodyLength)) + bytes.MinRead)
 		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), func(length int) {
 			recordProgress(length)
-			p.reportAge(httpResponse.Header)
+			p.reportAge(header)
 		}})
 	}
 	switch {

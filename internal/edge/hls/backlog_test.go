@@ -129,6 +129,20 @@ func TestBuiltInPlayerThatJoinsDuringAPauseLearnsOfTheBacklogAtOnce(t *testing.T
 	})
 }
 
+func TestPlainReloadOfABuiltInPlayerIsHeldOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(6, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.getText(ticket, "0/6.ts", "Origin", "")
+		time.Sleep(4 * time.Second)
+		edge.getText(ticket, "0/live.m3u8", "Origin", "")
+		startTime := time.Now()
+		if edge.getText(ticket, "0/live.m3u8", "Origin", ""); time.Since(startTime).Round(100*time.Millisecond) != 1500*time.Millisecond {
+			t.Errorf("the reload took %v, expected 1.5s", time.Since(startTime))
+		}
+	})
+}
+
 // journal/live-after-pause.md shows how such players fail if their playlist does skip it.
 func TestPinnedPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -75,10 +75,15 @@ func (s *session) isPollingAfter(newest *media.Entry) bool {
 // serveLateReload completes the playlist of holdLateReload.
 func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int) error {
 	encoder := viewerhttp.NewTextEncoder(writer.Header(), writer.request.Request)
-	if err := h.holdLateReload(writer, &encoder); err != nil {
+	maxHold, maxBacklogWait := maxLateReloadHold, waitSegmentCount*writer.request.getNewestEntry().TargetDuration
+	if r := writer.request; r.file.Profile == hlsformat.ProfileBuiltIn && !r.URL.Query().Has("_HLS_msn") {
+		// The timeouts of this player are unknown. It counts its reload interval from the request, and so returns at once.
+		maxHold, maxBacklogWait = r.getNewestEntry().TargetDuration*3/4, maxSilentBacklogWait
+	}
+	if err := h.holdLateReload(writer, &encoder, maxHold); err != nil {
 		return err
 	}
-	h.waitForBacklog(writer.request, waitSegmentCount*writer.request.getNewestEntry().TargetDuration)
+	h.waitForBacklog(writer.request, maxBacklogWait)
 	ctx, cancel := writer.request.newWaitContext()
 	defer cancel()
 	prefix, text, err := h.renderPlaylist(ctx, writer.request, route, maxIndex)
@@ -89,9 +94,9 @@ func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route,
 }
 
 // holdLateReload sends the first line of a playlist, and then comments until the channel has newer entries,
-// the edge is leaving, or maxLateReloadHold has passed.
-func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.TextEncoder) error {
-	r, deadline := writer.request, time.Now().Add(maxLateReloadHold)
+// the edge is leaving, or maxHold has passed.
+func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.TextEncoder, maxHold time.Duration) error {
+	r, deadline := writer.request, time.Now().Add(maxHold)
 	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.setAgeHeader(r)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -42,7 +41,7 @@ func SplitLongCues(body []byte, maxDuration time.Duration) []byte {
 				end = cue.End
 			}
 			divided = append(divided, cue.replaceTiming(formatWebVTTTime(start-cue.Offset)+" --> "+formatWebVTTTime(end-cue.Offset))...)
-			start, cue.Payload = end, cue.Payload[strings.Index(cue.Payload, cueTiming.FindString(cue.Payload)):]
+			start, cue.Payload = end, cue.Payload[cueTiming.FindStringIndex(cue.Payload)[0]:]
 		}
 	}
 	return divided

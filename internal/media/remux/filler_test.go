@@ -252,8 +252,8 @@ func TestFillerHoldsTheKeyframeOfAnOpenGOP(t *testing.T) {
 				source := mediatest.EncodeTrack(t, container, pictureInput+x264Output+"-x264-params open-gop=1:repeat-headers=1 "+arguments)
 				template := parseStoredTemplate(t, source, 1)
 				parts, counters := [][]byte{source.InitSection, source.Bodies[0], source.Bodies[1]}, Counters{}
-				for index := range time.Duration(2) {
-					parts = append(parts, testutil.RequireValue(template.BuildFiller(template.End+index*2*time.Second, template.End+(index+1)*2*time.Second, nil)).Body)
+				for _, start := range []time.Duration{template.End, template.End + 2*time.Second} {
+					parts = append(parts, testutil.RequireValue(template.BuildFiller(start, start+2*time.Second, nil)).Body)
 				}
 				for _, part := range parts {
 					counters.Renumber(part)
