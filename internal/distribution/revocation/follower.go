@@ -19,6 +19,9 @@ import (
 // retryInterval separates the requests to an upstream that fails, and the checks for other upstreams.
 const retryInterval = time.Second
 
+// minCheckInterval applies at the start, when the node admits viewers and its first upstream is about to answer.
+const minCheckInterval = 10 * time.Millisecond
+
 // Follower merges the lists of its upstreams into List. It long-polls each for its recent records, so that neither
 // a hung upstream nor a backlog delays a single revocation. It copies a backlog from one upstream at a time.
 type Follower struct {
@@ -67,8 +70,7 @@ func NewFollower(env *node.Environment, listURLs func() []string) *Follower {
 func (f *Follower) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	ticker := time.NewTicker(retryInterval)
-	defer ticker.Stop()
+	startTime := time.Now()
 	for previousCutoff := int64(0); ctx.Err() == nil; {
 		answered, now := f.answered.Watch(), time.Now()
 		_ = f.Merge(nil, now) // Without records it only compacts, and cannot fail.
@@ -82,7 +84,7 @@ func (f *Follower) Run(ctx context.Context) {
 		}
 		select {
 		case <-answered:
-		case <-ticker.C:
+		case <-time.After(min(now.Sub(startTime)/4+minCheckInterval, retryInterval)):
 		case <-ctx.Done():
 		}
 	}

@@ -73,6 +73,9 @@ func mapMemory[Element byte | atomic.Uint32, Owner any](owner *Owner, count int)
 	if err != nil {
 		return make([]Element, count)
 	}
+	if count < logCapacity {
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without huge pages, each use of a large index also misses the TLB.
+	}
 	runtime.AddCleanup(owner, func(memory []byte) { _ = unix.Munmap(memory) }, memory) // It fails only for an invalid mapping.
 	return unsafe.Slice((*Element)(unsafe.Pointer(&memory[0])), count)
 }

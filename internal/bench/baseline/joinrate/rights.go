@@ -40,7 +40,8 @@ func (c *comparison) addRights(contender testbed.Contender) testbed.Contender {
 	}}
 }
 
-// startRights runs the origin and the shields until ctx is cancelled, and returns once the steering node has all revocations.
+// startRights runs the origin and the shields until ctx is cancelled, for every contender alike.
+// For one of addRights, it returns once the steering node has all revocations.
 func (c *comparison) startRights(ctx context.Context, executable string, tasks *sync.WaitGroup) error {
 	deployment := c.cluster.Config
 	upstreams, err := c.startProgram(context.WithoutCancel(ctx), false, executable, "cluster", "origin", "shield", "--config", c.cluster.GetConfigPath())
@@ -51,6 +52,9 @@ func (c *comparison) startRights(ctx context.Context, executable string, tasks *
 		<-ctx.Done()
 		_ = upstreams.Stop(setUpTimeout) // The measurement is complete.
 	})
+	if c.limits.MaxSessions == 0 {
+		return nil
+	}
 	subjects := make([]string, revokedCount)
 	for index := range subjects {
 		subjects[index] = fmt.Sprintf(subjectFormat, "revoked", index)

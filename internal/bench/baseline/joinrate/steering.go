@@ -68,7 +68,7 @@ func (c *comparison) measureSteering(ctx context.Context) (testbed.Figures, erro
 		}
 		reporters.Go(func() { reporter.Run(ctx) })
 	}
-	if c.limits.MaxSessions > 0 {
+	if c.ComparesRights {
 		if err := c.startRights(ctx, executable, &reporters); err != nil {
 			return nil, err
 		}
