@@ -72,6 +72,9 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	if playlist.Kind != hlsformat.LivePlaylist {
 		return shareIndex, isLimited
 	}
+	if isLimited {
+		maxIndex = min(maxIndex, shareIndex)
+	}
 	plan := s.planDownloads(window[len(window)-1])
 	l := &s.listings[variantIndex]
 	playlist.Substitutes = make([]uint8, len(window))
@@ -132,16 +135,6 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	}
 	s.servedIndex = max(s.playlistIndex, renditionIndex)
 	return grantedIndex, isFirst
-}
-
-// chooseSegmentRendition applies the grant at a segment request. It returns the rendition with which to answer one for renditionIndex.
-func (s *session) chooseSegmentRendition(entry *media.Entry, renditionIndex int) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if shareIndex, isLimited := s.renewGrant(entry, renditionIndex); isLimited && s.canSubstitute && entry.Container != media.ContainerFMP4 {
-		return hlsformat.ChooseSubstitute(entry, renditionIndex, shareIndex)
-	}
-	return renditionIndex
 }
 
 // getWireRate returns a whole number, so that sums of rates are exact.

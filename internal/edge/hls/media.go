@@ -29,9 +29,6 @@ const (
 	spreadPerUtilization = 1.5
 )
 
-// redirectsLoweredSegments selects a redirect to the granted rendition, in place of its bytes under the requested URI.
-const redirectsLoweredSegments = true
-
 func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	query := r.URL.Query()
 	route, err := hlsformat.ParseRoute("", query)
@@ -201,14 +198,6 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	}
 	r.file.ReadVersion(r.URL)
 	entry = r.file.SelectRevision(entry)
-	if r.needsGrant() && !r.URL.Query().Has("granted") {
-		index := r.session.chooseSegmentRendition(entry, r.file.RenditionIndex)
-		if redirectsLoweredSegments && index != r.file.RenditionIndex {
-			http.Redirect(r.writer, r.Request, "../"+strconv.Itoa(index)+"/"+r.PathValue("file")+"?granted", http.StatusFound)
-			return nil
-		}
-		r.file.RenditionIndex = index
-	}
 	location, isFound := r.file.Locate(entry)
 	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
