@@ -3,7 +3,6 @@ package hlsformat
 import (
 	"fmt"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
-	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -33,9 +31,6 @@ const (
 	peakTolerance, maxPeakFactor = 1.1, 1.25
 	minPeakSampleCount           = 3
 )
-
-// validCodecs matches RFC 6381 codec lists, which cannot end a quoted string.
-var validCodecs = regexp.MustCompile(`^[A-Za-z0-9.,+ -]+$`)
 
 // Multivariant describes one viewer's multivariant playlist.
 type Multivariant struct {
@@ -125,18 +120,24 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	text := []byte(hlsplaylist.Header + "#EXT-X-INDEPENDENT-SEGMENTS\n")
-	text = appendCaptions(append(text, m.Program.Declarations...), m.Program.Tracks)
+	playlist := hlsplaylist.Multivariant{HeadTags: m.Program.Declarations, Tracks: m.Program.Tracks}
+	for index := range m.Renditions {
+		rendition := &m.Renditions[index]
+		if index > 0 && m.MaxBitrate > 0 && rendition.Bitrate > m.MaxBitrate {
+			break
+		}
+		playlist.Variants = append(playlist.Variants, hlsplaylist.Variant{Rendition: rendition, PeakBitrate: int64(float64(rendition.Bitrate) * m.measurePeakFactor(index))})
+	}
 	if m.ReplayOffset > 0 {
-		text = append(text, FormatStartTag(m.getStartOffset())...)
+		playlist.HeadTags += FormatStartTag(m.getStartOffset())
 	}
 	if len(m.Edges) > 0 {
-		text = m.appendEdgePathways(text)
+		m.addEdgePathways(&playlist)
 	}
 	for _, cdn := range m.CDNs {
-		text = m.appendPathway(text, cdn.ID, func(directory string) string { return cdn.BaseURL + m.formatOverflowPath(directory) })
+		addPathway(&playlist, cdn.ID, func(directory string) string { return cdn.BaseURL + m.formatOverflowPath(directory) })
 	}
-	return text
+	return playlist.Render()
 }
 
 // formatOverflowPath returns the path of a CDN's media playlist in directory, relative to its BaseURL.
@@ -173,7 +174,7 @@ func (m *Multivariant) newRoute() *Route {
 	return &Route{Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, IsBlocking: m.IsBlocking}
 }
 
-func (m *Multivariant) appendEdgePathways(text []byte) []byte {
+func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 	hasStartPathway := m.StartRenditionCount > 0
 	route := m.newRoute()
 	for _, track := range m.Program.Tracks {
@@ -193,13 +194,13 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 	if m.firstManifestHost != "" {
 		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
 	}
-	text = fmt.Appendf(text, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)
+	playlist.HeadTags += fmt.Sprintf("#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)
 	for _, edge := range m.Edges {
-		text = m.appendPathway(text, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
+		addPathway(playlist, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}
 	// A player without Content Steering takes the variants in order, so this pathway is last.
 	if hasStartPathway {
-		text = m.appendPathway(text, StartPathwayID, func(directory string) string {
+		addPathway(playlist, StartPathwayID, func(directory string) string {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
 				// Media3 drops a variant whose URL another has, and then rejects the incomplete pathway.
@@ -211,19 +212,15 @@ func (m *Multivariant) appendEdgePathways(text []byte) []byte {
 			}
 		})
 	}
-	return text
 }
 
-func (m *Multivariant) appendPathway(text []byte, pathwayID string, formatURI func(directory string) string) []byte {
-	text = appendTracks(text, m.Program.Tracks, pathwayID, formatURI)
-	for index := range m.Renditions {
-		if index > 0 && m.MaxBitrate > 0 && m.Renditions[index].Bitrate > m.MaxBitrate {
-			break
+func addPathway(playlist *hlsplaylist.Multivariant, pathwayID string, formatURI func(directory string) string) {
+	playlist.Pathways = append(playlist.Pathways, hlsplaylist.Pathway{ID: pathwayID, FormatURI: func(track *media.Track, variantIndex int) string {
+		if track != nil {
+			return formatURI(formatTrackDirectory(track, playlist.Tracks))
 		}
-		text = appendGroups(appendStreamInfo(text, &m.Renditions[index], m.Program.Tracks, m.measurePeakFactor(index)), &m.Renditions[index], m.Program.Tracks, pathwayID)
-		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"\n%s\n", index, pathwayID, formatURI(strconv.Itoa(index)))
-	}
-	return text
+		return formatURI(strconv.Itoa(variantIndex))
+	}})
 }
 
 // measurePeakFactor returns the ratio of a rendition's BANDWIDTH to its nominal bitrate. RFC 8216 leaves short segments out of the peak.
@@ -239,19 +236,4 @@ func (m *Multivariant) measurePeakFactor(renditionIndex int) float64 {
 		return maxPeakFactor
 	}
 	return min(factor, maxPeakFactor)
-}
-
-func appendStreamInfo(text []byte, rendition *media.Rendition, tracks []media.Track, peakFactor float64) []byte {
-	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d",
-		int64(float64(rendition.Bitrate)*peakFactor), rendition.Bitrate)
-	if codecs := hlstag.ListCodecs(rendition, tracks); validCodecs.MatchString(codecs) {
-		text = fmt.Appendf(text, ",CODECS=\"%s\"", codecs)
-	}
-	if rendition.Width > 0 && rendition.Height > 0 {
-		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", rendition.Width, rendition.Height)
-	}
-	if rendition.FrameRate > 0 {
-		text = fmt.Appendf(text, ",FRAME-RATE=%.3f", rendition.FrameRate)
-	}
-	return text
 }
