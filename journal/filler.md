@@ -78,3 +78,8 @@ The continuity counters still step where the encoder's bytes follow filler. VLC 
 | Filler | At a hole | 5.7 ms | 6.2 ms |
 
 The MPEG-TS template took 36 ms until the packets inside other frames than keyframes were dropped before parsing.
+
+## Shaka Player's subtitles after a long outage (open)
+
+It adds no subtitle file to its index while the discontinuity's tag is listed, although that playlist has the video's dates, durations and numbers. It lost 6 s of cues.
+**Failed attempt:** with the discontinuity and the step in the dates before the filler, it lost 4 s.

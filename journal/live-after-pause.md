@@ -45,3 +45,9 @@ Resuming at the newest segment always keeps the lag limit, but left HLS viewers 
 That leaves under 1 s for the first download, so the edge halves the rendition index there.
 
 Holding a joiner's first playlist was not built. A monitor or a viewer would see nothing in a long outage.
+
+## What video.js loses
+
+A playlist that shares no segment with the previous one makes video.js place its first segment at the playhead (`calculateBaseTime_`). At the next change of rendition it
+then requests a segment that is too late by the skipped time, and froze for 7 to 11 s in nine of nine playbacks. It did so with the earlier rule too, and never without a pause.
+A playlist with the backlog would spare it, but we found no request that tells it from hls.js (`video_js_freezes_at_switch_after_pause`).

@@ -116,4 +116,5 @@ The substitutes therefore stay in the playlist. Every listed URI keeps its bytes
 The join classifies the player, and the ticket's URL carries the result in the first byte of its expiry. A query would not reach segments, whose URIs are relative.
 An edge of 0.5.1 reads that byte as a distant expiry, and so accepts the ticket during an upgrade.
 
-The rules for gaps remain, as one `Profile`, because AES-128 and a restore still leave gaps.
+The rules for gaps remain, as one `Profile`, because AES-128 and a restore still leave gaps. None applies to filler.
+The held reloads remain too: they cover the time in which a backlog may still come, for which there is never filler.

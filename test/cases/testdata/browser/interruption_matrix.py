@@ -54,8 +54,8 @@ def describe_playback(pictures: list[tuple[float, float]]) -> str:
 
 deployment = Deployment(edge_counts=(1,), publisher_arguments=())
 browser = Browser(deployment)
-browser.routes["/license"] = lambda _: (200, "application/json", json.dumps({"keys": [
-    {"kty": "oct", "kid": encode_base64(rotate_bytes(KEY_ID, count)), "k": encode_base64(rotate_bytes(CONTENT_KEY, count))} for count in range(16)]}).encode())
+keys = {encode_base64(rotate_bytes(KEY_ID, count)): encode_base64(rotate_bytes(CONTENT_KEY, count)) for count in range(16)}
+browser.routes["/license"] = lambda _: (200, "application/json", json.dumps({"keys": [{"kty": "oct", "kid": key_id, "k": key} for key_id, key in keys.items()]}).encode())
 subprocess.run(["gst-inspect-1.0", "playbin"], check=True, capture_output=True)
 successor = Encoder(deployment, prepare_media("second", RESTART_SECOND)) if options.fault == "restart" else None
 encoder = Encoder(deployment, prepare_media("first", 0))
@@ -66,7 +66,7 @@ pages, desktop_names = [], []
 for name in options.players.split(","):
     url = f"https://{deployment.steering_addresses[0]}/hls/{deployment.create_token('hls')}/final/index.m3u8"
     if name in START_STATEMENTS:
-        pages.append(open_stock_page(browser, name, url, is_encrypted=options.container == "cenc"))
+        pages.append(open_stock_page(browser, name, url, clear_keys=keys if options.container == "cenc" else None))
     else:
         duration = SEGMENT_SECONDS * (FAULT_INDEX - HISTORY_COUNT) + options.seconds + RECOVERY_SECONDS
         deployment.start_process(name, [*TRUST_COMMAND, sys.executable, os.environ["BROWSER_CHECKOUT"] + "/test/cases/testdata/regressions/lib/players.py", name, str(duration), url, name])

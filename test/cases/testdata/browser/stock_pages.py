@@ -1,6 +1,7 @@
 """Stock players with default settings in the recorded page of browser_harness."""
 import json
 import os
+from typing import Optional
 
 import browser_harness
 from browser_harness import Browser, Deployment, Page, wait_until
@@ -10,24 +11,25 @@ browser_harness.RECORDER_SCRIPT = "performance.setResourceTimingBufferSize(1e5);
     "Array.from(video.textTracks)", "Array.from(window.stock?.textTracks?.() ?? video.textTracks)")
 LIBRARY_PATHS = {"hls.js": "hls.js/dist/hls.min.js", "shaka": "shaka-player/dist/shaka-player.compiled.js", "video.js": "video.js/dist/video.min.js"}
 START_STATEMENTS = {
-    "hls.js": "window.stock = new Hls(isEncrypted ? { emeEnabled: true, drmSystems: { 'org.w3.clearkey': { licenseUrl: '/license' } } } : {});"
+    "hls.js": "window.stock = new Hls(isEncrypted ? { emeEnabled: true, drmSystems: { 'org.w3.clearkey': { licenseUrl: '/license', generateRequest: () => ({"
+              "initDataType: 'keyids', initData: new TextEncoder().encode(JSON.stringify({ kids: Object.keys(clearKeys) })).buffer }) } } } : {});"
               "stock.on(Hls.Events.ERROR, (_, e) => recordEvent('error', e.details + (e.fatal ? ' fatal' : '')));"
               "stock.attachMedia(video); stock.loadSource(url)",
     "shaka": "window.stock = new shaka.Player(); stock.addEventListener('error', (e) => recordEvent('error', [e.detail.code, e.detail.severity]));"
-             "if (isEncrypted) stock.configure('drm.servers', { 'org.w3.clearkey': origin + '/license' });"
+             "if (isEncrypted) stock.configure({ drm: { clearKeys }, manifest: { ignoreDrmInfo: true } });"
              "await stock.attach(video); await stock.load(url); stock.getTextTracks().slice(0, 1).forEach((track) => stock.selectTextTrack(track))",
     "video.js": "window.stock = videojs(video); stock.src({ src: url, type: 'application/x-mpegURL' }); stock.play()",
     "native": "video.crossOrigin = 'anonymous'; video.onerror = () => recordEvent('error', video.error.message); video.src = url",
 }
 
 
-def open_stock_page(browser: Browser, player_name: str, url: str, label: str = "", is_encrypted: bool = False) -> Page:
+def open_stock_page(browser: Browser, player_name: str, url: str, label: str = "", clear_keys: Optional[dict[str, str]] = None) -> Page:
     path = LIBRARY_PATHS.get(player_name)
     body = open(f"{os.environ['BROWSER_CHECKOUT']}/node_modules/{path}", "rb").read() if path else b""
     browser.routes[f"/library/{player_name}"] = lambda _: (200, "text/javascript", body)
     page = Page(browser, f"{player_name} {label}")
     page.evaluate_expression(
-        f"window.isEncrypted = {json.dumps(is_encrypted)};"
+        f"window.clearKeys = {json.dumps(clear_keys)}; window.isEncrypted = Boolean(clearKeys);"
         "window.player = Object.assign(new EventTarget(), { getStatus: () => ({ isLive: false, state: document.querySelector('video').paused ? 'paused' : 'playing' }) });"
         f"document.head.append(Object.assign(document.createElement('script'), {{ src: '/library/{player_name}',"
         f"async onload() {{ const url = {json.dumps(url)}; {START_STATEMENTS[player_name]} }} }})); 0")
