@@ -68,5 +68,6 @@ Unlocked ones changed 21 times, lost none of 6,641 frames, and repeated 570.
   The p99 was 50, 51 and 130 ms, against 65, 51 and 106 ms, which is within the noise. With a standby for every channel, it was 54, 43 and 148 ms.
 - Three idle runs then gave 37, 39 and 32 ms against 33, 30 and 34, but the p99 of 150 saves is the second slowest. Six alternating runs on a busy disk gave 42, 106, 39, 62, 65 and 81 ms
   against 39, 55, 113, 39, 52 and 66. Eight runs side by side, which share the disk's stalls, gave 153, 82, 136, 54, 51, 56, 53 and 89 ms against 183, 76, 143, 54, 47, 65, 50 and 120, with equal medians.
+  Under `strace`, a run has 5,852 calls of `fsync`, against 5,854.
 - Without shared timestamps, the origin keeps a segment as missed media when its arrival time lies outside the stream, although the channel may have its pictures. Three ported tests show that.
 - The tests that expected a stopped standby to end a dead primary's stream now expect an operator to.
