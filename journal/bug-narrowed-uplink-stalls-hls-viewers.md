@@ -13,3 +13,5 @@
 - **Still open.** A model that tested the fix independently saw both violations in 1 of 24 runs, four at a time on two cores. The cause is not traced, so the test keeps its mark.
 - **Cost.** About two segments at a lower rendition than the fair share, during part of which the edge refuses joins. Simulated pauses cut a healthy uplink in 1 of 160 runs, to 96%; the earlier figure was 2 of 200.
 - **Tests.** `TestDeepCutLowersRenditionsUntilListedHLSSegmentsAreSent`, `TestCongestionOfFewViewersCountsOnceEnoughHaveIt`, and `TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer` in `cmd/spillway`.
+
+What was left open here is traced in [bottlenecks](bottlenecks.md), and its test must now pass.

@@ -9,5 +9,6 @@
 - **Cost.** A full edge with stalled connections gives up at most a tenth of its time, which no viewer is granted. The limit keeps viewers that stop reading from stalling the others,
   so a burst can still exceed the capacity if it is over 12% of the window while the remaining viewers have a backlog throughout. One more atomic addition per charge.
 - **Tests.** `TestFullPacerLeavesRoomForTheBytesOfStalledViewers` and `TestReserveCoversStalledBytesWithoutStallingOtherViewers`. They replace a test that limited the held bytes instead of the bytes in a window.
-- **Open.** With 20% of a window stalled on a full edge, the window reaches 1.08 times the capacity. A larger reserve would let viewers that stop reading stall the others, and only a reset takes bytes back from the kernel,
-  which would disconnect viewers in a short outage. Neither was built. `TestConnectionsThatResumeTogetherStayWithinTheCapacity` is expected to fail.
+- **Beyond the reserve.** With 20% of a window stalled on a full edge, the window reached 1.08 times the capacity. A larger reserve would let viewers that stop reading stall the others, and only a reset takes bytes back from the kernel,
+  which would disconnect viewers in a short outage. So beyond the reserve, the connections share half the capacity by `SO_MAX_PACING_RATE`, and the reserve covers only their first bursts. With the whole capacity, a simulated window reached 1.0005.
+  The tests check the kernel's limits and simulate the window; no link was measured again. On a path so short that each first burst is 11 kB, those bursts can still exceed the reserve of an edge with under 200 kbit/s per viewer.

@@ -9,3 +9,5 @@
 - **Attempts.** Removing the floors, tried earlier, left 7.6% frozen. A second threshold of 20% for a flow that is already limited changed little. A limit during the first segment slowed the slowest joins from under 0.9 s to 1.1 s, so it starts with the second.
 - **Cost.** In simulation, such a link still drops about 30% of the bytes. Random loss of 30% changes nothing. At 40% a viewer gets about 0.9 instead of 8 Mbit/s, and at 60% it stalls five times as much as before. A radio link recovers its quality more slowly: after 1.5 s with 85% loss, within 20 s instead of at once, and in over 30 s if it always loses 20%. It does not stall.
 - **Tests.** `TestViewersBehindAFullLinkLowerTheirQualityWithoutACut`, `TestOnlyLastingHeavyLossSetsACeiling`, `TestDelayCutsBelowTheFloorsOnlyIfThePathDoesNotCarryThem`, `TestCutWithoutASuccessorDoesNotStayProvisional`.
+
+What was left open here is traced in [bottlenecks](bottlenecks.md), and its test must now pass.

@@ -43,3 +43,9 @@ what the edge's slow radio links would deliver within the lag limit. With links 
 - A lost SYN and further losses before the first frame. One start of 1,374 took 2.2 s from its playlist, and the earliest safe position allows 1.8 s.
 - The reconnection after an abandoned download, as in [slowed links](hls-slowed-links.md).
 - Apple's players, and built-in players on fMP4, take no substitute. Their own choice stands.
+
+## Later corrections
+
+- **Moves from the start pathway.** Seeds 1 and 4 had 3 and 1 violations, most on the edge's cold connections. An edge now sends the first 12 kB twice on a long path. Those seeds then had 0 and 1, which is within the noise.
+- **Failover.** A player that got substitutes is on a variant far above them. Its next edge therefore treats it as a join.
+- **Scaled links.** At a fifth of the bitrates, a fixed 2.5 Mbit/s protects nobody, and hls.js starts above the lowest rendition. The assumed rate now follows a low ladder, and the first segment is the lowest.

@@ -44,3 +44,8 @@ The same debt delays viewers when the uplink does narrow. These are 80 viewers o
   whose SYN or SYN-ACK is lost in one case of nine. Either can pass 5 s since its last segment, and hls.js keeps each stall as lag. Only the player could avoid that.
   Resetting the connection was not built: hls.js would avoid that variant for good, and Media3 requests the rest of the same URL.
 - **The false cut** is the edge's own fault, and by the comparison above causes about half of the remaining violations (`access-link-with-many-prefixes`).
+
+## With deadlines
+
+[Renditions by their deadlines](hls-deadlines.md) replace the fixed fractions of a slowed link. Single runs then had 21 violations, 12 with held reloads, 8 with BBR's restart and the corrected model,
+and 2 once the abandoned segment got a deadline too. The stall ratio fell from 0.010 to 0.0025. The five traced violations of the run with 8 had all abandoned a download, and then waited 0.9 to 1.7 s for a playlist.

@@ -41,3 +41,8 @@ so by the code, an edge that missed heartbeats for a moment stayed unavailable a
 - In the one remaining failure, the edge had waited 2.9 and 1.5 s for the two congested shields, while its peers needed at most 0.43 s from the second. They were faster, but the script allows no move, so it stays a known issue.
 - An edge without viewers fetches nothing. If no peer has viewers, the slow edge leaves without a measurement.
 - If one shield is slow for all and an edge's own link fails too, that edge leaves 2 s later than before.
+
+## Peers that hedge
+
+One of six more runs on an overloaded machine emptied an edge, although both peers had just hedged a fetch. A hedge ends a transfer soon after 300 ms, so by the code, a peer of congested shields can stay under 450 ms.
+A peer now also needs one shield under 150 ms, or under twice its usual time. The comparison of a single shield has that limit too. None of 12 runs then had such a departure.

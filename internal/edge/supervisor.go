@@ -100,10 +100,11 @@ func getProcessTime() time.Duration {
 
 // updateUplink returns the uplink's capacity.
 func (s *supervisor) updateUplink(interval time.Duration, wasPaused bool) float64 {
-	configured, observation := s.env.GetNode().Capacity, s.shared.Ledger.TakeObservation()
+	configured, observedInterval := s.env.GetNode().Capacity, interval
 	if wasPaused || !s.shared.Settings.Load().SharedBudget {
-		observation = admission.Observation{}
+		observedInterval = 0
 	}
+	observation := s.shared.Ledger.TakeObservation(observedInterval)
 	s.uplink.SetConfigured(float64(configured))
 	s.uplink.SetFloor(s.shared.Ledger.GetLoad().Floor)
 	previousCapacity := s.uplink.GetCapacity()
@@ -113,7 +114,7 @@ func (s *supervisor) updateUplink(interval time.Duration, wasPaused bool) float6
 		s.shared.Ledger.RecordUplinkCut(capacity)
 		s.env.Logger.Info("uplink is congested; lowering capacity", "capacity", int64(capacity), "configured", int64(configured))
 	}
-	s.shared.Pacer.SetCapacity(capacity)
+	s.shared.Pacer.SetCut(capacity, float64(configured))
 	return capacity
 }
 

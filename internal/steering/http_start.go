@@ -32,8 +32,6 @@ const (
 	climbByteRate = 40_000_000
 	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
-	// maxSecondBitrate lets a slow radio link load the second segment within half of the first (journal/hls-deadlines.md).
-	maxSecondBitrate = 1_200_000
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )
@@ -54,7 +52,7 @@ type startServer struct {
 type playlistStart struct {
 	// tag is the EXT-X-START line.
 	tag string
-	// limitedSequence is the entry that has at most maxSecondBitrate, or 0.
+	// limitedSequence is the entry that a slow radio link must load within half of the first (journal/hls-deadlines.md), or 0.
 	limitedSequence uint64
 }
 
@@ -65,14 +63,17 @@ func (s *startServer) fixStart(ticket *auth.Ticket, player hlsformat.Player, pla
 		start, _ = s.trackStarts.addSession(time.Now(), ticket.Session, start)
 		return start
 	}
-	if first := findEntryAt(playlist.Entries, position+positionOffset); first != nil && roundTrip >= hlsformat.MinRadioRTT && player.CanSubstitute(first.Container) && !player.IsPinned() {
+	if first := findEntryAt(playlist.Entries, position+positionOffset); first != nil && roundTrip >= viewerhttp.MinRadioRTT && player.CanSubstitute(first.Container) && !player.IsPinned() {
 		start.limitedSequence = first.Sequence + 1
 	}
 	start, _ = s.renditionStarts.addSession(time.Now(), ticket.Session, start)
 	variantIndex := playlist.Track.RenditionIndex
 	for _, entry := range playlist.Entries {
 		maxIndex := presentation.ClampRenditionIndex(entry, variantIndex)
-		for entry.Sequence == start.limitedSequence && maxIndex > 0 && entry.Renditions[maxIndex].Bitrate > maxSecondBitrate {
+		if entry.Sequence+1 == start.limitedSequence { // hls.js starts above the lowest rendition if that is far under 500 kbit/s.
+			maxIndex = 0
+		}
+		for entry.Sequence == start.limitedSequence && maxIndex > 0 && float64(entry.Renditions[maxIndex].Bitrate) > hlsformat.GetSlowLinkRate(entry)/2 {
 			maxIndex--
 		}
 		playlist.Substitutes = append(playlist.Substitutes, uint8(hlsformat.ChooseSubstitute(entry, variantIndex, maxIndex)))

@@ -98,7 +98,7 @@ func TestReplayJoinFindsAContainerChangeBeyondOnePage(t *testing.T) {
 	})
 }
 
-func TestStartPathwayLimitsOnlyTheSecondSegmentOfALongPath(t *testing.T) {
+func TestStartPathwayLimitsOnlyTheFirstTwoSegmentsOfALongPath(t *testing.T) {
 	source, start := feedtest.NewSource(), newStartServer(&server{})
 	var entries []*media.Entry
 	for range 4 {
@@ -107,7 +107,7 @@ func TestStartPathwayLimitsOnlyTheSecondSegmentOfALongPath(t *testing.T) {
 			Renditions: []media.Rendition{{Bitrate: 400e3}, {Bitrate: 1e6}, {Bitrate: 2.5e6}},
 		}, []byte("low"), []byte("middle"), []byte("high")))
 	}
-	for roundTrip, expected := range map[time.Duration][]uint8{10 * time.Millisecond: {2, 2, 2, 2}, 60 * time.Millisecond: {2, 2, 1, 2}} {
+	for roundTrip, expected := range map[time.Duration][]uint8{10 * time.Millisecond: {2, 2, 2, 2}, 60 * time.Millisecond: {2, 0, 1, 2}} {
 		ticket := &auth.Ticket{Session: wire.SessionID(roundTrip)}
 		// The second position is that of a reload.
 		for _, position := range []time.Duration{entries[1].Start, entries[2].Start} {

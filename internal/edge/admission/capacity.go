@@ -46,7 +46,7 @@ const (
 	stateRefuted
 )
 
-// CapacityEstimator finds an uplink that is narrower than configured, from the rate that it delivers while it is saturated.
+// CapacityEstimator finds the capacity of a link that viewers share, such as the uplink, from the rate that it delivers while it is saturated.
 type CapacityEstimator struct {
 	configured, floor float64
 	state             capacityState
@@ -67,7 +67,6 @@ type capacityCut struct {
 	// age is in observations. number counts the cuts since stateProbing.
 	age, number int
 	hadLoss     bool
-	observation Observation
 }
 
 // NewCapacityEstimator starts at the configured capacity.
@@ -87,10 +86,9 @@ func (e *CapacityEstimator) GetCapacity() float64 { return e.fraction * e.config
 // IsProvisional reports whether the latest cut has not yet shown an effect, and so may be undone.
 func (e *CapacityEstimator) IsProvisional() bool { return e.state == stateVerifying }
 
-// GetUncutCapacity returns the configured capacity while a cut rests on so few address prefixes that they may share an access link,
-// and otherwise 0. A viewer from a new prefix undoes such a cut.
+// GetUncutCapacity returns the configured capacity during a cut, and otherwise 0.
 func (e *CapacityEstimator) GetUncutCapacity() float64 {
-	if e.fraction < 1 && e.latestCut.observation.hasFewPrefixes {
+	if e.fraction < 1 {
 		return e.configured
 	}
 	return 0
@@ -98,7 +96,7 @@ func (e *CapacityEstimator) GetUncutCapacity() float64 {
 
 // Update takes the observation of the last interval. That of a pause must be empty, because the uplink was idle.
 func (e *CapacityEstimator) Update(observation Observation, interval time.Duration) {
-	if e.GetUncutCapacity() > 0 && observation.undoneCutCount > e.latestCut.observation.undoneCutCount {
+	if e.fraction < 1 && observation.scope == scopeElsewhere {
 		*e = *NewCapacityEstimator(e.configured)
 	}
 	ratePerByte := 8 / interval.Seconds() / e.configured
@@ -116,9 +114,9 @@ func (e *CapacityEstimator) Update(observation Observation, interval time.Durati
 	switch {
 	case e.state == stateRefuted:
 	case isSaturated && e.state == stateProbing:
-		e.startCut(&observation)
+		e.startCut()
 	case isSaturated && e.latestCut.age >= settlingLength && !e.isQueueDraining():
-		e.repeatCut(&observation)
+		e.repeatCut()
 	case isSaturated && sent > steadyRatio*e.fraction:
 		// The uplink is still saturated by what preceded the cut, which rested on fewer observations.
 		e.fraction = min(e.fraction, max(computeMedian(e.filter.period.steadyRates), deepestCut*e.fraction))
@@ -166,7 +164,7 @@ func (e *CapacityEstimator) isQueueDraining() bool {
 func (e *CapacityEstimator) raiseEstimate() {
 	supported := probeGain * slices.Max(getLatest(e.filter.deliveredRates, e.latestCut.age))
 	e.fraction = max(e.fraction, min(1, supported, e.fraction*(1+e.acceleration*float64(e.latestCut.age))))
-	if e.latestCut.age > rateMemoryLength {
+	if e.latestCut.age > rateMemoryLength || supported > probeGain*similarRatio*e.latestCut.rate && e.fraction > similarRatio*e.latestCut.rate { // The link has widened.
 		e.acceleration = unconfirmedAcceleration
 	}
 	if e.uncongestedCount > rateMemoryLength && supported <= e.fraction { // The demand is too low to test the estimate.
@@ -174,28 +172,28 @@ func (e *CapacityEstimator) raiseEstimate() {
 	}
 }
 
-func (e *CapacityEstimator) startCut(observation *Observation) {
+func (e *CapacityEstimator) startCut() {
 	e.state, e.fractionBeforeCuts, e.acceleration = stateVerifying, e.fraction, unconfirmedAcceleration
 	previousRate := e.latestCut.rate
-	if e.lowerEstimate(observation, 1, e.fraction); areSimilar(e.latestCut.rate, previousRate) {
+	if e.lowerEstimate(1, e.fraction); areSimilar(e.latestCut.rate, previousRate) {
 		e.acceleration = growthAcceleration
 	}
 }
 
 // repeatCut follows a cut that has not ended the saturation.
-func (e *CapacityEstimator) repeatCut(observation *Observation) {
+func (e *CapacityEstimator) repeatCut() {
 	if e.latestCut.number == maxCutCount {
 		e.state, e.fraction, e.latestCut.age = stateRefuted, e.fractionBeforeCuts, 0
 		return
 	}
 	e.state = stateVerifying
-	e.lowerEstimate(observation, e.latestCut.number+1, repeatedCutFactor*e.fraction)
+	e.lowerEstimate(e.latestCut.number+1, repeatedCutFactor*e.fraction)
 }
 
 // lowerEstimate makes the cut with number to just under the uplink's rate, and to at most maxFraction.
-func (e *CapacityEstimator) lowerEstimate(observation *Observation, number int, maxFraction float64) {
+func (e *CapacityEstimator) lowerEstimate(number int, maxFraction float64) {
 	rate := max(min(e.fraction, computeMedian(e.uplinkRates)), min(e.fraction, slices.Max(e.filter.sentRates))*deepestCut)
-	e.latestCut = capacityCut{rate: rate, number: number, hadLoss: e.filter.lossyCount > 0, observation: *observation}
+	e.latestCut = capacityCut{rate: rate, number: number, hadLoss: e.filter.lossyCount > 0}
 	minFraction := 0.0
 	if floor := e.floor / e.configured; !e.latestCut.hadLoss && rate >= (1-floorTolerance)*floor {
 		// The path carries the floors. Its queue may be another sender's, to which a deeper cut would yield until the viewers stall.

@@ -59,7 +59,7 @@ func TestViewersThatAreCongestedInTurnCountOnceEach(t *testing.T) {
 				sample := PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true, IsCongested: true}
 				ledger.RecordPath(time.Duration(index)*ObservationInterval, sessions[(index+offset)%viewerCount], sample)
 			}
-			estimator.Update(ledger.TakeObservation(), ObservationInterval)
+			estimator.Update(ledger.TakeObservation(ObservationInterval), ObservationInterval)
 		}
 		if capacity := estimator.GetCapacity(); (capacity < configuredCapacity) != (viewerCount == minObservedViewers) {
 			t.Errorf("got capacity %v with %d congested viewers", capacity, viewerCount)
@@ -240,5 +240,16 @@ func TestCongestionOfFewViewersCountsOnceEnoughHaveIt(t *testing.T) {
 	}
 	if feedObservations(estimator, 1, minObservedViewers, minObservedViewers, 200e6); estimator.GetCapacity() >= 200e6 {
 		t.Errorf("got capacity %v, expected under 200e6", estimator.GetCapacity())
+	}
+}
+
+func TestLinksThatSlowTogetherCauseNoCutWhileMoreTransfersDeliverMore(t *testing.T) {
+	const bytesPerViewer = 50e3
+	estimator := NewCapacityEstimator(configuredCapacity)
+	for _, count := range []int{6, 9, 12, 16, 21} {
+		estimator.Update(Observation{ViewerCount: count, CongestedCount: count, SentBytes: 3 * bytesPerViewer * float64(count), DeliveredBytes: bytesPerViewer * float64(count)}, ObservationInterval)
+	}
+	if capacity := estimator.GetCapacity(); capacity != configuredCapacity {
+		t.Errorf("the capacity was cut to %v", capacity)
 	}
 }

@@ -101,7 +101,9 @@ type Ledger struct {
 	measuredDemand float64
 	measuredCount  int
 	admittedCount  uint64
-	uncutCapacity  float64
+	// uncutCapacity is 0 without a cut. bypassGranted is the sum of the grants that bypass it, which load leaves out.
+	uncutCapacity, bypassGranted float64
+	prefixes                     prefixTable
 	// playingCount sessions are neither paused nor idle.
 	playingCount int
 	transfers    transferBudget
@@ -125,10 +127,8 @@ type Ledger struct {
 	moveIndex int
 
 	observationMutex sync.Mutex
-	observation      Observation
-	// losses holds the loss of each session that has reported some in observation.
-	losses           map[*Session]sessionLoss
-	prefixes         prefixTable
+	// observedSessions have a sample in the current interval.
+	observedSessions []*Session
 	controlByteCount atomic.Int64
 	// deliveredTime is a time.Duration.
 	deliveredTime atomic.Int64
@@ -150,7 +150,7 @@ func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
 	l.setCapacity(capacity)
 }
 
-// SetUncutCapacity sets the capacity that returns when a viewer from a new address prefix arrives, or 0 for none.
+// SetUncutCapacity sets the configured capacity while the uplink's estimate is the limit, and otherwise 0.
 func (l *Ledger) SetUncutCapacity(capacity float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -243,8 +243,17 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 	for s.keptRendition > 0 && (!hasPriority || int(s.keptRendition) > rendition || wireRates[s.keptRendition] > available) {
 		s.keptRendition--
 	}
-	if l.load.Demand+s.demand > budget {
-		share := s.floor + l.extraDemands.computeFairShare(available-s.floor, s.demand-s.floor)
+	share := s.getLinkShare()
+	if s.BypassesCut() {
+		for rendition > 0 && wireRates[rendition] > min(share, l.getBypassRoom()) {
+			rendition--
+		}
+	} else if isFull := l.load.Demand+s.demand > budget; isFull || share < s.demand {
+		if l.uncutCapacity > 0 && l.IsOvercommitted() { // The time before a deep cut is lost, and only the lowest rendition makes up for it.
+			share = 0
+		} else if isFull {
+			share = min(share, s.floor+l.extraDemands.computeFairShare(available-s.floor, s.demand-s.floor))
+		}
 		// The rank orders viewers for the remainder that raises some of them one step.
 		// Multiples of the golden ratio are spread more evenly over [0, 1) than random draws.
 		_, rank := math.Modf(float64(s.admissionNumber) * math.Phi)
@@ -258,6 +267,9 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 		}
 	}
 	s.grant, s.rendition = wireRates[rendition], uint8(rendition)
+	if s.getLinkShare() < s.demand { // Another edge could give it no more.
+		s.demand = s.grant
+	}
 	l.accountSession(s, 1)
 	return rendition
 }
@@ -274,7 +286,6 @@ func (l *Ledger) SetIdle(s *Session, isIdle bool) {
 		s.grant, s.rendition = s.floor, 0
 	}
 	l.accountSession(s, 1)
-	l.accountIdleChange(s)
 }
 
 // RaiseFloor reserves floor for s until its next Grant, and returns false if the floors would then exceed their capacity.
@@ -313,7 +324,15 @@ func (l *Ledger) GetLoad() Load {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	load := l.load
-	load.OfferedFloorCapacity = max(load.FloorCapacity, l.computeFloorCapacity(l.uncutCapacity))
+	load.OfferedFloorCapacity = load.FloorCapacity
+	if t := &l.prefixes; l.uncutCapacity > 0 && t.countFreeTrials() > 0 {
+		// Among many prefixes of which none is spared, a new one is unlikely to be.
+		room := l.getBypassRoom()
+		if t.activeCount >= representativeCount && t.sparedCount == 0 {
+			room = min(room, trialFraction*load.Floor)
+		}
+		load.OfferedFloorCapacity = max(load.FloorCapacity, load.Floor+room)
+	}
 	if l.measuredCount > 0 {
 		load.MeanDemand = l.measuredDemand / float64(l.measuredCount)
 	}
@@ -344,11 +363,19 @@ func (l *Ledger) accountSession(s *Session, sign int) {
 	}
 	l.load.ViewerCount += sign
 	l.load.RenditionViewerCounts[s.rendition] += sign
+	l.load.TransportViewerCounts[s.Transport] += sign
+	s.prefixState.sessionCount += sign
+	s.prefixState.idleCount += sign * countIf(s.isIdle)
+	s.prefixState.floor += factor * floor
+	s.prefixState.granted += factor * grant
+	if s.BypassesCut() {
+		l.bypassGranted += factor * grant
+		return
+	}
 	l.load.Floor += factor * floor
 	l.load.JoinFloor += factor * math.Round(s.joinFloor)
 	l.load.Demand += factor * demand
 	l.load.Granted += factor * grant
-	l.load.TransportViewerCounts[s.Transport] += sign
 	l.load.TransportGranted[s.Transport] += factor * grant
 	if s.isMeasured {
 		l.measuredCount += sign

@@ -5,119 +5,153 @@ import "time"
 // ObservationInterval is the period that one Observation covers.
 const ObservationInterval = 200 * time.Millisecond
 
-// maxOutlierFraction of the observed viewers can have heavy loss, an overflow or a queue without that loss counting for the uplink.
+// maxOutlierFraction of the observed viewers can have heavy loss, an overflow or a queue without that loss counting for a shared link.
 const maxOutlierFraction = 0.25
 
-// Observation sums the feedback of one interval. Each viewer counts once.
+// Observation sums one interval's feedback from the viewers behind a link. Each viewer counts once.
 type Observation struct {
 	ViewerCount int
 	// CongestedCount viewers saw an overflow or a recent rise in delay.
 	// QueuedCount viewers saw a standing queue, which a route change also resembles.
 	CongestedCount, QueuedCount int
-	// SentBytes is what the feedback covers. DeliveredBytes passed the uplink: what viewers received, plus their random loss.
+	// SentBytes is what the feedback covers. DeliveredBytes passed the link: what viewers received, plus their random loss.
 	SentBytes, DeliveredBytes float64
 
 	// newlyCongestedCount of the CongestedCount viewers had reported no congestion for a segment interval.
 	newlyCongestedCount int
-	// isDisputed is set if the viewers' address prefixes do not agree on congestion.
-	// hasFewPrefixes is set if one more prefix could dispute it alone.
-	isDisputed, hasFewPrefixes bool
-	// undoneCutCount grows with each viewer from a new prefix that has undone a cut in the Ledger.
-	undoneCutCount int
-}
-
-// sessionLoss is one session's part of an Observation. isHeavy says that a sample has lost over maxUnexplainedLoss.
-type sessionLoss struct {
-	lostBytes float64
-	isHeavy   bool
+	// deepCount of the QueuedCount viewers saw a queue that was longer than the interval throughout.
+	deepCount int
+	// The other fields describe only the uplink.
+	scope congestionScope
+	// hasFewPrefixes is set if the viewers may be on one host.
+	hasFewPrefixes bool
 }
 
 // PathSample is what a transport has learned of one session's path since its previous sample.
 type PathSample struct {
-	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed the edge's uplink.
+	// SentBytes is the IP bytes whose fate is known. DeliveredBytes is those among them that passed every shared link.
 	SentBytes, DeliveredBytes float64
-	// HasVerdict is set if the sample can tell the uplink from the viewer's own link. Otherwise only its bytes count.
+	// HasVerdict is set if the sample can tell a shared link from the viewer's own.
 	HasVerdict bool
 	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
 	IsCongested, IsQueued bool
+	// QueueDelay is the least time that a packet of the sample has waited, if the transport knows it.
+	QueueDelay time.Duration
 }
 
-// RecordPath adds sample to the current Observation, in which s counts once.
+// sessionPath is a session's part of the current interval: the sum of its bytes, and its first verdict.
+type sessionPath struct {
+	PathSample
+	isObserved, hasHeavyLoss, isNewlyCongested bool
+	// congestionEndTime is a segment interval after the session was last congested.
+	congestionEndTime time.Duration
+}
+
+func (p *sessionPath) isAffected() bool {
+	return p.DeliveredBytes < (1-maxUnexplainedLoss)*p.SentBytes || p.IsCongested || p.IsQueued
+}
+
+// RecordPath adds sample to the current interval.
 func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	l.observationMutex.Lock()
 	defer l.observationMutex.Unlock()
-	interval := uint32(now/ObservationInterval) + 1
-	if sample.HasVerdict = sample.HasVerdict && interval != s.observedInterval; sample.HasVerdict {
-		s.observedInterval = interval
+	path := &s.path
+	if !path.isObserved {
+		path.isObserved, l.observedSessions = true, append(l.observedSessions, s)
 	}
-	if sample.HasVerdict && sample.IsCongested {
-		if interval >= s.congestionEndInterval {
-			l.observation.newlyCongestedCount++
-		}
-		s.congestionEndInterval = interval + peakLength
-	}
-	l.observation.addSample(sample)
-	s.prefixState.observation.addSample(sample)
-	if lostBytes := sample.SentBytes - sample.DeliveredBytes; lostBytes > 0 {
-		if l.losses == nil {
-			l.losses = map[*Session]sessionLoss{}
-		}
-		loss := l.losses[s]
-		l.losses[s] = sessionLoss{loss.lostBytes + lostBytes, loss.isHeavy || lostBytes > maxUnexplainedLoss*sample.SentBytes}
-	}
-}
-
-// takeUnsharedLoss returns the lost bytes of observation that the other viewers contradict, and starts a new count.
-// A full uplink drops every viewer's packets, so those bytes were lost on a session's own link, or are from reports that it has withheld.
-func (l *Ledger) takeUnsharedLoss(observation *Observation) float64 {
-	var total, largest, heavyTotal float64
-	heavyCount := 0
-	for _, loss := range l.losses {
-		total, largest = total+loss.lostBytes, max(largest, loss.lostBytes)
-		if loss.isHeavy {
-			heavyTotal, heavyCount = heavyTotal+loss.lostBytes, heavyCount+1
-		}
-	}
-	clear(l.losses)
-	// One session's loss counts at most as much as that of all others together.
-	unsharedLoss := max(0, largest-(total-largest))
-	if float64(max(heavyCount, observation.CongestedCount, observation.QueuedCount)) <= maxOutlierFraction*float64(observation.ViewerCount) {
-		return max(unsharedLoss, heavyTotal)
-	}
-	return unsharedLoss
-}
-
-func (o *Observation) addSample(sample PathSample) {
-	o.SentBytes += sample.SentBytes
-	o.DeliveredBytes += sample.DeliveredBytes
-	if !sample.HasVerdict {
+	path.SentBytes += sample.SentBytes
+	path.DeliveredBytes += sample.DeliveredBytes
+	path.hasHeavyLoss = path.hasHeavyLoss || sample.DeliveredBytes < (1-maxUnexplainedLoss)*sample.SentBytes
+	if path.HasVerdict {
+		path.QueueDelay = min(path.QueueDelay, sample.QueueDelay)
 		return
 	}
-	o.ViewerCount++
-	if sample.IsCongested {
-		o.CongestedCount++
+	path.QueueDelay = sample.QueueDelay
+	path.HasVerdict, path.IsCongested, path.IsQueued = sample.HasVerdict, sample.IsCongested, sample.IsQueued
+	if sample.HasVerdict && sample.IsCongested {
+		path.isNewlyCongested, path.congestionEndTime = now >= path.congestionEndTime, now+peakLength*ObservationInterval
 	}
-	if sample.IsQueued {
-		o.QueuedCount++
+}
+
+// sampleSum builds an Observation.
+type sampleSum struct {
+	Observation
+	largestLoss, heavyLoss float64
+	heavyCount             int
+	// activeCount sessions had a sample, with or without a verdict, and affectedCount of them a queue or heavy loss.
+	activeCount, affectedCount int
+}
+
+func (o *sampleSum) addPath(path *sessionPath) {
+	lostBytes := max(path.SentBytes-path.DeliveredBytes, 0)
+	o.SentBytes, o.DeliveredBytes, o.largestLoss = o.SentBytes+path.SentBytes, o.DeliveredBytes+path.DeliveredBytes, max(o.largestLoss, lostBytes)
+	if path.hasHeavyLoss {
+		o.heavyLoss, o.heavyCount = o.heavyLoss+lostBytes, o.heavyCount+1
 	}
+	o.activeCount++
+	o.affectedCount += countIf(path.isAffected())
+	if path.HasVerdict {
+		o.ViewerCount++
+		o.CongestedCount += countIf(path.IsCongested)
+		o.QueuedCount += countIf(path.IsQueued)
+		o.deepCount += countIf(path.IsQueued && path.QueueDelay > ObservationInterval)
+		o.newlyCongestedCount += countIf(path.isNewlyCongested)
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// isAffected reports whether most sessions had a queue or heavy loss.
+func (o *sampleSum) isAffected() bool { return 2*o.affectedCount > o.activeCount }
+
+// buildObservation leaves out the loss that the other viewers contradict. A full link drops every
+// viewer's packets, so those bytes were lost on a session's own link, or are from reports that it has withheld.
+func (o *sampleSum) buildObservation() Observation {
+	// One session's loss counts at most as much as that of all others together.
+	observation, unsharedLoss := o.Observation, max(0, o.largestLoss-max(o.SentBytes-o.DeliveredBytes-o.largestLoss, 0))
+	if float64(max(o.heavyCount, o.CongestedCount, o.QueuedCount)) <= maxOutlierFraction*float64(o.ViewerCount) {
+		unsharedLoss = max(unsharedLoss, o.heavyLoss)
+	}
+	if o.ViewerCount >= minObservedViewers/2 {
+		observation.SentBytes -= unsharedLoss
+	}
+	return observation
 }
 
 // RecordControlBytes counts IP bytes that cross the uplink, and on which no viewer reports.
 func (l *Ledger) RecordControlBytes(count int) { l.controlByteCount.Add(int64(count)) }
 
-// TakeObservation returns the sum of the samples since the previous call, with the control bytes at the samples' loss.
-func (l *Ledger) TakeObservation() Observation {
+// TakeObservation ends an interval. It updates the estimate of each address prefix, and returns the observation of the
+// uplink, with the control bytes at the samples' loss. interval is 0 after a pause of the edge, whose samples show no link's rate.
+func (l *Ledger) TakeObservation(interval time.Duration) Observation {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
-	observation := l.observation
-	l.observation = Observation{}
-	if unsharedLoss := l.takeUnsharedLoss(&observation); observation.ViewerCount >= minObservedViewers/2 {
-		observation.SentBytes -= unsharedLoss
+	var total sampleSum
+	for _, s := range l.observedSessions {
+		if interval > 0 {
+			if s.prefixState.samples.addPath(&s.path); !s.BypassesCut() || s.prefixState.isOnTrial && s.path.isAffected() {
+				total.addPath(&s.path)
+			}
+		}
+		s.path = sessionPath{congestionEndTime: s.path.congestionEndTime}
 	}
+	clear(l.observedSessions)
+	l.observedSessions = l.observedSessions[:0]
+	l.observationMutex.Unlock()
+
+	observation := total.buildObservation()
 	if controlBytes := float64(l.controlByteCount.Swap(0)); observation.SentBytes > 0 {
 		observation.DeliveredBytes += controlBytes * observation.DeliveredBytes / observation.SentBytes
 		observation.SentBytes += controlBytes
 	}
-	l.prefixes.comparePrefixes(&observation)
+	if scope := l.comparePrefixes(&total, interval); scope == scopeElsewhere || total.affectedCount > 0 {
+		observation.scope, observation.hasFewPrefixes = scope, l.prefixes.activeCount < representativeCount
+	}
 	return observation
 }

@@ -30,7 +30,7 @@ func TestLossReportsOfFewViewersLeaveTheCapacity(t *testing.T) {
 			for _, s := range sessions[:test.lossyCount] {
 				ledger.RecordPath(now, s, PathSample{SentBytes: withheldReportCount * sampleBytes, DeliveredBytes: 1, HasVerdict: true})
 			}
-			estimator.Update(ledger.TakeObservation(), ObservationInterval)
+			estimator.Update(ledger.TakeObservation(ObservationInterval), ObservationInterval)
 		}
 		if capacity := estimator.GetCapacity(); (capacity < configuredCapacity) != test.expectsCut {
 			t.Errorf("%s: got capacity %v of %v, expectsCut is %t", name, capacity, configuredCapacity, test.expectsCut)

@@ -25,7 +25,7 @@ func TestLossReportsOfOneViewerLeaveTheCapacity(t *testing.T) {
 						ledger.RecordPath(now, s, PathSample{SentBytes: sampleBytes, DeliveredBytes: 1, HasVerdict: true})
 					}
 				}
-				estimator.Update(ledger.TakeObservation(), ObservationInterval)
+				estimator.Update(ledger.TakeObservation(ObservationInterval), ObservationInterval)
 			}
 			if capacity := estimator.GetCapacity(); (capacity == configuredCapacity) != (lossyCount == 1) {
 				t.Errorf("%d lossy viewers of %d in %d prefixes: got capacity %v", lossyCount, viewerCount, prefixCount, capacity)

@@ -1,44 +1,77 @@
 package admission
 
-import "net/netip"
-
-// A full access link looks to its viewers like a full uplink. Only viewers at other addresses can tell the two apart.
-// Lengths are in observations.
-const (
-	ipv4PrefixLength, ipv6PrefixLength = 24, 48
-	// dissentFraction of the prefixes outweigh the others, because a full uplink spares nobody.
-	dissentFraction = 0.05
-	// Below manyPrefixCount prefixes, each one dissents that has shown no congestion for a segment interval.
-	manyPrefixCount = 8
-	// With more, minAgreeingCount prefixes suffice, so that a cut need not wait for every transfer. One then dissents
-	// once dissentLength observations have been congested as a whole since it last was.
-	minAgreeingCount, dissentLength = 4, 15
-	// If representativeCount prefixes became congested together, the others need not have had a transfer: a dissentFraction would be among them.
-	representativeCount = 1 / dissentFraction
-	// prefixMemoryLength is how long a prefix counts after its last verdict. It covers the longest segment.
-	prefixMemoryLength = 150
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
 )
 
-// prefixState is the evidence from the viewers of one address prefix. Its times are values of prefixTable.observationCount.
+// A full access link looks to its viewers like a full uplink. Only viewers at other addresses can tell the two apart, so a cut of the
+// uplink's estimate leaves out some prefixes that have had no part in the congestion. Lengths are in observations. See journal/bottlenecks.md.
+const (
+	ipv4PrefixLength, ipv6PrefixLength = 24, 48
+	// Congestion may be the uplink's once the prefixes of most sessions have it, or representativeCount prefixes have got it together.
+	representativeCount = 20
+	// trialFraction of the prefixes, and at least minTrialCount, can be on trial. One of those places is kept for a join.
+	trialFraction, minTrialCount = 0.05, 2
+	// The uplink is not the bottleneck if it spares over maxSparedFraction of the prefixes or sessions.
+	// Sessions that bypass a cut get at most that fraction of the configured capacity, which the grants leave free.
+	maxSparedFraction = 0.1
+	// A prefix's evidence decides at decisiveEvidence, in either direction, and is at most twice that. It decays by 1 per evidenceDecayLength.
+	decisiveEvidence, evidenceDecayLength = 2, 75
+	// maxUnusedPrefixCount bounds the prefixes that are remembered without a session.
+	maxUnusedPrefixCount = 1024
+)
+
+// congestionScope is how far the prefixes share an edge's congestion.
+type congestionScope uint8
+
+const (
+	scopeShared congestionScope = iota
+	// scopeUnknown means that too few have shown it so far.
+	scopeUnknown
+	// scopeElsewhere means that so many are spared that the uplink cannot be its cause.
+	scopeElsewhere
+)
+
+// prefixState is what the edge knows of the path to one address prefix. Its times are values of prefixTable.observationCount.
 type prefixState struct {
 	// idleCount of the sessionCount sessions get no media, and so can show no congestion.
 	sessionCount, idleCount int
-	observation             Observation
-	// The prefix counts until expiryTime, and as congested until congestionEndTime.
-	expiryTime, congestionEndTime int
-	activationTime, cleanCount    int
-	// sharedCongestionEndTime is prefixMemoryLength after the prefix was last congested together with the whole edge.
-	sharedCongestionEndTime int
+	floor, granted          float64
+	samples                 sampleSum
+	link                    sharedLink
+	// congestionEndTime is a segment interval after the prefix was last congested, and onsetTime when that began.
+	congestionEndTime, onsetTime int
+	// evidence rises when the prefix is congested together with the whole edge, and falls when that congestion spares it.
+	evidence, evidenceTime int
+	// isOnTrial lets a prefix bypass a cut until it has shown whether it is behind the bottleneck.
+	isOnTrial bool
+	// number is the admissionNumber of its first session.
+	number uint64
 }
 
-// prefixTable holds the prefixes that have sessions, and on an edge with few also those that recently had.
+func (p *prefixState) addEvidence(now, weight int) {
+	p.evidence, p.evidenceTime = min(max(p.evidence+weight, -2*decisiveEvidence), 2*decisiveEvidence), now
+}
+
+func (p *prefixState) isSpared() bool           { return p.evidence <= -decisiveEvidence }
+func (p *prefixState) isBehindBottleneck() bool { return p.evidence >= decisiveEvidence }
+func (p *prefixState) isUndecided() bool        { return !p.isSpared() && !p.isBehindBottleneck() }
+func (p *prefixState) countReceivers() int      { return p.sessionCount - p.idleCount }
+
+// prefixTable holds the prefixes that have sessions, or that recently were behind the bottleneck.
 type prefixTable struct {
-	states                           map[netip.Prefix]*prefixState
-	observationCount, undoneCutCount int
-	// The edge as a whole has been congested in each segment interval from congestionStartTime, and counts so until congestionEndTime.
-	congestionStartTime, congestionEndTime int
-	// newlyCongestedCount prefixes have become congested since congestionStartTime.
-	newlyCongestedCount int
+	states           map[netip.Prefix]*prefixState
+	observationCount int
+	// congestionLength is the number of consecutive observations in which the edge as a whole has been congested.
+	congestionLength int
+	// cutLength is the same for a cut.
+	cutLength int
+	// trialCount of the activeCount prefixes that get media are on trial, and sparedCount are spared.
+	activeCount, trialCount, sparedCount int
+	scope                                congestionScope
 }
 
 // getAddressPrefix does not use the client network, which a viewer names itself.
@@ -51,135 +84,123 @@ func getAddressPrefix(address netip.Addr) netip.Prefix {
 	return prefix
 }
 
-func (l *Ledger) isPrefixKnown(prefix netip.Prefix) bool {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
-	return l.prefixes.states[prefix] != nil
+func (t *prefixTable) getState(prefix netip.Prefix, number uint64) *prefixState {
+	if t.states[prefix] == nil {
+		t.states[prefix] = &prefixState{number: number}
+	}
+	return t.states[prefix]
 }
 
-// accountPrefix adds s to its prefix if sign is 1, and removes it if sign is -1.
-func (l *Ledger) accountPrefix(s *Session, sign int) {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
+func (t *prefixTable) countFreeTrials() int {
+	return max(minTrialCount, int(trialFraction*float64(t.activeCount))) - t.trialCount
+}
+
+// canBypassCut reports whether a new session of prefix can be admitted beside the uplink's estimate.
+func (t *prefixTable) canBypassCut(prefix netip.Prefix) bool {
+	state := cmp.Or(t.states[prefix], &prefixState{})
+	return state.isOnTrial || state.isSpared() || state.sessionCount == 0 && state.isUndecided() && t.countFreeTrials() > 0
+}
+
+// comparePrefixes ends an interval of each prefix. total is that of the sessions behind the bottleneck.
+func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) congestionScope {
 	t := &l.prefixes
-	if t.states[s.Prefix] == nil {
-		t.states[s.Prefix] = &prefixState{}
-		l.activatePrefix(t.states[s.Prefix])
-	}
-	s.prefixState = t.states[s.Prefix]
-	s.prefixState.sessionCount += sign
-	if s.isIdle {
-		s.prefixState.idleCount += sign
-	}
-}
-
-// accountIdleChange follows a change of s.isIdle.
-func (l *Ledger) accountIdleChange(s *Session) {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
-	state := s.prefixState
-	if s.isIdle {
-		state.idleCount++
-		return
-	}
-	if state.idleCount == state.sessionCount && !l.prefixes.hasSharedCongestion(state) {
-		l.activatePrefix(state)
-	}
-	state.idleCount--
-}
-
-// activatePrefix counts a prefix that had no part in the current cut, and undoes one that rests on few prefixes.
-func (l *Ledger) activatePrefix(state *prefixState) {
-	state.activationTime = l.prefixes.observationCount
-	state.expiryTime = state.activationTime + prefixMemoryLength
-	if l.uncutCapacity > 0 {
-		l.prefixes.undoneCutCount++
-		state.cleanCount = dissentLength // The cut returns only with its agreement.
-	}
-}
-
-func (t *prefixTable) hasSharedCongestion(state *prefixState) bool {
-	return t.observationCount < state.sharedCongestionEndTime
-}
-
-// mayBeSpared reports whether state has had no part in the congestion, although it has had a transfer since its start or may still get one.
-// A prefix that came later does not count, because a surge always has many of those.
-func (t *prefixTable) mayBeSpared(state *prefixState) bool {
-	verdictTime := state.expiryTime - prefixMemoryLength
-	return state.activationTime < t.congestionStartTime && !t.hasSharedCongestion(state) &&
-		(verdictTime >= t.congestionStartTime || t.observationCount < t.congestionStartTime+peakLength && t.newlyCongestedCount < representativeCount)
-}
-
-// comparePrefixes ends an interval, and sets the fields of total that describe the prefixes.
-func (t *prefixTable) comparePrefixes(total *Observation) {
 	t.observationCount++
-	now, activeCount, agreeingCount, dissentingCount := t.observationCount, 0, 0, 0
-	isCongested := total.ViewerCount >= minObservedViewers/2 && total.showsCongestion()
-	if now >= t.congestionEndTime {
-		t.congestionStartTime, t.newlyCongestedCount = now, 0
+	if t.congestionLength++; total.activeCount < minObservedViewers/2 || float64(total.affectedCount) < (1-maxOutlierFraction)*float64(total.activeCount) {
+		t.congestionLength = 0
 	}
-	if isCongested {
-		t.congestionEndTime = now + peakLength
-	}
-	for _, state := range t.states {
-		wasCongested := now < state.congestionEndTime
-		if state.endInterval(now, isCongested); !wasCongested && now < state.congestionEndTime {
-			t.newlyCongestedCount++
-		}
-	}
+	var untested []*prefixState
+	t.activeCount, t.trialCount, t.sparedCount = 0, 0, 0
+	var receiverCount, congestedReceiverCount, sparedReceiverCount, onsetCount int
 	for prefix, state := range t.states {
-		switch {
-		case state.sessionCount == 0 && (now >= state.expiryTime || len(t.states) > manyPrefixCount):
-			delete(t.states, prefix)
-		case state.sessionCount == state.idleCount || now >= state.expiryTime:
-		case now < state.congestionEndTime:
-			activeCount, agreeingCount = activeCount+1, agreeingCount+1
-		case state.cleanCount >= dissentLength || t.mayBeSpared(state):
-			activeCount, dissentingCount = activeCount+1, dissentingCount+1
-		default:
-			activeCount++
+		l.judgePrefix(state, total)
+		// The uplink's estimate covers a prefix that has most of the sessions.
+		state.link.updateEstimate(state, interval, t.scope == scopeElsewhere || 2*state.sessionCount <= len(l.sessions))
+		state.samples = sampleSum{}
+		count := state.countReceivers()
+		if count == 0 {
+			if state.isOnTrial = false; state.sessionCount == 0 && (!state.isBehindBottleneck() || len(t.states) > len(l.sessions)+maxUnusedPrefixCount) {
+				delete(t.states, prefix)
+			}
+			continue
+		}
+		if l.uncutCapacity > 0 && !state.isOnTrial && !state.isSpared() && state.evidence <= 0 {
+			untested = append(untested, state)
+		}
+		isCongested := t.observationCount < state.congestionEndTime
+		t.activeCount++
+		t.trialCount += countIf(state.isOnTrial)
+		t.sparedCount += countIf(state.isSpared())
+		onsetCount += countIf(isCongested && t.observationCount < state.onsetTime+peakLength)
+		receiverCount += count
+		congestedReceiverCount += count * countIf(isCongested || l.uncutCapacity > 0 && state.evidence > 0)
+		sparedReceiverCount += count * countIf(state.isSpared())
+	}
+	switch {
+	case float64(t.sparedCount) > maxSparedFraction*float64(t.activeCount) || float64(sparedReceiverCount) > maxSparedFraction*float64(receiverCount):
+		t.scope = scopeElsewhere
+	case 2*congestedReceiverCount > receiverCount || onsetCount >= representativeCount:
+		t.scope = scopeShared
+	default:
+		t.scope = scopeUnknown
+	}
+	if t.cutLength++; l.uncutCapacity == 0 {
+		t.cutLength = 0
+	}
+	// Many untested prefixes have only had no transfer yet. Their trials wait until the transfers from before the cut have ended.
+	if freeCount := max(t.countFreeTrials()-1, 0); len(untested) <= freeCount || t.cutLength > peakLength {
+		slices.SortFunc(untested, func(a, b *prefixState) int { return cmp.Or(a.evidence-b.evidence, cmp.Compare(a.number, b.number)) })
+		for _, state := range untested[:min(freeCount, len(untested))] {
+			state.isOnTrial = true
+			t.trialCount++
 		}
 	}
-	if total.undoneCutCount = t.undoneCutCount; !total.showsCongestion() {
+	l.updateBypasses()
+	return t.scope
+}
+
+// judgePrefix records whether state has shared the congestion of total, or has been spared.
+func (l *Ledger) judgePrefix(state *prefixState, total *sampleSum) {
+	samples, now := &state.samples, l.prefixes.observationCount
+	hasHeavyLoss := samples.DeliveredBytes < (1-maxViewerLinkLoss)*samples.SentBytes
+	if samples.isAffected() || hasHeavyLoss {
+		if now >= state.congestionEndTime {
+			state.onsetTime = now
+		}
+		state.congestionEndTime = now + peakLength
+	}
+	switch {
+	case samples.isAffected():
+		if total.isAffected() || state.isOnTrial && total.activeCount == 0 {
+			state.addEvidence(now, 1+2*countIf(hasHeavyLoss))
+		}
+	case samples.ViewerCount > 0 && state.isOnTrial && 8*(samples.DeliveredBytes+total.DeliveredBytes) > steadyRatio*l.load.Capacity*ObservationInterval.Seconds():
+		state.addEvidence(now, -decisiveEvidence) // The bottleneck cannot have delivered that much.
+	case samples.ViewerCount > 0 && l.prefixes.congestionLength >= briefLength:
+		state.addEvidence(now, -1)
+	case now >= state.evidenceTime+evidenceDecayLength:
+		state.addEvidence(now, -cmp.Compare(state.evidence, 0))
+	}
+	state.isOnTrial = state.isOnTrial && l.uncutCapacity > 0 && state.isUndecided()
+}
+
+// BypassesCut reports whether s is served beside the uplink's estimate, because its prefix may not be behind that bottleneck.
+// Its transport sends to it first, and charges the pacer only for the time that its bytes take at the configured capacity.
+func (s *Session) BypassesCut() bool { return s.bypassesCut.Load() }
+
+// getBypassRoom returns the rate that sessions which bypass a cut can still get.
+func (l *Ledger) getBypassRoom() float64 { return maxSparedFraction*l.uncutCapacity - l.bypassGranted }
+
+// updateBypasses makes each session follow the state of its prefix.
+func (l *Ledger) updateBypasses() {
+	if l.uncutCapacity == 0 && l.bypassGranted == 0 {
 		return
 	}
-	total.hasFewPrefixes = dissentFraction*float64(activeCount+1) < 1
-	if activeCount < manyPrefixCount {
-		dissentingCount = activeCount - agreeingCount
-	}
-	total.isDisputed = agreeingCount < min(activeCount, minAgreeingCount) || float64(dissentingCount) > dissentFraction*float64(activeCount)
-	if !total.isDisputed && t.newlyCongestedCount >= representativeCount {
-		t.shareCongestion()
-	}
-}
-
-// shareCongestion counts the prefixes without a transfer since congestionStartTime as congested. A cut would hide that from their next one.
-func (t *prefixTable) shareCongestion() {
-	for _, state := range t.states {
-		if state.expiryTime-prefixMemoryLength < t.congestionStartTime {
-			state.sharedCongestionEndTime = t.observationCount + prefixMemoryLength
+	for _, s := range l.sessions {
+		bypassesCut := l.uncutCapacity > 0 && (s.prefixState.isOnTrial || s.prefixState.isSpared()) && (s.BypassesCut() || s.grant <= l.getBypassRoom())
+		if bypassesCut != s.BypassesCut() {
+			l.accountSession(s, -1)
+			s.bypassesCut.Store(bypassesCut)
+			l.accountSession(s, 1)
 		}
 	}
-}
-
-func (p *prefixState) endInterval(now int, isEdgeCongested bool) {
-	observation := p.observation
-	p.observation = Observation{}
-	if isEdgeCongested {
-		p.cleanCount++
-	}
-	if observation.ViewerCount == 0 {
-		return
-	}
-	p.expiryTime = now + prefixMemoryLength
-	if observation.showsCongestion() {
-		p.congestionEndTime, p.cleanCount = now+peakLength, 0
-		if isEdgeCongested {
-			p.sharedCongestionEndTime = p.expiryTime
-		}
-	}
-}
-
-func (o *Observation) showsCongestion() bool {
-	return o.DeliveredBytes < (1-maxUnexplainedLoss)*o.SentBytes || 2*max(o.CongestedCount, o.QueuedCount) >= o.ViewerCount
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,20 +21,19 @@ func observeCongestion(ledger *Ledger, now time.Duration, sessions []*Session) O
 	for _, s := range sessions {
 		ledger.RecordPath(now, s, PathSample{SentBytes: 2e5, DeliveredBytes: 1e5, HasVerdict: true, IsCongested: true})
 	}
-	return ledger.TakeObservation()
+	return ledger.TakeObservation(ObservationInterval)
 }
 
-func TestPrefixDisputesCongestionOnlyWhileItTakesMedia(t *testing.T) {
-	ledger := NewLedger(configuredCapacity, 100)
-	sessions := openInPrefixes(ledger, 5)
-	ledger.SetIdle(sessions[0], true)
-	if observeCongestion(ledger, 0, sessions[1:]).isDisputed {
-		t.Error("the prefix of an idle session disputed the congestion")
-	}
-	ledger.SetUncutCapacity(configuredCapacity)
-	ledger.SetIdle(sessions[0], false)
-	if observation := observeCongestion(ledger, time.Second, sessions[1:]); !observation.isDisputed || observation.undoneCutCount != 1 {
-		t.Errorf("got %+v after the session resumed, expected a dispute and one undone cut", observation)
+func TestPrefixesWithoutMediaDoNotDelayACut(t *testing.T) {
+	for isIdle, expected := range map[bool]congestionScope{true: scopeShared, false: scopeUnknown} {
+		ledger := NewLedger(configuredCapacity, 100)
+		sessions := openInPrefixes(ledger, 10)
+		for _, s := range sessions[4:] {
+			ledger.SetIdle(s, isIdle)
+		}
+		if scope := observeCongestion(ledger, 0, sessions[:4]).scope; scope != expected {
+			t.Errorf("isIdle %t: got scope %d, expected %d", isIdle, scope, expected)
+		}
 	}
 }
 
@@ -46,19 +46,38 @@ func TestEvictionTakesCongestedPrefixesBeforeNewerViewers(t *testing.T) {
 	}
 }
 
-func TestPrefixesWithoutATransferDisputeNewCongestionForASegmentInterval(t *testing.T) {
-	for _, hasCleanTransfer := range []bool{false, true} {
-		ledger := NewLedger(configuredCapacity, 100)
-		sessions := openInPrefixes(ledger, 9)
-		for index := range peakLength + 2 {
-			now := time.Duration(index) * ObservationInterval
-			if hasCleanTransfer && index == 4 {
-				ledger.RecordPath(now, sessions[8], PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true})
+func TestSparedPrefixesUndoACutUntilTheyShareTheCongestion(t *testing.T) {
+	ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+	sessions := openInPrefixes(ledger, 12)
+	for index, step := range []struct {
+		congested, clean []*Session
+		expectsCut       bool
+	}{{sessions[:10], nil, true}, {sessions[:10], sessions[10:], false}, {sessions[:10], nil, false}, {sessions, nil, true}} {
+		for range sustainedLength {
+			for _, s := range step.clean {
+				ledger.RecordPath(0, s, PathSample{SentBytes: 1e4, DeliveredBytes: 1e4, HasVerdict: true})
 			}
-			if isDisputed := observeCongestion(ledger, now, sessions[:6]).isDisputed; isDisputed != (hasCleanTransfer || index < peakLength) {
-				t.Errorf("observation %d: isDisputed is %t with hasCleanTransfer=%t", index, isDisputed, hasCleanTransfer)
-			}
+			estimator.Update(observeCongestion(ledger, 0, step.congested), ObservationInterval)
 		}
+		if capacity := estimator.GetCapacity(); (capacity < configuredCapacity) != step.expectsCut {
+			t.Errorf("step %d: got capacity %v, expectsCut is %t", index, capacity, step.expectsCut)
+		}
+	}
+}
+
+func TestFewNewPrefixesBypassACutUntilTheyShareTheCongestion(t *testing.T) {
+	ledger := NewLedger(configuredCapacity, 100)
+	sessions := openInPrefixes(ledger, 30)
+	observeCongestion(ledger, 0, sessions)
+	ledger.SetLimits(30*wireRates[0], 100)
+	ledger.SetUncutCapacity(configuredCapacity)
+	admitted := slices.DeleteFunc(openInPrefixes(ledger, 40), func(s *Session) bool { return s == nil })
+	if len(admitted) != minTrialCount || ledger.Grant(admitted[0], wireRates) != len(wireRates)-1 || ledger.GetExcess() > 0 {
+		t.Fatalf("%d sessions were admitted to %+v, expected %d at their whole demand", len(admitted), ledger.GetLoad(), minTrialCount)
+	}
+	observeCongestion(ledger, 0, slices.Concat(sessions, admitted))
+	if admitted[0].BypassesCut() || ledger.Grant(admitted[0], wireRates) != 0 || ledger.GetExcess() <= 0 {
+		t.Errorf("got %+v, expected the congested sessions to count against the cut", ledger.GetLoad())
 	}
 }
 
@@ -66,21 +85,17 @@ func TestPrefixesOfASurgeDoNotDisputeLastingCongestion(t *testing.T) {
 	ledger := NewLedger(configuredCapacity, 100)
 	sessions := openInPrefixes(ledger, 10)
 	observeCongestion(ledger, 0, sessions)
-	if openInPrefixes(ledger, 13); observeCongestion(ledger, ObservationInterval, sessions).isDisputed {
+	if openInPrefixes(ledger, 13); observeCongestion(ledger, ObservationInterval, sessions).scope != scopeShared {
 		t.Error("three prefixes that joined during the congestion disputed it")
 	}
 }
 
 func TestManyPrefixesThatBecomeCongestedTogetherNeedNotWaitForTheOthers(t *testing.T) {
-	for _, wereCongested := range []bool{false, true} {
-		ledger := NewLedger(configuredCapacity, 100)
-		sessions := openInPrefixes(ledger, 80)
-		for index, s := range sessions {
-			ledger.RecordPath(0, s, PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true, IsCongested: wereCongested && index < 20})
-		}
-		ledger.TakeObservation()
-		if isDisputed := observeCongestion(ledger, ObservationInterval, sessions[:20]).isDisputed; isDisputed != wereCongested {
-			t.Errorf("isDisputed is %t, expected it only for prefixes that were congested while the others were not", isDisputed)
+	ledger := NewLedger(configuredCapacity, 100)
+	sessions := openInPrefixes(ledger, 80)
+	for index := range 2 * peakLength {
+		if scope := observeCongestion(ledger, 0, sessions[:representativeCount]).scope; (scope == scopeShared) != (index < peakLength) {
+			t.Errorf("observation %d: got scope %d, expected scopeShared only until the others must have had a transfer", index, scope)
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	unqueuedLossLength = 4
 	// A saturated uplink delivers rates within steadyRatio of each other. A pause delivers little, and then a burst.
 	steadyRatio = 1.4
+	// risingRatio exceeds the error of one observation.
+	risingRatio = 1.25
 )
 
 // uplinkCondition is what the latest observations show of the uplink.
@@ -41,6 +43,8 @@ const (
 // congestionPeriod is a run of length observations with congestion.
 type congestionPeriod struct {
 	length int
+	// deepLength counts the latest ones in which most viewers saw a deep queue. The delay from a pause ends at once.
+	deepLength int
 	// steadyRates is the steady end of the delivered rates.
 	steadyRates []float64
 	// Both are lower bounds of the number of distinct viewers that it has affected.
@@ -50,6 +54,9 @@ type congestionPeriod struct {
 func (p *congestionPeriod) addObservation(observation *Observation, delivered float64) {
 	p.steadyRates = getSteadySuffix(getLatest(append(p.steadyRates, delivered), sustainedLength))
 	p.peakViewerCount = max(p.peakViewerCount, observation.ViewerCount)
+	if p.deepLength++; 2*observation.deepCount <= observation.ViewerCount {
+		p.deepLength = 0
+	}
 	if p.length++; p.length <= peakLength { // Later, one viewer could count twice.
 		p.newlyCongestedCount += observation.newlyCongestedCount
 	}
@@ -81,11 +88,11 @@ func (f *saturationFilter) addObservation(observation *Observation, sent, delive
 	}
 	hasQueue := congestedCount > 0 && float64(congestedCount) >= congestedFraction*float64(observation.ViewerCount)
 	hasLoss := delivered < (1-maxLoss)*min(sent, limit)
-	f.hasDisputedRise = hasQueue && limit == 1 && (f.hasDisputedRise || observation.isDisputed)
+	f.hasDisputedRise = hasQueue && limit == 1 && (f.hasDisputedRise || observation.scope != scopeShared)
 	if f.lossyCount++; !hasLoss {
 		f.lossyCount = 0
 	}
-	hasSignal := (hasLoss || hasQueue) && !observation.isDisputed
+	hasSignal := (hasLoss || hasQueue) && observation.scope == scopeShared
 	// A viewer notices a lost burst only when the next one arrives, which a cut delays.
 	// Without a queue, feedback on far more than limit is thus about the losses that the cut has ended.
 	isOutdated := !hasQueue && limit < 1 && sent > steadyRatio*limit
@@ -113,7 +120,9 @@ func (f *saturationFilter) classifyCongestion(observation *Observation, minViewe
 	switch {
 	case max(f.period.peakViewerCount, f.period.newlyCongestedCount) < minViewerCount || observation.ViewerCount < minObservedViewers/2 || len(f.period.steadyRates) < briefLength:
 		return conditionCongested
-	case f.lossyCount >= minLossyCount || len(f.period.steadyRates) == sustainedLength:
+	case isRising(f.period.steadyRates):
+		return conditionSteady
+	case f.lossyCount >= minLossyCount || f.period.deepLength >= briefLength || len(f.period.steadyRates) == sustainedLength:
 		return conditionSaturated
 	}
 	return conditionSteady
@@ -125,6 +134,11 @@ func (f *saturationFilter) isNearPeak(limit float64) bool {
 		return slices.Max(getLatest(rates, briefLength)) >= peakFraction*min(slices.Max(rates), limit)
 	}
 	return isNear(f.sentRates) || f.lossyCount > 0 && isNear(f.deliveredRates)
+}
+
+// isRising reports whether more traffic still raises the delivered rate, as on separate links that have slowed together.
+func isRising(rates []float64) bool {
+	return rates[len(rates)-1] > risingRatio*slices.Max(rates[:len(rates)-1])
 }
 
 // getLatest returns the last count elements of rates, or all if there are fewer.

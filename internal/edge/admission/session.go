@@ -105,12 +105,12 @@ type Session struct {
 	pausedEntry owners.Entry[*Session]
 	isPaused    bool
 
-	// observedInterval is the latest Observation in which the viewer was counted. The Ledger's observationMutex guards it and prefixState.
-	observedInterval uint32
-	// congestionEndInterval is a segment interval after the latest one in which the session was congested.
-	congestionEndInterval uint32
-	prefixState           *prefixState
-	eviction              atomic.Uint32
+	// The Ledger's observationMutex guards path.
+	path sessionPath
+	// prefixState does not change.
+	prefixState *prefixState
+	bypassesCut atomic.Bool
+	eviction    atomic.Uint32
 	// moveCondition is the wouldGain of a pending request of RequestMoves, or nil.
 	moveCondition atomic.Pointer[func(*Session) bool]
 }
@@ -164,16 +164,11 @@ func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 func (l *Ledger) Open(request Request) *Session {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.uncutCapacity > 0 && !l.isPrefixKnown(request.Prefix) {
-		l.setCapacity(l.uncutCapacity) // The CapacityEstimator follows with the next observation.
-	}
-	if l.isBacklogged(&request) || request.IsRebalanced && !l.canGrantDemand(&request) {
+	bypassesCut := !request.IsRebalanced && !request.Replay && request.Floor < l.getBypassRoom() && l.load.ViewerCount < l.load.MaxViewers && l.prefixes.canBypassCut(request.Prefix)
+	if !bypassesCut && (l.isBacklogged(&request) || request.IsRebalanced && !l.canGrantDemand(&request) || !l.makeRoom(&request)) {
 		return nil
 	}
-	if !l.makeRoom(&request) {
-		return nil
-	}
-	if joinBits := joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor; joinBits > 0 {
+	if joinBits := joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor; joinBits > 0 && !bypassesCut {
 		l.joins.recordJoin(request.Subject, joinBits, l.backlogBits)
 		l.backlogBits += joinBits
 	}
@@ -186,8 +181,12 @@ func (l *Ledger) Open(request Request) *Session {
 	if request.IsRebalanced {
 		s.grant, s.rendition, s.keptRendition = s.demand, request.Rendition, request.Rendition
 	}
+	s.prefixState = l.prefixes.getState(s.Prefix, s.admissionNumber)
+	if s.bypassesCut.Store(bypassesCut); bypassesCut && !s.prefixState.isOnTrial && !s.prefixState.isSpared() {
+		s.prefixState.isOnTrial = true
+		l.prefixes.trialCount++
+	}
 	l.accountSession(s, 1)
-	l.accountPrefix(s, 1)
 	s.subjectEntry = l.subjects.Add(s.Subject, s)
 	l.sessions = append(l.sessions, s)
 	return s
@@ -285,7 +284,6 @@ func (l *Ledger) closeSession(s *Session) {
 	}
 	l.setPaused(s, false)
 	l.accountSession(s, -1)
-	l.accountPrefix(s, -1)
 	s.isReleased = true
 	l.load.DepartureCount++
 	l.subjects.Remove(s.subjectEntry)
@@ -337,10 +335,8 @@ func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
 }
 
 func (l *Ledger) listInEvictionOrder() []*Session {
-	l.observationMutex.Lock()
-	defer l.observationMutex.Unlock()
 	getRank := func(s *Session) int {
-		return slices.Index([]bool{s.IsReplay, l.prefixes.hasSharedCongestion(s.prefixState), true}, true)
+		return slices.Index([]bool{s.IsReplay, s.prefixState.evidence > 0, true}, true)
 	}
 	return slices.SortedFunc(slices.Values(l.sessions), func(a, b *Session) int {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), b.ticketTime.Compare(a.ticketTime), cmp.Compare(b.admissionNumber, a.admissionNumber))

@@ -15,7 +15,8 @@ type Sample struct {
 	// IsCongested is set by a recent rise in delay or an overflow.
 	IsCongested bool
 	// IsQueued is set by a standing queue, however old.
-	IsQueued bool
+	IsQueued   bool
+	QueueDelay time.Duration
 	// HasSlowed is set if the link rate fell recently, which causes a queue and an overflow by itself.
 	HasSlowed bool
 }
@@ -76,7 +77,7 @@ func (c *Controller) runStages(now time.Duration, measurement *linkmeter.Measure
 		SentCount: observed.sentCount, LostCount: observed.lostCount,
 		DeliveredBytes: receivedBytes / ByteCount(1-min(c.GetLoss(), maxToleratedRandomLoss)), SentBytes: c.flight.getByteCount(observed.sentCount),
 		IsCongested: c.recentDelay.updateDelay(now, recentDelayWindow, measurement.MinDelay) > queueThreshold || observed.hasOverflowed,
-		IsQueued:    observed.isQueued(), HasSlowed: c.link.hasSlowed(now),
+		IsQueued:    observed.isQueued(), QueueDelay: observed.queueDelay, HasSlowed: c.link.hasSlowed(now),
 	}
 }
 

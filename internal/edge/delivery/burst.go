@@ -12,6 +12,9 @@ import (
 // repeatAnnouncementLoss is the loss from which every burst carries the announcement until it is confirmed.
 const repeatAnnouncementLoss = 0.005
 
+// linkBurstDivisor shortens the bursts on a full shared link, whose viewers take turns.
+const linkBurstDivisor = 2
+
 // sendBurst sends the next symbols of t as one message.
 func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	datagramSize := t.encoding.GetLayout().GetDatagramSize()
@@ -20,6 +23,9 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 	packetSize := wire.IPOverhead + datagramSize
 	count := min(int(t.pendingCount), s.controller.GetBurstCount(packetSize), max(e.shared.Pacer.GetMaxBurstSizeAt(now)/packetSize, 1))
+	if pacer := s.admission.GetLinkPacer(); pacer != nil {
+		count = min(count, max(pacer.GetMaxBurstSize()/linkBurstDivisor/packetSize, 1))
+	}
 
 	if s.phase == phaseStarting && t.announceTime == minTime {
 		// The viewer can verify no part without the announcement, so it does not wait behind the first burst.
@@ -55,12 +61,24 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 			byteCount -= repairBytes
 		}
 	}
-	e.shared.Pacer.Charge(now, byteCount)
+	e.chargePacers(now, s, byteCount)
 	s.chargeAllowance(now, byteCount, t.wireRate)
 	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()+e.getInputDelay(now)
 	if s.controller.IsQueueShallow() {
 		e.shortTickEnd = max(e.shortTickEnd, s.controller.GetSendTime()+shortTick)
 	}
+}
+
+// chargePacers accounts for byteCount bytes at each bottleneck on the path to s.
+func (e *Engine) chargePacers(now time.Duration, s *session, byteCount int) {
+	if pacer := s.admission.GetLinkPacer(); pacer != nil {
+		pacer.Charge(now, byteCount)
+		s.controller.PostponeBurst(pacer.GetSendTime())
+	}
+	if s.admission.BypassesCut() {
+		byteCount = e.shared.Pacer.DiscountBytes(byteCount)
+	}
+	e.shared.Pacer.Charge(now, byteCount)
 }
 
 // appendSymbols fills burst with pending symbols, lowest block first, and returns how many of them are repair.

@@ -93,7 +93,7 @@ func (e *Engine) applyArrivals(now time.Duration, s *session, arrivals *wire.Arr
 	if hasNewPath {
 		s.meter.DiscardRuns(s.controller.DiscardFlight())
 	}
-	if e.shared.Ledger.IsOvercommitted() {
+	if e.shared.Ledger.IsOvercommitted() || s.admission.IsLinkOvercommitted() {
 		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
 		s.controller.ForgetHeavyLoss()
 	}
@@ -151,7 +151,7 @@ func (e *Engine) recordSample(now time.Duration, s *session, sample congestion.S
 	s.lostCount += int32(sample.LostCount)
 	path := admission.PathSample{
 		SentBytes: float64(sample.SentBytes), DeliveredBytes: float64(sample.DeliveredBytes),
-		HasVerdict: s.phase == phasePlaying, IsCongested: sample.IsCongested, IsQueued: sample.IsQueued,
+		HasVerdict: s.phase == phasePlaying, IsCongested: sample.IsCongested, IsQueued: sample.IsQueued, QueueDelay: sample.QueueDelay,
 	}
 	if sample.HasSlowed && float64(s.controller.GetLinkRate()) < accessLinkFraction*e.shared.Ledger.GetLoad().Granted {
 		path.SentBytes, path.IsCongested, path.IsQueued = path.DeliveredBytes, false, false

@@ -281,7 +281,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 		return
 	}
 	rendition := int(t.rendition)
-	if e.shared.Ledger.IsOvercommitted() {
+	if e.shared.Ledger.IsOvercommitted() || s.admission.IsLinkOvercommitted() {
 		granted, _ := e.requestGrant(s, t.segment)
 		rendition = min(rendition, granted)
 	}

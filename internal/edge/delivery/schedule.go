@@ -85,6 +85,9 @@ func (e *Engine) scheduleSession(now time.Duration, s *session) {
 		}
 		s.priority = s.computePriority()
 	}
+	if s.admission.BypassesCut() {
+		s.priority = minTime
+	}
 	if wakeTime <= now {
 		e.ready.putSession(s)
 	} else {

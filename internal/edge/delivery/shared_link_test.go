@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestViewersBehindAFullLinkLowerTheirQualityWithoutACut(t *testing.T) {
 			runWithSeeds(t, func(t *testing.T, random netem.Random) {
 				s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
 				s.random = random
-				s.addViewer(0, fiberLinks) // Its prefix disputes every cut.
+				s.addViewer(0, fiberLinks) // Its prefix shows that the uplink is not the bottleneck.
 				s.prefixCount = 1
 				viewers, sharedLink := s.addViewers(viewerCount, 4*time.Second, newFixedLink(100e6, test.loss)), newDropTailQueue(bandwidth, test.queueDepth)
 				s.runUntil(test.narrowingTime)
@@ -48,6 +49,28 @@ func TestViewersBehindAFullLinkLowerTheirQualityWithoutACut(t *testing.T) {
 			}, 1, 2)
 		})
 	}
+}
+
+func TestPrefixWithAMinorityOfTheViewersIsPacedAtItsLinksRate(t *testing.T) {
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		const viewerCount, bandwidth = 16, 5e6
+		s := newSimulation(t, 1e9, 100, smallLadder...)
+		s.random = random
+		others := s.addViewers(24, 2*time.Second, fiberLinks)
+		s.prefixCount = 1
+		viewers, sharedLink := s.addViewers(viewerCount, 2*time.Second, fiberLinks), newDropTailQueue(bandwidth, 100*time.Millisecond)
+		s.runUntil(6 * time.Second)
+		for _, viewer := range viewers {
+			viewer.sharedLink = sharedLink
+		}
+		requireAtMost(t, "stall ratio as the link narrows", s.measurePlayback(12*time.Second, viewers...).stallRatio, 0)
+		result := s.measurePlayback(24*time.Second, viewers...)
+		requireAtMost(t, "stall ratio", result.stallRatio, 0)
+		requireAtMost(t, "overhead ratio", result.overheadRatio, 0.3)
+		requireAtLeast(t, "mean bitrate", result.meanBitrate, 0.6*bandwidth/viewerCount)
+		requireAtLeast(t, "mean bitrate of the others", s.measurePlayback(26*time.Second, others...).meanBitrate, 1e6)
+	}, 1, 2)
 }
 
 // measureCrowdedLink puts 500 viewers behind a link of which control messages take a large part, and summarizes the period from delay to 60 s afterwards.
@@ -80,4 +103,22 @@ func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T
 	runWithSeeds(t, func(t *testing.T, random netem.Random) {
 		requireAtMost(t, "stall ratio", measureCrowdedLink(t, random, 20*time.Second, 1.2e3, 3e3, 8e3).stallRatio, 0.01)
 	}, 16, 39)
+}
+
+func TestLinkThatNarrowsBehindADeepQueueStallsNobody(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
+	s.addViewer(0, fiberLinks)
+	s.prefixCount = 1
+	viewers, sharedLink := s.addViewers(20, 2*time.Second, fiberLinks), newDropTailQueue(16e6, time.Second)
+	s.runUntil(6 * time.Second)
+	for _, viewer := range viewers {
+		viewer.sharedLink = sharedLink
+	}
+	testutil.ExpectFailure(t, "deep-queue-stalls-viewers", `stall ratio is 0\.0`, func() error {
+		if ratio := s.measurePlayback(20*time.Second, viewers...).stallRatio; ratio > 0 {
+			return fmt.Errorf("stall ratio is %.4f, expected 0", ratio)
+		}
+		return nil
+	})
 }

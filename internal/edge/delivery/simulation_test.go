@@ -105,16 +105,17 @@ func runWithSeeds(t *testing.T, test func(t *testing.T, random netem.Random), se
 
 func (s *simulation) superviseCapacity(maxViewers int) {
 	interval, wasPaused := s.shared.Clock.Advance(s.now)
-	observation := s.shared.Ledger.TakeObservation()
+	observedInterval := interval
 	if wasPaused || !s.shared.Settings.Load().SharedBudget {
-		observation = admission.Observation{}
+		observedInterval = 0
 	}
+	observation := s.shared.Ledger.TakeObservation(observedInterval)
 	s.estimator.SetFloor(s.shared.Ledger.GetLoad().Floor)
 	s.estimator.Update(observation, interval)
 	s.shared.Ledger.SetLimits(s.estimator.GetCapacity(), maxViewers)
 	s.shared.Ledger.SetUncutCapacity(s.estimator.GetUncutCapacity())
 	dueTime, deliveredTime := s.shared.Ledger.AdvanceTime(interval)
-	s.shared.Pacer.SetCapacity(s.estimator.GetCapacity())
+	s.shared.Pacer.SetCut(s.estimator.GetCapacity(), s.estimator.GetUncutCapacity())
 	nextTime := s.edgePauses.getResumeTime(s.now.Truncate(admission.ObservationInterval) + admission.ObservationInterval)
 	if s.worker != nil {
 		s.worker.limitLoad(admission.ProcessorSample{Interval: interval, CoreCount: 1, DueTime: dueTime, DeliveredTime: deliveredTime})

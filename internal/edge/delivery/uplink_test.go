@@ -145,14 +145,11 @@ func playBesideFullAccessLink(t *testing.T, random netem.Random, prefixCount int
 
 func TestFullAccessLinkWithManyPrefixesHarmsNoOtherViewer(t *testing.T) {
 	t.Parallel()
-	testutil.ExpectFailure(t, "access-link-with-many-prefixes", `viewers on clean links`, func() error {
-		for seed := range uint64(3) {
-			if _, result := playBesideFullAccessLink(t, netem.NewRandom(seed+1, 1), 60, 14*time.Second); !(result.meanBitrate >= 1e6) {
-				return fmt.Errorf("viewers on clean links got %d segments at %.0f bit/s, expected 1e6", result.segmentCount, result.meanBitrate)
-			}
-		}
-		return nil
-	})
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		_, result := playBesideFullAccessLink(t, random, 60, 14*time.Second)
+		requireAtLeast(t, "segments", result.segmentCount, 18)
+		requireAtLeast(t, "mean bitrate", result.meanBitrate, 1e6)
+	}, 1, 2, 3)
 }
 
 func TestLossOnTheViewersLinksLeavesTheCapacity(t *testing.T) {

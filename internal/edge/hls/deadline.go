@@ -7,6 +7,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // A stock player keeps each stall as lag, and some never abandon a download. So a live playlist
@@ -16,8 +18,6 @@ const (
 	requestRoundTripCount, plannedRateFraction = 3, 0.8
 	// A radio link can fall to slowRateFraction of the rate of the edge's slow radio links, or to minFallFraction of its own if that is more.
 	slowRateFraction, minFallFraction = 0.7, 1.0 / 6
-	// minSlowRate, in bit/s, is assumed of a radio link that has not been measured. It bounds what slow viewers can take from the others' renditions.
-	minSlowRate = 2.5e6
 	// maxDownloadSegments target durations keep the time between two segments under 2.5 of them.
 	maxDownloadSegments = 1.8
 	// raiseMargin times a higher rendition must fit, so that the choice does not oscillate.
@@ -70,8 +70,8 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	path, now, joinTime := &s.path, time.Now(), s.ticket.IssuedAt
 	plan := downloadPlan{newest: newest, expectedRate: plannedRateFraction * path.goodput.getRate(), roundTrip: path.minRTT, previousIndex: s.segmentIndex}
 	switch {
-	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && path.minRTT >= hlsformat.MinRadioRTT:
-		plan.expectedRate, plan.lowestRate = minSlowRate, minSlowRate
+	case !path.goodput.isMeasured() && (now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
+		plan.expectedRate, plan.lowestRate = path.goodput.assumedRate, path.goodput.assumedRate
 	case path.hasLoss():
 		plan.lowestRate = s.getLowestRate()
 	default:
@@ -90,11 +90,27 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	return plan
 }
 
+// detectFailover marks a session that has lost its edge. Its variant can be far above what that edge has listed, and its buffer is short.
+func (h *Handler) detectFailover(r *mediaRequest) {
+	if r.session.startTag.Load() == nil && (r.URL.Query().Has(interruptParameter) || h.options.IsAdopted != nil && h.options.IsAdopted(r.Request) ||
+		h.peers.hasFailed(r.session.ticket.Candidates[0])) {
+		r.session.hasFailedOver.Store(true)
+	}
+}
+
+// hasFailed reports whether the edge with id is followed, and has not answered its latest poll.
+func (t *peerTable) hasFailed(id wire.EdgeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[id]
+	return p != nil && p.status != nil && p.status.Reason == wire.ReasonFailover
+}
+
 // getLowestRate returns the goodput in bit/s to which the viewer's link may fall during a download. The caller holds s.mutex.
 func (s *session) getLowestRate() float64 {
 	rate := s.path.goodput.getRate()
 	if !s.path.isRadioLink() {
 		return rate
 	}
-	return min(rate, max(minFallFraction*rate, slowRateFraction*float64(s.options.RadioLinks.GetSlowRate()), minSlowRate))
+	return min(rate, max(minFallFraction*rate, slowRateFraction*float64(s.options.RadioLinks.GetSlowRate()), s.path.goodput.assumedRate))
 }

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -64,6 +65,20 @@ func TestUnmeasuredLongPathGetsASmallSecondSegment(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, expected) {
 				t.Errorf("roundTrip %s: expected %q at the end of\n%s", roundTrip, expected, text)
+			}
+		})
+	}
+}
+
+func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *testing.T) {
+	for _, isAdopted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 80*time.Millisecond)
+			v.options.IsAdopted = func(*http.Request) bool { return isAdopted }
+			time.Sleep(maxJoinTicketAge)
+			v.saveEntry()
+			if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") == isAdopted {
+				t.Errorf("isAdopted is %t, expected a lower rendition only then in\n%s", isAdopted, text)
 			}
 		})
 	}

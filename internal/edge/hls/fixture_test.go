@@ -124,6 +124,7 @@ func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObse
 }
 func (e *testEdge) SetUnsentLimit(_ *http.Request, length int) { e.unsentLimit.Store(int64(length)) }
 func (e *testEdge) GetMaxWriteLength() int                     { return e.pacer.GetMaxBurstSize() }
+func (e *testEdge) WaitUntilWritable(*http.Request) error      { return nil }
 func (e *testEdge) WaitToWrite(_ *http.Request, wireLength int, _ time.Time) error {
 	time.Sleep(e.pacer.Charge(e.GetTime(), wireLength) - e.GetTime())
 	(*e.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{RetransmittedLength: e.retransmittedLength, PacketLength: 1500})

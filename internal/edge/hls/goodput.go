@@ -10,8 +10,8 @@ import (
 const (
 	// goodputMemory is the time of sending over which the rate is averaged.
 	goodputMemory = 500 * time.Millisecond
-	// minGoodputLength bytes take a connection out of slow start.
-	minGoodputLength = 200_000
+	// A link is measured once it has delivered what assumedRate does in minMeasuredSeconds, which ends a slow start.
+	minMeasuredSeconds = 0.64
 	// burstRateFraction of the kernel's delivery rate is a safe goodput for a link that no response has filled.
 	burstRateFraction = 0.7
 )
@@ -23,6 +23,8 @@ type goodputFilter struct {
 	// burstRate is the highest delivery rate since the latest of those, in bit/s.
 	burstRate   float64
 	totalLength int
+	// assumedRate is hlsformat.GetSlowLinkRate. It also bounds what slow viewers can take from the others' renditions.
+	assumedRate float64
 }
 
 func (f *goodputFilter) addMeasurement(measurement *viewerhttp.PathMeasurement) {
@@ -36,7 +38,9 @@ func (f *goodputFilter) addMeasurement(measurement *viewerhttp.PathMeasurement) 
 	}
 }
 
-func (f *goodputFilter) isMeasured() bool { return f.totalLength >= minGoodputLength }
+func (f *goodputFilter) isMeasured() bool {
+	return 8*float64(f.totalLength) > minMeasuredSeconds*f.assumedRate
+}
 
 // getRate returns bit/s, and at least 1.
 func (f *goodputFilter) getRate() float64 {

@@ -32,9 +32,9 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 		wireRates = append(wireRates, getWireRate(entry, index))
 	}
 	shareIndex = ledger.Grant(s.admission, wireRates)
-	s.grantedIndex = shareIndex
+	s.grantedIndex, s.path.goodput.assumedRate = shareIndex, hlsformat.GetSlowLinkRate(entry)
 	raisedRate := getWireRate(entry, presentation.ClampRenditionIndex(entry, shareIndex+1))
-	s.admission.IsLinkBusy.Store(s.path.goodput.totalLength > 0 && raisedRate > admission.BusyLinkFraction*s.getLowestRate())
+	s.admission.IsLinkBusy.Store(s.path.isRadioLink() || s.path.goodput.totalLength > 0 && raisedRate > admission.BusyLinkFraction*s.path.goodput.getRate())
 	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)

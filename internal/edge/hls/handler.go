@@ -81,6 +81,7 @@ type Meter interface {
 	GetMaxWriteLength() int
 	SetUnsentLimit(request *http.Request, length int)
 	SetPathObserver(request *http.Request, observer viewerhttp.PathObserver)
+	WaitUntilWritable(request *http.Request) error
 	WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error
 }
 

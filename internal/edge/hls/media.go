@@ -54,6 +54,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		h.waitForPlayhead(ctx, r, route)
 		h.waitForNewEntry(r)
 	}
+	h.detectFailover(r)
 	h.holdEarlyReload(ctx, r)
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
 	if isLateReload {

@@ -1,11 +1,11 @@
 package hls
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -70,7 +70,7 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 	case (isBulk || measurement.RetransmittedLength > measurement.SpuriousLength) && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
 		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
 	default:
-		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged}
+		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged, IsQueued: isBulk}
 	}
 }
 
@@ -96,21 +96,20 @@ func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 	s.path.silence.addMeasurement(measurement.AcknowledgedLength, measurement.RetransmittedLength-measurement.SpuriousLength)
 }
 
-// GetMaxPacingRate implements viewerhttp.PathObserver.
-func (s *session) GetMaxPacingRate() float64 {
+// GetPathLimits implements viewerhttp.PathObserver.
+func (s *session) GetPathLimits() viewerhttp.PathLimits {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.path.ceiling.getRate(s.options.Edge.GetTime())
-}
-
-// GetMinPacingRate implements viewerhttp.PathObserver.
-func (s *session) GetMinPacingRate() float64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.path.ceiling.getRate(s.options.Edge.GetTime()) > 0 {
-		return minPacingFraction * minCeilingRate
+	limits := viewerhttp.PathLimits{MaxRate: s.path.ceiling.getRate(s.options.Edge.GetTime()), BypassesCut: s.admission.BypassesCut()}
+	// The kernel holds up to a segment from before a deep cut, which no pacer of the edge can delay.
+	if share := s.options.Ledger.GetOvercommittedShare(s.admission); share > 0 {
+		limits.MaxRate = min(cmp.Or(limits.MaxRate, share), share)
 	}
-	return minPacingFraction * s.path.goodput.getRate()
+	limits.MinRate = minPacingFraction * s.path.goodput.getRate()
+	if limits.MaxRate > 0 {
+		limits.MinRate = minPacingFraction * min(limits.MaxRate, minCeilingRate)
+	}
+	return limits
 }
 
 // reportQuality gives the viewer's network one sample per segment, as a UDP session does.
@@ -143,5 +142,5 @@ func (p *PathEstimator) hasLoss() bool {
 
 func (p *PathEstimator) isRadioLink() bool {
 	loss, isKnown := p.getLoss()
-	return p.hasLoss() && p.minRTT >= hlsformat.MinRadioRTT && (!isKnown || loss > congestion.RadioLoss/2)
+	return p.hasLoss() && p.minRTT >= viewerhttp.MinRadioRTT && (!isKnown || loss > congestion.RadioLoss/2)
 }

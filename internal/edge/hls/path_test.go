@@ -22,7 +22,7 @@ func TestOnlyAQueueAtASharedRateCountsAgainstTheUplink(t *testing.T) {
 		expected admission.PathSample
 	}{
 		{"random loss", baseRTT, linkRate, admission.PathSample{SentBytes: 33_000, DeliveredBytes: 33_000, HasVerdict: true}},
-		{"the viewer's own queue", 5 * baseRTT, linkRate, admission.PathSample{SentBytes: 30_000, DeliveredBytes: 30_000}},
+		{"the viewer's own queue", 5 * baseRTT, linkRate, admission.PathSample{SentBytes: 30_000, DeliveredBytes: 30_000, IsQueued: true}},
 		{"a shared queue", 5 * baseRTT, linkRate / 5, admission.PathSample{SentBytes: 33_000, DeliveredBytes: 30_000, HasVerdict: true, IsCongested: true, IsQueued: true}},
 	} {
 		actual := estimator.AddMeasurement(&viewerhttp.PathMeasurement{
@@ -43,7 +43,7 @@ func TestAcknowledgedBytesCountInTheCapacityEstimate(t *testing.T) {
 		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK)
 		(*edge.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{AcknowledgedLength: 30_000, PacketLength: 1500})
 		expected := admission.Observation{ViewerCount: 1, SentBytes: 30_000, DeliveredBytes: 30_000}
-		if actual := edge.options.Ledger.TakeObservation(); actual != expected {
+		if actual := edge.options.Ledger.TakeObservation(admission.ObservationInterval); actual != expected {
 			t.Errorf("observation %+v, expected %+v", actual, expected)
 		}
 	})
@@ -57,7 +57,7 @@ func (e *testEdge) observePath(count int, measurement viewerhttp.PathMeasurement
 	for range count {
 		observer.ObservePath(measurement)
 	}
-	return observer.GetMaxPacingRate()
+	return observer.GetPathLimits().MaxRate
 }
 
 func TestSlowedLinkGetsALowerRateAndRendition(t *testing.T) {
@@ -96,9 +96,9 @@ func TestSlowedLinkGetsALowerRateAndRendition(t *testing.T) {
 		if expectNextSegment("../1/6.ts"); edge.observePath(0, overflow) != 0 {
 			t.Errorf("the limit remains after %s", ceilingLifetime)
 		}
-		edge.options.Ledger.TakeObservation()
+		edge.options.Ledger.TakeObservation(admission.ObservationInterval)
 		edge.observePath(1, viewerhttp.PathMeasurement{AcknowledgedLength: 6000, DeliveryRate: slowRate, RTT: queueDelay})
-		if observation := edge.options.Ledger.TakeObservation(); observation.CongestedCount != 0 {
+		if observation := edge.options.Ledger.TakeObservation(admission.ObservationInterval); observation.CongestedCount != 0 {
 			t.Errorf("the queue of the slowed link still counts against the uplink: %+v", observation)
 		}
 		edge.observePath(1, viewerhttp.PathMeasurement{AcknowledgedLength: 50_000, DeliveryRate: 8e6})

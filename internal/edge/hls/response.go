@@ -62,11 +62,7 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	}
 	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
-	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
-		h.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
-		spareLength := (load.Capacity - load.Granted) / 8 * capacityWindow.Seconds()
-		h.options.Meter.SetUnsentLimit(r.Request, int(spareLength)/max(1, load.TransportViewerCounts[admission.TransportHLS]))
-	}
+	h.followLoad(r.Request)
 	// ServeContent copies a body and writes it in pieces of 32 KiB, so a whole body avoids it.
 	if viewerhttp.HasRange(r.Request) {
 		http.ServeContent(writer, r.Request, "", time.Time{}, bytes.NewReader(body))
@@ -86,6 +82,15 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 		body = body[1:]
 	}
 	_, _ = writer.Write(body) // Write has counted the error
+}
+
+// followLoad sets the HLS viewers' part of the capacity, and what the connection of request may hold unsent.
+func (h *Handler) followLoad(request *http.Request) {
+	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
+		h.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
+		spareLength := (load.Capacity - load.Granted) / 8 * capacityWindow.Seconds()
+		h.options.Meter.SetUnsentLimit(request, int(spareLength)/max(1, load.TransportViewerCounts[admission.TransportHLS]))
+	}
 }
 
 // reservePull waits until length bytes for the CDN fit beside the viewers' floors, and returns false if they do not in time.
@@ -111,8 +116,13 @@ func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {
 		h.pacer.Charge(h.options.Edge.GetTime(), int(float64(len(data))*wireOverheadFactor))
 	}
 	for writtenLength < len(data) {
-		// The capacity can fall during a response. A chunk of the former length would then hold the pacer for other viewers' whole segments.
-		chunk := data[writtenLength:min(writtenLength+min(max(h.options.Meter.GetMaxWriteLength(), minChunkLength), tlsbatch.MaxLength), len(data))]
+		if writtenLength > 0 { // The chunk's length is chosen after the wait for the socket. An error recurs in writeChunk.
+			_ = h.options.Meter.WaitUntilWritable(w.request.Request)
+		}
+		if h.options.Ledger.IsOvercommitted() {
+			h.followLoad(w.request.Request)
+		}
+		chunk := data[writtenLength:min(writtenLength+w.getChunkLength(), len(data))]
 		if err := w.writeChunk(chunk); err != nil {
 			h.metrics.abortedResponses.Inc()
 			w.request.isAborted = true
@@ -121,6 +131,29 @@ func (w *responseWriter) Write(data []byte) (writtenLength int, err error) {
 		writtenLength += len(chunk)
 	}
 	return writtenLength, nil
+}
+
+// chargePacers returns when wireLength bytes for viewer fit the HLS viewers' part of the capacity, and the link of its prefix.
+func (h *Handler) chargePacers(now time.Duration, viewer *admission.Session, wireLength int) time.Duration {
+	sendTime := now
+	if !viewer.BypassesCut() {
+		sendTime = h.pacer.Charge(now, wireLength)
+	}
+	if pacer := viewer.GetLinkPacer(); pacer != nil {
+		sendTime = max(sendTime, pacer.Charge(now, wireLength))
+	}
+	return sendTime
+}
+
+// getChunkLength follows the capacity, which can fall during a response. A chunk of the former length would then hold a pacer for other viewers' whole segments.
+func (w *responseWriter) getChunkLength() int {
+	length := min(w.handler.options.Meter.GetMaxWriteLength(), tlsbatch.MaxLength)
+	if session := w.request.session; session != nil {
+		if pacer := session.getAdmission().GetLinkPacer(); pacer != nil {
+			length = min(length, pacer.GetMaxBurstSize())
+		}
+	}
+	return max(length, minChunkLength)
 }
 
 func (w *responseWriter) writeChunk(chunk []byte) error {
@@ -135,7 +168,7 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 	wireLength, now := int(float64(len(chunk))*wireOverheadFactor), h.options.Edge.GetTime()
 	// Many viewers wait for one response to the CDN.
 	if r.session != nil && !w.keepsPriority {
-		if sendTime := h.pacer.Charge(now, wireLength); !w.hasPriority {
+		if sendTime := h.chargePacers(now, r.session.getAdmission(), wireLength); !w.hasPriority {
 			time.Sleep(sendTime - now)
 		}
 	}

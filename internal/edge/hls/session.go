@@ -67,6 +67,8 @@ type session struct {
 	// heldReloadCount requests are in holdLateReload.
 	heldReloadCount atomic.Int32
 	replayClock     replayClock
+	// hasFailedOver is set by detectFailover.
+	hasFailedOver atomic.Bool
 	// isReplay is set while the latest playlist is that of a replay.
 	isReplay atomic.Bool
 	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.
@@ -320,6 +322,12 @@ func (s *session) closeAdmission() {
 	s.player.Close(s.options.Edge.GetTime(), reason)
 	s.options.Ledger.Close(s.admission)
 	s.isIdle, s.interruptedIndex, s.segmentBitrate = true, 0, 0
+}
+
+func (s *session) getAdmission() *admission.Session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.admission
 }
 
 // hasSlot reports whether the ledger still counts s.

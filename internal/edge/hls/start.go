@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // startTag is the EXT-X-START line of the session's playlists whose URLs have replayOffset and liveEnd.
@@ -41,7 +43,7 @@ func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist
 			position := hlsformat.ChooseLivePosition(newest, age, roundTrip)
 			if r.isBuiltInJoin() {
 				// Such a player loads separate audio on a connection of its own.
-				if roundTrip >= hlsformat.MinRadioRTT && slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && !track.IsEmbedded }) {
+				if roundTrip >= viewerhttp.MinRadioRTT && slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && !track.IsEmbedded }) {
 					position = hlsformat.ChooseColdPosition(newest, age)
 				}
 				tag.joinLag = age + newest.GetEnd() - position
@@ -56,7 +58,10 @@ func (h *Handler) getStartTag(r *mediaRequest, playlist *hlsformat.MediaPlaylist
 
 // isBuiltInJoin reports whether r may be the first playlist of a built-in player that starts on this edge.
 func (r *mediaRequest) isBuiltInJoin() bool {
-	return r.player == hlsformat.PlayerUnknown && r.file.RenditionIndex == 0 && time.Since(r.session.ticket.IssuedAt) < maxJoinTicketAge
+	const maxFirstBitrate = 500e3
+	newest := r.getNewestEntry()
+	isFirstVariant := r.file.RenditionIndex == 0 || newest.Renditions[presentation.ClampRenditionIndex(newest, r.file.RenditionIndex)].Bitrate <= maxFirstBitrate
+	return r.player == hlsformat.PlayerUnknown && isFirstVariant && time.Since(r.session.ticket.IssuedAt) < maxJoinTicketAge
 }
 
 // hasStartedElsewhere reports whether entry, the first that a player requests from the edge, follows segments from another node.

@@ -8,9 +8,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// MinRadioRTT is the shortest round trip over a mobile network. On a shorter path, TCP repairs a loss before a player notices it.
-const MinRadioRTT = 30 * time.Millisecond
-
 const (
 	// A player keeps the time from its join to its first frame as lag. On a lossy link that takes up to startRoundTripCount round trips.
 	startRoundTripCount = 20
@@ -66,6 +63,12 @@ func countStartSegments(newest *media.Entry, age time.Duration, startSegments fl
 		return whole
 	}
 	return segmentCount
+}
+
+// GetSlowLinkRate returns the goodput in bit/s that is assumed of a radio link before it has been measured. A low ladder shows that links are slower.
+func GetSlowLinkRate(entry *media.Entry) float64 {
+	const maxRate, lowestRenditionFactor = 2.5e6, 6.25
+	return min(maxRate, lowestRenditionFactor*float64(max(entry.Renditions[0].Bitrate, 1)))
 }
 
 // GetMaxLag returns how far a player may be behind the end of entry when that is saved.

@@ -18,6 +18,8 @@ const (
 	maxDepartureAge = loadreport.Interval + slowFetchDelay
 	// A peer is unaffected by a fault while its transfers take under unaffectedDuration, or under twice their usual duration.
 	unaffectedDuration = loadreport.SlowTransferDuration / 2
+	// A hedge ends most transfers from a congested shield sooner than that. So a peer also needs one shield that takes under healthyShieldDuration.
+	healthyShieldDuration = unaffectedDuration / 3
 	// The usual duration rises by at most the elapsed time divided by usualDurationInertia, so that a fault does not raise it much.
 	usualDurationInertia = 100
 )
@@ -69,10 +71,8 @@ func (p *pool) hasFasterPeers(now time.Duration, e *edge, minViewerCount int) bo
 		if slow.Duration < loadreport.SlowTransferDuration || slow.Age > maxAge {
 			return false
 		}
-		if now-e.health.slowStartTime < maxDepartureAge {
-			// A fault of all shields can spare the first transfers from one of them, so a peer must at first be fast with all.
-			slow.Shield = ""
-		}
+		// A fault of all shields can spare the first transfers from one of them, so a peer must at first be fast with all.
+		comparesOneShield := now-e.health.slowStartTime >= maxDepartureAge
 		startTime := e.sampleTime - slow.Age - slow.Duration - loadreport.ComparisonWindow
 		maxDuration := min(slow.Duration/loadreport.MinSpeedup, loadreport.SlowTransferDuration)
 		peerCount, fasterCount := 0, 0
@@ -81,8 +81,13 @@ func (p *pool) hasFasterPeers(now time.Duration, e *edge, minViewerCount int) bo
 				continue
 			}
 			peerCount++
-			duration := loadreport.FindLongestTransfer(peer.report.Transfers, slow.Shield, peer.sampleTime-startTime)
-			if !peer.report.HasSlowFetches && duration < min(maxDuration, max(unaffectedDuration, 2*peer.health.usualTransferDuration)) {
+			isFaster := func(shield string, limit time.Duration) bool {
+				return loadreport.FindLongestTransfer(peer.report.Transfers, shield, peer.sampleTime-startTime) < min(maxDuration, max(limit, 2*peer.health.usualTransferDuration))
+			}
+			hasHealthyShield := isFaster("", healthyShieldDuration) || slices.ContainsFunc(peer.report.Transfers, func(transfer loadreport.Transfer) bool {
+				return transfer.Age <= peer.sampleTime-startTime && isFaster(transfer.Shield, healthyShieldDuration)
+			})
+			if !peer.report.HasSlowFetches && (hasHealthyShield && isFaster("", unaffectedDuration) || comparesOneShield && isFaster(slow.Shield, healthyShieldDuration)) {
 				fasterCount++
 			}
 		}

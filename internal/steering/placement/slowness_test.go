@@ -24,7 +24,7 @@ func TestPeersWithLongTransfersAreFasterOnlyIfThoseAreUsualOrFromOneShield(t *te
 		riseAge            time.Duration
 		secondMilliseconds int
 		areAhead           bool
-	}{{5 * time.Second, 700, false}, {time.Minute, 700, true}, {5 * time.Second, 20, true}} {
+	}{{5 * time.Second, 700, false}, {time.Minute, 700, true}, {5 * time.Second, 20, true}, {5 * time.Second, 430, false}} {
 		s := newSimulation(1)
 		region := s.addRegion(2, repeatCapacity(3, 1000)...)
 		s.runFor(3 * time.Second)
@@ -58,7 +58,8 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 		{name: "a shield's failure slows the other", edgeCount: 16, slowCount: 1, modifyPeer: setTransfers(600, 500)},
 		{name: "starved while a shield has failed", edgeCount: 16, slowCount: 1, isStarved: true, isLagging: true, modifyPeer: setTransfers(600, 500)},
 		{name: "the peers have left a hung shield", edgeCount: 16, slowCount: 1, isLagging: true, modifyPeer: setTransfers(350, 20)},
-		{name: "peers are a little over 3 times as fast", edgeCount: 3, slowCount: 1, isLagging: true, modifyPeer: setTransfers(380, 380)},
+		{name: "peers are a little over 3 times as fast", edgeCount: 3, slowCount: 1, isLagging: true, modifyPeer: setTransfers(380, 100)},
+		{name: "peers hedge at every shield", edgeCount: 3, slowCount: 1, modifyPeer: setTransfers(380, 380)},
 		{name: "one edge of version 0.5", edgeCount: 3, slowCount: 1, isOldVersion: true, isLagging: true, modifyPeer: setTransfers(20, 20)},
 		{name: "one edge of version 0.5 and slow shields", edgeCount: 3, slowCount: 1, isOldVersion: true, modifyPeer: setTransfers(600, 500)},
 		{name: "all edges of version 0.5", edgeCount: 3, slowCount: 1, isOldVersion: true, isLagging: true},

@@ -22,6 +22,7 @@ const (
 // It is safe for concurrent use.
 type Pacer struct {
 	nanosecondsPerByte         atomic.Uint64 // bits of a float64
+	freeFraction               atomic.Uint64 // the same
 	sendTime, chargedByteCount atomic.Int64
 	// WakeInterval is the time for which senders sleep at least. The credit exceeds it by an eighth, for late wake-ups.
 	// Set it before the first use.
@@ -39,6 +40,17 @@ func NewPacer(capacity float64) *Pacer {
 // SetCapacity changes the rate for later charges.
 func (p *Pacer) SetCapacity(capacity float64) {
 	p.nanosecondsPerByte.Store(math.Float64bits(8 * float64(time.Second) / (PacedFraction * capacity)))
+}
+
+// SetCut is SetCapacity for the capacity of a bottleneck that is narrower than the configured one.
+func (p *Pacer) SetCut(capacity, configured float64) {
+	p.SetCapacity(capacity)
+	p.freeFraction.Store(math.Float64bits(1 - capacity/max(configured, capacity)))
+}
+
+// DiscountBytes returns the charge for byteCount bytes that do not pass the bottleneck of SetCut. They take their time at the configured capacity.
+func (p *Pacer) DiscountBytes(byteCount int) int {
+	return byteCount - int(float64(byteCount)*math.Float64frombits(p.freeFraction.Load()))
 }
 
 // GetCapacity returns the capacity of the last SetCapacity, up to a rounding error.

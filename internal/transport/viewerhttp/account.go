@@ -19,6 +19,8 @@ type account struct {
 	chargedLength                   int
 	sentLength, retransmittedLength uint64
 	packetCount                     uint32
+	// refusedLength is the part of sentLength that has never left the machine.
+	refusedLength int
 	// creditLength is the part of all charges that no write has consumed.
 	creditLength int
 	// progressTime is the latest reconciliation that found a new deliveredCount, or zero while no data is pending.
@@ -63,6 +65,12 @@ func (a *account) reconcileCharges(info *unix.TCPInfo) correction {
 		return correction{}
 	}
 	wireLength := int(info.Bytes_sent-a.sentLength) + packetHeaderLength*int(int32(info.Segs_out-a.packetCount))
+	// The kernel counts a packet that the machine's own queue refuses, and again at each later attempt, but as no retransmission.
+	if payloadLength := int(info.Snd_mss); payloadLength > 0 {
+		refusedLength := max(int(info.Bytes_sent-info.Bytes_retrans)-int(info.Bytes_acked)-int(info.Unacked)*payloadLength, a.refusedLength)
+		wireLength -= (refusedLength - a.refusedLength) * (payloadLength + packetHeaderLength) / payloadLength
+		a.refusedLength = refusedLength
+	}
 	result := correction{wireLength - a.chargedLength, int(info.Bytes_retrans - a.retransmittedLength)}
 	a.chargedLength, a.sentLength, a.retransmittedLength, a.packetCount = 0, info.Bytes_sent, info.Bytes_retrans, info.Segs_out
 	return result

@@ -60,8 +60,10 @@ type viewerConnection struct {
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
 	isActive atomic.Bool
-	account  account
-	path     pathState
+	// bypassesCut is that of the latest PathLimits.
+	bypassesCut atomic.Bool
+	account     account
+	path        pathState
 	// anonymousLength counts the overhead before SetOwner, without the first write.
 	anonymousLength atomic.Int64
 	hasWritten      atomic.Bool
@@ -80,6 +82,9 @@ type pathState struct {
 	maxPacingRate int
 	// pacingRate is the kernel's, in bit/s.
 	pacingRate float64
+	// resumeRate, in bit/s, limits the connection until the peer has acknowledged resumeEndLength bytes. It is 0 otherwise.
+	resumeRate      float64
+	resumeEndLength uint64
 	// progressTime is when the data in flight last made progress, or zero if there is none.
 	progressTime time.Time
 	// backlogTime is that of the previous measurement if data waited for the path, and otherwise zero.

@@ -2,6 +2,7 @@ package viewerhttp
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
+
+// MinRadioRTT is the shortest round trip over a mobile network. On a shorter path, TCP repairs a loss before a player notices it.
+const MinRadioRTT = 30 * time.Millisecond
 
 const (
 	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength the first audio and some video too.
@@ -34,17 +38,21 @@ func newTuningMetrics(registerer prometheus.Registerer) *tuningMetrics {
 }
 
 // duplicationState has the first bytes of a join sent twice, because each of their flights has so few packets that
-// only a timeout would repair a loss (journal/hls-join.md). An edge does not ask for that: its Meter would not count the copies.
+// only a timeout would repair a loss (journal/hls-join.md). An edge does so only on a long path.
 type duplicationState struct {
 	metrics       *tuningMetrics
 	initialWindow uint32
 	writtenLength atomic.Int64
 	isLossy       atomic.Bool
+	// isMetered is set if the Meter is charged for the copies of the first joinLength bytes, which the kernel does not count.
+	isMetered bool
 }
 
 func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
-	c.duplication.metrics, c.duplication.initialWindow = metrics, c.getTCPInfo().Snd_cwnd
-	if c.handshake != nil {
+	info := c.getTCPInfo()
+	c.duplication.metrics, c.duplication.initialWindow = metrics, info.Snd_cwnd
+	c.duplication.isMetered = c.meter != nil && time.Duration(info.Rtt)*time.Microsecond >= MinRadioRTT
+	if c.handshake != nil || c.duplication.isMetered {
 		c.setPriority(tcptuning.DuplicatePriority)
 	}
 }
@@ -54,6 +62,9 @@ func (c *viewerConnection) limitDuplication(length int) {
 	state := &c.duplication
 	total := state.writtenLength.Add(int64(length))
 	isPassing := func(limit int64) bool { return total >= limit && total-int64(length) < limit }
+	if state.isMetered && total < joinLength {
+		c.meter.chargeCopy(length)
+	}
 	if isPassing(lossyJoinLength) {
 		c.setPriority(0)
 	}
@@ -62,7 +73,7 @@ func (c *viewerConnection) limitDuplication(length int) {
 	}
 	info := c.getTCPInfo()
 	// The viewer reports each copy with a DSACK, of which the last may be under way.
-	if state.isLossy.Store(info.Dsack_dups+1 < info.Delivered); !state.isLossy.Load() {
+	if state.isLossy.Store(info.Dsack_dups+1 < info.Delivered); !state.isLossy.Load() || state.isMetered {
 		c.setPriority(0)
 	}
 	state.metrics.all.Inc()

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -25,6 +27,7 @@ type Meter struct {
 	overheadPacer *pacing.Pacer
 	overheadLocks clientLocks
 	reserve       burstReserve
+	drain         excessDrain
 
 	mutex sync.Mutex
 	// active holds the connections of the next reconciliation, which is scheduled if there are any.
@@ -66,6 +69,11 @@ func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
 	pacing.LimitUnsentLength(connection.socket, max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length)))
 }
 
+// WaitUntilWritable is the first part of WaitToWrite.
+func (m *Meter) WaitUntilWritable(request *http.Request) error {
+	return pacing.WaitUntilWritable(getConnection(request).socket)
+}
+
 // WaitToWrite waits until the request's connection has sent most of its earlier writes, and wireLength more bytes
 // fit the budget. chargeTime is when the sender of those bytes charged them itself, or zero.
 // It fails if the connection is closed or its write deadline passes.
@@ -75,10 +83,23 @@ func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime ti
 		return err
 	}
 	if time.Since(chargeTime) > maxChargeAge {
-		time.Sleep(m.chargePacer(wireLength))
+		time.Sleep(m.chargePacer(m.computeCharge(connection, wireLength)))
 	}
 	connection.account.addCharge(wireLength)
 	return nil
+}
+
+func (m *Meter) computeCharge(connection *viewerConnection, byteCount int) int {
+	if connection.bypassesCut.Load() {
+		return m.options.Pacer.DiscountBytes(byteCount)
+	}
+	return byteCount
+}
+
+// chargeCopy accounts for the second copy of a write of length bytes.
+func (m *Meter) chargeCopy(length int) {
+	m.overheadPacer.Charge(time.Since(m.options.Epoch), length+packetHeaderLength)
+	m.chargePacer(length + packetHeaderLength)
 }
 
 // chargePacer returns the time until byteCount fits the budget. A negative byteCount is a refund.
@@ -106,26 +127,44 @@ func (m *Meter) reconcileActive() {
 	m.mutex.Unlock()
 
 	var total correction
-	now, stalledLength := time.Now(), 0
+	resuming := make([]resumingConnection, 0, len(connections))
+	now, stalledLength, excessLength := time.Now(), 0, 0
 	for _, connection := range connections {
 		connection.isActive.Store(false)
 		info := connection.getTCPInfo()
-		total.add(connection.account.reconcileCharges(&info))
-		stalledLength += connection.account.measureStalledLength(now, &info)
+		total.add(m.reconcileConnection(connection, &info))
+		length := connection.account.measureStalledLength(now, &info)
+		each := resumingConnection{connection, length, m.measureExcess(connection, &info), info.Unacked == 0 && info.Notsent_bytes == 0, info.Bytes_acked}
+		stalledLength, excessLength, resuming = stalledLength+length, excessLength+each.excessLength, append(resuming, each)
 		connection.reportPath(now, &info, m.getUnchargedFraction())
-		if info.Unacked > 0 || info.Notsent_bytes > 0 {
+		if !each.isIdle {
 			m.markActive(connection)
 		}
 	}
-	m.applyCorrection(total)
+	drainRate := m.drain.computeRate(time.Since(m.options.Epoch), m.options.Pacer, func() { m.applyCorrection(total) })
 	m.reserve.reserveBytes(time.Since(m.options.Epoch), m.options.Pacer, m.options.GetCapacity(), stalledLength)
+	for _, each := range resuming {
+		if each.excessLength > 0 {
+			each.limitRate(max(drainRate*float64(each.excessLength)/float64(excessLength), minResumeRate))
+		} else {
+			each.limitRate(computeResumeRate(m.options.GetCapacity(), each.stalledLength, stalledLength))
+		}
+	}
 }
 
 // reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.
 func (m *Meter) reconcileClosing(connection *viewerConnection) {
 	info := connection.getTCPInfo()
 	info.Bytes_sent += uint64(info.Notsent_bytes)
-	m.applyCorrection(connection.account.reconcileCharges(&info))
+	info.Bytes_acked += uint64(info.Notsent_bytes)
+	m.applyCorrection(m.reconcileConnection(connection, &info))
+}
+
+// reconcileConnection discounts the bytes that have not passed the bottleneck.
+func (m *Meter) reconcileConnection(connection *viewerConnection, info *unix.TCPInfo) correction {
+	result := connection.account.reconcileCharges(info)
+	result.unchargedLength = m.computeCharge(connection, result.unchargedLength-result.retransmittedLength) + result.retransmittedLength
+	return result
 }
 
 func (m *Meter) applyCorrection(total correction) {

@@ -196,3 +196,15 @@ func TestRetransmissionsTakeTheirTimeAtTheConfiguredCapacity(t *testing.T) {
 		testutil.ExpectNear(t, "seconds of the pacer", (pacer.GetSendTime() - startTime).Seconds(), 8*length/configuredCapacity, 0.05)
 	}
 }
+
+func TestPacketsThatTheMachinesQueueRefusesAreNotCharged(t *testing.T) {
+	const payloadLength, packetLength = 1448, 1500
+	var a account
+	a.addCharge(30 * packetLength)
+	info := unix.TCPInfo{Snd_mss: payloadLength, Bytes_sent: 5000 * payloadLength, Segs_out: 5000, Bytes_acked: 20 * payloadLength, Unacked: 10}
+	for range 2 {
+		if actual := a.reconcileCharges(&info); actual != (correction{}) {
+			t.Errorf("got %+v after 5000 attempts to send 30 charged packets, expected no correction", actual)
+		}
+	}
+}

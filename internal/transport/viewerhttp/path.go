@@ -39,10 +39,15 @@ type PathMeasurement struct {
 // PathObserver receives a measurement every 50 ms while a connection sends. It is called concurrently.
 type PathObserver interface {
 	ObservePath(measurement PathMeasurement)
-	// GetMaxPacingRate returns the limit for the connection in bit/s, or 0 for none.
-	GetMaxPacingRate() float64
-	// GetMinPacingRate returns the rate in bit/s below which the kernel has forgotten what the path carries.
-	GetMinPacingRate() float64
+	GetPathLimits() PathLimits
+}
+
+// PathLimits controls a connection's sending. Rates are in bit/s.
+type PathLimits struct {
+	// MaxRate is 0 for no limit. Below MinRate, the kernel has forgotten what the path carries.
+	MinRate, MaxRate float64
+	// BypassesCut is set if the path avoids the bottleneck to which the pacer's rate has been cut.
+	BypassesCut bool
 }
 
 // SetPathObserver replaces the observer of the request's connection.
@@ -51,8 +56,7 @@ func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
 	connection.path.mutex.Lock()
 	defer connection.path.mutex.Unlock()
 	connection.path.observer = observer
-	connection.applyMaxPacingRate()
-	if rate := connection.path.pacingRate; observer != nil && rate > 0 && rate < observer.GetMinPacingRate() {
+	if limits, rate := connection.applyLimits(), connection.path.pacingRate; rate > 0 && rate < limits.MinRate {
 		connection.restartCongestionControl()
 	}
 }
@@ -70,20 +74,23 @@ func (c *viewerConnection) restartCongestionControl() {
 	})
 }
 
-// applyMaxPacingRate passes the observer's limit to the kernel. The caller holds c.path.mutex.
-func (c *viewerConnection) applyMaxPacingRate() {
-	byteRate := 0
+// applyLimits passes the limits of the observer and the Meter to the kernel, and returns them. The caller holds c.path.mutex.
+func (c *viewerConnection) applyLimits() (limits PathLimits) {
 	if c.path.observer != nil {
-		byteRate = int(min(c.path.observer.GetMaxPacingRate()/8, math.MaxInt32))
+		limits = c.path.observer.GetPathLimits()
 	}
-	if byteRate == c.path.maxPacingRate {
-		return
+	if rate := c.path.resumeRate; rate > 0 {
+		limits.MinRate, limits.MaxRate = 0, min(cmp.Or(limits.MaxRate, rate), rate)
 	}
-	c.path.maxPacingRate = byteRate
-	// The kernel reads -1 as no limit. Only a closed socket fails.
-	_ = c.socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(byteRate, -1))
-	})
+	c.bypassesCut.Store(limits.BypassesCut)
+	if byteRate := int(min(limits.MaxRate/8, math.MaxInt32)); byteRate != c.path.maxPacingRate {
+		c.path.maxPacingRate = byteRate
+		// The kernel reads -1 as no limit. Only a closed socket fails.
+		_ = c.socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(byteRate, -1))
+		})
+	}
+	return limits
 }
 
 // reportPath passes the change since its previous call to the connection's observer, if it has one.
@@ -126,8 +133,7 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, uncharg
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered
 	path.pacingRate = 8 * float64(info.Pacing_rate)
 	path.observer.ObservePath(measurement)
-	c.applyMaxPacingRate()
-	if info.Notsent_bytes > 0 && path.pacingRate < bbrDrainGain*path.observer.GetMinPacingRate() {
+	if limits := c.applyLimits(); info.Notsent_bytes > 0 && path.pacingRate < bbrDrainGain*limits.MinRate {
 		c.restartCongestionControl()
 	}
 }

@@ -25,9 +25,9 @@ func (o *summingObserver) ObservePath(measurement PathMeasurement) {
 	o.acknowledgedLength.Add(int64(measurement.AcknowledgedLength))
 }
 
-func (o *summingObserver) GetMaxPacingRate() float64 { return float64(o.maxRate.Load()) }
-
-func (o *summingObserver) GetMinPacingRate() float64 { return float64(o.minRate.Load()) }
+func (o *summingObserver) GetPathLimits() PathLimits {
+	return PathLimits{MinRate: float64(o.minRate.Load()), MaxRate: float64(o.maxRate.Load())}
+}
 
 func TestObserverGetsEachAcknowledgedByteOnce(t *testing.T) {
 	const bodyLength = 200_000

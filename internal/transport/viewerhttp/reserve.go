@@ -12,6 +12,8 @@ const (
 	capacityWindow = 2 * time.Second
 	// maxReserveDelay in each window is time that no viewer is granted, so stalled connections cannot stall the others.
 	maxReserveDelay = capacityWindow / 10
+	// minResumeRate, in bit/s, keeps viewers that stop reading from slowing one that has only lost a few packets.
+	minResumeRate = 250e3
 )
 
 // burstReserve keeps room in every capacityWindow for the bytes of stalled connections. The kernel
@@ -63,4 +65,31 @@ func (r *burstReserve) addSample(newest chargeSample, duration time.Duration) (b
 		delay -= min(second.totalDelay-first.totalDelay, startTime-first.sendTime)
 	}
 	return byteCount, delay
+}
+
+// computeResumeRate returns the limit in bit/s for a connection that holds stalledLength of totalLength stalled bytes, or 0 if the reserve covers them all.
+// Together such connections resume at half the capacity, so each reconciliation can make the other viewers give way.
+func computeResumeRate(capacity float64, stalledLength, totalLength int) float64 {
+	if stalledLength == 0 || 8*float64(totalLength) <= capacity*maxReserveDelay.Seconds() {
+		return 0
+	}
+	return max(capacity/2*float64(stalledLength)/float64(totalLength), minResumeRate)
+}
+
+// resumingConnection is a connection's state at a reconciliation.
+type resumingConnection struct {
+	*viewerConnection
+	stalledLength, excessLength int
+	isIdle                      bool
+	acknowledgedLength          uint64
+}
+
+// limitRate takes a rate in bit/s, or 0 for none. A limit lasts until the stalled bytes have been acknowledged.
+func (c resumingConnection) limitRate(rate float64) {
+	c.path.mutex.Lock()
+	defer c.path.mutex.Unlock()
+	if rate > 0 || c.path.resumeRate > 0 && (c.isIdle || c.stalledLength > 0 || c.acknowledgedLength >= c.path.resumeEndLength) {
+		c.path.resumeRate, c.path.resumeEndLength = rate, c.acknowledgedLength+uint64(float64(c.stalledLength)/pacing.TLSOverheadFactor)
+		c.applyLimits()
+	}
 }

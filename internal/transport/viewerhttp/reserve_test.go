@@ -1,7 +1,9 @@
 package viewerhttp
 
 import (
-	"fmt"
+	"cmp"
+	"io"
+	"math"
 	"testing"
 	"time"
 
@@ -66,16 +68,65 @@ func TestReserveCoversStalledBytesWithoutStallingOtherViewers(t *testing.T) {
 	}
 }
 
-// The kernel sends all stalled bytes at the end of the fullest window.
+// The viewers hold more than the reserve covers, so the kernel must pace their bytes.
 func TestConnectionsThatResumeTogetherStayWithinTheCapacity(t *testing.T) {
-	const windowLength, stalledFraction = testCapacity / 8 * 2, 0.2
-	_, highest := measureWindowUtilizations(1, func(stallDuration time.Duration) int {
-		return int(stalledFraction * windowLength * min(2*stallDuration.Seconds(), 1))
-	})
-	testutil.ExpectFailure(t, "resumed-connections-exceed-capacity", `utilization is 1\.`, func() error {
-		if utilization := highest + stalledFraction; utilization > 1 {
-			return fmt.Errorf("utilization is %.3f with the stalled bytes, expected at most 1", utilization)
+	t.Parallel()
+	const capacity, viewerCount = 1.5e6, 4
+	meter := newTestMeter()
+	meter.options.GetCapacity = func() float64 { return capacity }
+	bodies, connections := make([]io.Reader, viewerCount), make([]*viewerConnection, viewerCount)
+	for index := range viewerCount {
+		bodies[index], connections[index], _ = stallViewer(t, meter)
+	}
+	sumRateLimits := func() (sum float64, limitedCount int) {
+		for _, connection := range connections {
+			if rate := connection.getTCPInfo().Max_pacing_rate; rate > 0 && rate < math.MaxUint32 {
+				sum, limitedCount = sum+8*float64(rate), limitedCount+1
+			}
 		}
-		return nil
+		return sum, limitedCount
+	}
+	testutil.WaitUntil(t, "the connections' limits add up to at most the capacity", func() bool {
+		sum, limitedCount := sumRateLimits()
+		return limitedCount == viewerCount && sum <= capacity
 	})
+	for _, body := range bodies {
+		go func() { _, _ = io.Copy(io.Discard, body) }()
+	}
+	testutil.WaitUntil(t, "no limit remains", func() bool {
+		_, limitedCount := sumRateLimits()
+		return limitedCount == 0
+	})
+}
+
+// The kernel begins to send a fifth of a window at the end of the fullest one, and each reconciliation charges what it has sent.
+func TestWindowStaysWithinTheCapacityWhileStalledConnectionsResume(t *testing.T) {
+	const step, packetLength, stalledLength = time.Millisecond, 1250, testCapacity / 8 * 2 / 5
+	for resumeTime := 3500 * time.Millisecond; resumeTime < 7*time.Second; resumeTime += 130 * time.Millisecond {
+		var reserve burstReserve
+		var sentLengths []int
+		pacer, sentLength, heldLength, unchargedLength := pacing.NewPacer(testCapacity), 0, 0, 0
+		for now := time.Duration(0); now < 10*time.Second; now += step {
+			if now == 3*time.Second {
+				heldLength = stalledLength
+			}
+			if now%reconcileInterval == 0 {
+				pacer.Charge(now, unchargedLength)
+				if unchargedLength = 0; now < resumeTime {
+					reserve.reserveBytes(now, pacer, testCapacity, heldLength)
+				}
+			}
+			if now >= resumeTime {
+				length := min(heldLength, cmp.Or(int(computeResumeRate(testCapacity, stalledLength, stalledLength)/8*step.Seconds()), heldLength))
+				heldLength, unchargedLength, sentLength = heldLength-length, unchargedLength+length, sentLength+length
+			}
+			for ; pacer.GetSendTime() <= now; sentLength += packetLength {
+				pacer.Charge(now, packetLength)
+			}
+			sentLengths = append(sentLengths, sentLength)
+			if length := sentLength - sentLengths[max(now-capacityWindow, 0)/step]; length > testCapacity/8*2 {
+				t.Fatalf("resumeTime %s: %d bytes in the window until %s exceed the capacity", resumeTime, length, now)
+			}
+		}
+	}
 }
