@@ -16,3 +16,5 @@
 - **Result.** Nineteen of twenty runs stayed within 5 s, at 4.2 to 4.9 s. One took 5.2 s, so the script remains as an intermittent known issue. While a cut was confirmed only by a drained queue, five of 22 still took up to 5.5 s. Little margin is possible: the wait includes the 2 s between segments, and 18 lowest segments take another 2 s at that rate.
 - **Cost.** Viewers that do not fit are sent away sooner.
 - **Tests.** `TestOvercommitmentOutlastsTheFirstViewersThatStepDown`, `TestFewTransfersThatFillTheCapacityConfirmACut`, `TestEndOfHeavyLossConfirmsACutWhileTheQueueDrains`, `TestViewersThatWaitForANarrowedUplinkKeepTheirTransport`, `TestHeavyLossCutsWhileTheFlowsBackOff`.
+- **The remaining waits.** Two of three runs on an overloaded machine took 5.1 and 5.7 s. In the second, one burst of repair set a peak of the sent rate, below which 2 s of 90% loss did not count.
+  Heavy loss now continues a period of congestion at any rate (`TestOneBurstOfRepairDoesNotHideLastingLoss`). Six runs then took 4.1 to 4.7 s, and the script must pass.

@@ -253,3 +253,14 @@ func TestLinksThatSlowTogetherCauseNoCutWhileMoreTransfersDeliverMore(t *testing
 		t.Errorf("the capacity was cut to %v", capacity)
 	}
 }
+
+func TestOneBurstOfRepairDoesNotHideLastingLoss(t *testing.T) {
+	estimator := NewCapacityEstimator(configuredCapacity)
+	estimator.Update(Observation{ViewerCount: 5, SentBytes: 2.5e6, DeliveredBytes: 2.5e6}, ObservationInterval)
+	for index, sentBytes := range []float64{10e6, 3e6, 3e6} {
+		estimator.Update(Observation{ViewerCount: 6 + index, CongestedCount: 6, SentBytes: sentBytes, DeliveredBytes: 200e3}, ObservationInterval)
+	}
+	if capacity := estimator.GetCapacity(); capacity >= 8e6 {
+		t.Errorf("got capacity %v, expected under 8e6", capacity)
+	}
+}

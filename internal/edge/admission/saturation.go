@@ -128,12 +128,13 @@ func (f *saturationFilter) classifyCongestion(observation *Observation, minViewe
 	return conditionSteady
 }
 
-// isNearPeak also accepts the delivered rate under heavy loss, because flows that back off from it send less, but still fill the uplink.
+// isNearPeak also accepts heavy loss that continues a period or is at the peak of the delivered rate,
+// because flows that back off from it send less, but still fill the uplink.
 func (f *saturationFilter) isNearPeak(limit float64) bool {
 	isNear := func(rates []float64) bool {
 		return slices.Max(getLatest(rates, briefLength)) >= peakFraction*min(slices.Max(rates), limit)
 	}
-	return isNear(f.sentRates) || f.lossyCount > 0 && isNear(f.deliveredRates)
+	return isNear(f.sentRates) || f.lossyCount > 0 && (f.period.length > 0 || isNear(f.deliveredRates))
 }
 
 // isRising reports whether more traffic still raises the delivered rate, as on separate links that have slowed together.
