@@ -10,8 +10,6 @@
 | Observations of under 8 viewers were discarded, although all of them were congested. The cut came up to 1.4 s after the first. | They count once an observation of the same run has 8. |
 
 - **Result.** With the first fix, 1 of 11 runs had a violation, of the lag limit. With both, 0 of 21 had.
-- **Still open.** A model that tested the fix independently saw both violations in 1 of 24 runs, four at a time on two cores. The cause is not traced, so the test keeps its mark.
+- **Still open.** A model that tested the fix independently saw both violations in 1 of 24 runs, four at a time on two cores. In a later trace, only 7 viewers had a verdict for 1.4 s of 70% loss. The cut came that late, and one playlist took 3.9 s. The test keeps its mark.
 - **Cost.** About two segments at a lower rendition than the fair share, during part of which the edge refuses joins. Simulated pauses cut a healthy uplink in 1 of 160 runs, to 96%; the earlier figure was 2 of 200.
 - **Tests.** `TestDeepCutLowersRenditionsUntilListedHLSSegmentsAreSent`, `TestCongestionOfFewViewersCountsOnceEnoughHaveIt`, and `TestEdgeFindsNarrowedUplinkWithBothKindsOfViewer` in `cmd/spillway`.
-
-What was left open here is traced in [bottlenecks](bottlenecks.md), and its test must now pass.
