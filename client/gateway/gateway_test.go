@@ -153,6 +153,13 @@ func TestFailuresReachThePlayer(t *testing.T) {
 	f.expectFile("0/media.m3u8", http.StatusGone, "replaced")
 }
 
+func TestDenialReachesThePlayerWithItsReason(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{client.ErrRevoked})
+	if response, _ := f.fetchFile("index.m3u8"); response.StatusCode != http.StatusForbidden || response.Header.Get("Spillway-Denial") != "revoked" {
+		t.Errorf("got status %d and the headers %v, expected 403 and the denial revoked", response.StatusCode, response.Header)
+	}
+}
+
 func TestReplayWaitsForThePlayerAndResumesAtItsPosition(t *testing.T) {
 	var script []any
 	for sequence := range uint64(10) {

@@ -67,8 +67,7 @@ type comparison struct {
 	serverCores testbed.Cores
 	tokens      []string
 	// limits are those of the tokens. They are set only for a contender of addRights.
-	limits     auth.Limits
-	hasRevoked bool
+	limits auth.Limits
 }
 
 // Run measures the contenders alternately and prints the figures.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -44,6 +45,11 @@ func (c *comparison) addRights(contender testbed.Contender) testbed.Contender {
 // For one of addRights, it returns once the steering node has all revocations.
 func (c *comparison) startRights(ctx context.Context, executable string, tasks *sync.WaitGroup) error {
 	deployment := c.cluster.Config
+	for _, replica := range deployment.Origins {
+		if err := os.RemoveAll(replica.DataDirectory); err != nil { // It has the previous contender's revocations.
+			return err
+		}
+	}
 	upstreams, err := c.startProgram(context.WithoutCancel(ctx), false, executable, "cluster", "origin", "shield", "--config", c.cluster.GetConfigPath())
 	if err != nil {
 		return err
@@ -59,13 +65,13 @@ func (c *comparison) startRights(ctx context.Context, executable string, tasks *
 	for index := range subjects {
 		subjects[index] = fmt.Sprintf(subjectFormat, "revoked", index)
 	}
-	operator := revocation.Client{HTTPClient: c.cluster.AdminClient, Replicas: deployment.Origins}
+	operator, hasRevoked := revocation.Client{HTTPClient: c.cluster.AdminClient, Replicas: deployment.Origins}, false
 	if err := wait.PollUntilSuccess(ctx, setUpRetryDelay, setUpTimeout, func() error {
-		if !c.hasRevoked {
+		if !hasRevoked {
 			if err := operator.SetRevoked(ctx, subjects, time.Now(), revocation.MaxDuration); err != nil {
 				return err
 			}
-			c.hasRevoked = true
+			hasRevoked = true
 		}
 		return c.checkRevocations(ctx)
 	}); err != nil {
