@@ -105,7 +105,7 @@ func TestFillerRepeatsTheKeyframeOfAnotherCodec(t *testing.T) {
 func TestFillerIsSilent(t *testing.T) {
 	for _, arguments := range []string{
 		"aac -ac 1", "aac -ac 2 -ar 44100", "aac -channel_layout 3.0", "aac -channel_layout 4.0", "aac -channel_layout 5.0", "aac -ac 6", "aac -ac 8",
-		"ac3 -ac 1", "ac3 -ac 2 -ar 44100", "ac3 -ac 6", "eac3 -ac 1", "eac3 -ac 2", "eac3 -ac 6", "libmp3lame -ac 2 -ar 44100", "libopus -ac 1", "libopus -ac 2",
+		"ac3 -ac 1", "ac3 -ac 2 -ar 44100", "ac3 -ac 6", "eac3 -ac 1", "eac3 -ac 2", "eac3 -ac 6", "libmp3lame -ac 2 -ar 44100", "libopus -ac 1", "libopus -ac 2", "libopus -ac 6",
 	} {
 		for _, container := range segmentContainers {
 			if container == media.ContainerMPEGTS && strings.Contains(arguments, "opus") {

@@ -17,7 +17,7 @@ type silence struct {
 }
 
 // buildSilence returns a frame in the format of the samples of t, which has some.
-func buildSilence(t *track) (silence, error) {
+func buildSilence(t *track, initSection []byte) (silence, error) {
 	last := t.samples[len(t.samples)-1].payload
 	frame, _ := parseAudioFrame(last)
 	result, codec := silence{sampleCount: int64(frame.sampleCount), sampleRate: int64(frame.sampleRate)}, frame.mp4Codec
@@ -36,10 +36,8 @@ func buildSilence(t *track) (silence, error) {
 			result.payload, err = addHeader(result.payload)
 		}
 	case *codecs.Opus:
-		// This packet is 20 ms of CELT with the silence flag. A mono decoder accepts it too.
-		if result = (silence{[]byte{0xfc, 0xff, 0xfe}, 960, 48_000}); codec.ChannelCount > 2 {
-			err = fmt.Errorf("silent Opus must have at most 2 channels, got %d", codec.ChannelCount)
-		}
+		result.payload, err = buildSilentOpus(codec.ChannelCount, initSection)
+		result.sampleCount, result.sampleRate = 960, 48_000
 	case *codecs.MPEG1Audio:
 		result.payload, err = buildSilentMPEGAudio(last)
 	case *codecs.AC3:
@@ -52,6 +50,20 @@ func buildSilence(t *track) (silence, error) {
 		err = fmt.Errorf("silence must be AAC, MP3, AC-3, E-AC-3 or Opus in fMP4, got %q", t.codec.name)
 	}
 	return result, err
+}
+
+// buildSilentOpus returns 20 ms of CELT with the silence flag for each stream. A mono decoder accepts it too.
+// All streams but the last state their length (RFC 6716, appendix B).
+func buildSilentOpus(channelCount int, initSection []byte) ([]byte, error) {
+	const streamCountOffset = 11
+	streamCount := 1
+	if _, config, _ := bytes.Cut(initSection, []byte("dOps")); channelCount > 2 {
+		if len(config) <= streamCountOffset || config[streamCountOffset] == 0 {
+			return nil, fmt.Errorf("silent Opus with %d channels needs the stream count of a dOps box", channelCount)
+		}
+		streamCount = int(config[streamCountOffset])
+	}
+	return append(bytes.Repeat([]byte{0xfc, 2, 0xff, 0xfe}, streamCount-1), 0xfc, 0xff, 0xfe), nil
 }
 
 // buildSilentAAC returns a raw_data_block without spectral bands, which is valid at any sample rate and as the core of HE-AAC.

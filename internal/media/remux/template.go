@@ -69,7 +69,7 @@ func ParseTemplate(container media.Container, initSection, body []byte, expected
 	}
 	for _, source := range clip.tracks {
 		if source.kind <= kindAudio {
-			added, err := newTemplateTrack(source, body, clip.protection != nil)
+			added, err := newTemplateTrack(source, initSection, body, clip.protection != nil)
 			if err != nil {
 				return nil, err
 			}
@@ -143,7 +143,7 @@ func (t *Template) describeText(body []byte) bool {
 	return true
 }
 
-func newTemplateTrack(source *track, body []byte, isProtected bool) (added templateTrack, err error) {
+func newTemplateTrack(source *track, initSection, body []byte, isProtected bool) (added templateTrack, err error) {
 	if len(source.samples) == 0 {
 		return added, errors.New("a multiplexed track has no samples in the last segment")
 	}
@@ -170,7 +170,7 @@ func newTemplateTrack(source *track, body []byte, isProtected bool) (added templ
 		added.Picture = newHeldPicture(source, index, added.Protection)
 		return added, nil
 	}
-	frame, err := buildSilence(source)
+	frame, err := buildSilence(source, initSection)
 	if err == nil && min(frame.sampleCount, frame.sampleRate) <= 0 {
 		err = fmt.Errorf("an audio frame must have a duration, got %d samples at %d Hz", frame.sampleCount, frame.sampleRate)
 	}

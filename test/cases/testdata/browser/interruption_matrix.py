@@ -22,7 +22,7 @@ TRUST_COMMAND = ["unshare", "--mount", "sh", "-c", 'mount --bind secrets/ca.crt 
 parser = argparse.ArgumentParser()
 parser.add_argument("fault", choices=("gap", "restart", "pause"), help="lost uploads, an outage of the encoder, or a pause of the publisher")
 parser.add_argument("seconds", type=int)
-parser.add_argument("container", choices=("mpegts", "fmp4", "cenc"), help="cenc rotates its key every 4 s; its pictures cannot be read, so positions are measured")
+parser.add_argument("container", choices=("mpegts", "fmp4", "cenc"), help="cenc is only for shaka, and rotates its key every 4 s; its pictures cannot be read, so positions are measured")
 parser.add_argument("--multiplexed", action="store_true", help="put the audio into the renditions")
 parser.add_argument("--subtitles", action="store_true")
 parser.add_argument("--players", default="hls.js,shaka,video.js,native,vlc,mpv-pictures,playbin3")
@@ -55,7 +55,6 @@ def describe_playback(pictures: list[tuple[float, float]]) -> str:
 deployment = Deployment(edge_counts=(1,), publisher_arguments=())
 browser = Browser(deployment)
 keys = {encode_base64(rotate_bytes(KEY_ID, count)): encode_base64(rotate_bytes(CONTENT_KEY, count)) for count in range(16)}
-browser.routes["/license"] = lambda _: (200, "application/json", json.dumps({"keys": [{"kty": "oct", "kid": key_id, "k": key} for key_id, key in keys.items()]}).encode())
 subprocess.run(["gst-inspect-1.0", "playbin"], check=True, capture_output=True)
 successor = Encoder(deployment, prepare_media("second", RESTART_SECOND)) if options.fault == "restart" else None
 encoder = Encoder(deployment, prepare_media("first", 0))

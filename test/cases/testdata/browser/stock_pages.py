@@ -11,9 +11,7 @@ browser_harness.RECORDER_SCRIPT = "performance.setResourceTimingBufferSize(1e5);
     "Array.from(video.textTracks)", "Array.from(window.stock?.textTracks?.() ?? video.textTracks)")
 LIBRARY_PATHS = {"hls.js": "hls.js/dist/hls.min.js", "shaka": "shaka-player/dist/shaka-player.compiled.js", "video.js": "video.js/dist/video.min.js"}
 START_STATEMENTS = {
-    "hls.js": "window.stock = new Hls(isEncrypted ? { emeEnabled: true, drmSystems: { 'org.w3.clearkey': { licenseUrl: '/license', generateRequest: () => ({"
-              "initDataType: 'keyids', initData: new TextEncoder().encode(JSON.stringify({ kids: Object.keys(clearKeys) })).buffer }) } } } : {});"
-              "stock.on(Hls.Events.ERROR, (_, e) => recordEvent('error', e.details + (e.fatal ? ' fatal' : '')));"
+    "hls.js": "window.stock = new Hls(); stock.on(Hls.Events.ERROR, (_, e) => recordEvent('error', e.details + (e.fatal ? ' fatal' : '')));"
               "stock.attachMedia(video); stock.loadSource(url)",
     "shaka": "window.stock = new shaka.Player(); stock.addEventListener('error', (e) => recordEvent('error', [e.detail.code, e.detail.severity]));"
              "if (isEncrypted) stock.configure({ drm: { clearKeys }, manifest: { ignoreDrmInfo: true } });"
