@@ -102,7 +102,16 @@ ffmpeg's audio begins 21 ms before its video, and is that much longer. Shaka Pla
 ## The grant at the segment request
 
 A lowered viewer's live playlist lists `../1/123.ts`, which only its edge remembers. Another edge lists `123.ts`. Choosing the rendition at the segment request would make the playlist the same everywhere.
-Both ways to do that were rejected from the code and the players' behaviour. Neither was measured.
+The commit "Try the grant at the segment request" has both ways to do that, for MPEG-TS.
+The table has about 100 HLS viewers among 150, on two edges with a third of their demand, for three seeds of 24 s. The variants ran side by side on a busy machine.
+
+| Grant | Stall ratio | Bitrate ratio | Overhead | Edge cores | `live_lag` |
+|---|---|---|---|---|---|
+| **In the playlist** | 0.0038, 0.0014, 0 | 0.863, 0.868, 0.844 | 0.094, 0.085, 0.084 | 0.255, 0.289, 0.281 | 3, 2, 1 |
+| Redirect | 0.0067, 0.0001, 0 | 0.843, 0.856, 0.841 | 0.107, 0.091, 0.088 | 0.267, 0.311, 0.301 | 3, 0, 0 |
+| Other bytes | 0.0065, 0.0007, 0.0002 | 0.848, 0.869, 0.813 | 0.091, 0.082, 0.081 | 0.252, 0.295, 0.284 | 7, 0, 1 |
+
+The stalls differ only by noise. The redirect costs 5 to 8% of the edges' CPU time, and each way has an obstacle.
 
 | Option | Obstacle |
 |---|---|
@@ -118,3 +127,5 @@ An edge of 0.5.1 reads that byte as a distant expiry, and so accepts the ticket 
 
 The rules for gaps remain, as one `Profile`, because AES-128 and a restore still leave gaps. None applies to filler.
 The held reloads remain too: they cover the time in which a backlog may still come, for which there is never filler.
+
+The structures of `presentation`, `hlsformat`, `edge/hls`, `localhls` and the gateway have 38 boolean fields, against 63 in 0.5.1.
