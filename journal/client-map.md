@@ -18,3 +18,18 @@ The cost is that two sites of one network cannot back each other up.
 
 A database is followed without a reload, because its metadata is last, so a partly written one is invalid. A partly written list is valid, and would evict viewers.
 The reader's memory map was not used: a file that is truncated in place would end the process with SIGBUS.
+
+## The table
+
+Prefixes and databases are compiled to sorted arrays of 12 bytes an entry, or 24 for IPv6. These are medians of
+`spillway bench peer steering --prefixes --database FILE`: 2^20 prefixes, joins from random ones, and a generated database with a random country and ASN for each.
+The other cores were busy, and single rounds varied by over 10%.
+
+| Design | Joins per core with prefixes | With the database too | Added memory, MiB |
+|---|---|---|---|
+| In the heap; binary search within a /16 | 0.88 | 0.77, without a country rule | 26 and 100 |
+| Outside the heap on huge pages; the searches of a batch prefetched together | 0.85, on a saturated machine | 0.75 | 14 and 40 |
+| **Also slots within each /16, and one lookup for a region's own viewer** | 0.96 | 0.91 | 19 and 50 |
+
+**Wrong guess: the cost is cache misses alone.** After the prefetch, the profile still had 2.6 times as much in the lookups, which took 12 steps twice for each join.
+The prefetch was not measured by itself.

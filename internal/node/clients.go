@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ func (v fileVersions) isEqual(other fileVersions) bool {
 // followDatabases applies each change of a database file until ctx is cancelled. A prefix
 // file waits for a reload, because a partly written one is valid and would turn viewers away.
 func (e *Environment) followDatabases(ctx context.Context) {
+	releaseLoaderMemory(e.GetConfig())
+	e.OnReload(releaseLoaderMemory)
 	var previous fileVersions
 	for wait.Sleep(ctx, databasePollInterval) == nil {
 		current := e.state.Load()
@@ -78,4 +81,12 @@ func (e *Environment) reloadDatabases(current *state, versions fileVersions) {
 		e.Logger.Info("reloaded geoip.databases")
 	}
 	e.state.Store(&next)
+	releaseLoaderMemory(next.config)
+}
+
+// releaseLoaderMemory returns the files' contents and a replaced map to the system, which takes a quiet node minutes otherwise.
+func releaseLoaderMemory(deployment *config.Config) {
+	if len(deployment.GeoIP.Databases) > 0 || slices.ContainsFunc(deployment.Regions, func(region config.Region) bool { return region.ClientPrefixFile != "" }) {
+		go debug.FreeOSMemory()
+	}
 }

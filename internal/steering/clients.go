@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/transport/owners"
+	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
 // Without a hint or an ASN, a client network is an address prefix of the longest length that BGP routes globally.
@@ -59,11 +60,20 @@ func (s *server) maySendMedia(channel string, address netip.Addr) bool {
 
 // locateViewer sets the HomeRegion and IsOutsider of request. It returns the ID of the viewer's home, which is 0 for an outsider without one.
 func (s *server) locateViewer(request *placement.Request, regionHint string, address netip.Addr) wire.RegionID {
-	home := cmp.Or(s.env.GetClientMap().FindHomeRegion(regionHint, address), s.env.Region)
-	if request.IsOutsider = s.isOutsider(address); home != s.env.Region {
+	home := s.env.GetClientMap().FindHomeRegion(regionHint, address)
+	request.IsOutsider = home != s.env.Region && s.isOutsider(address)
+	if home = cmp.Or(home, s.env.Region); home != s.env.Region {
 		request.HomeRegion = home
 	} else if request.IsOutsider {
 		return 0
 	}
 	return wire.ComputeRegionID(home)
+}
+
+func (s *server) prefetchClients(messages []udp.Message) {
+	addresses := make([]netip.Addr, 0, receiveBatchSize)
+	for index := range messages {
+		addresses = append(addresses, messages[index].From.Addr())
+	}
+	s.env.GetClientMap().PrefetchAddresses(addresses)
 }

@@ -41,6 +41,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		} else if err != nil {
 			return err
 		}
+		s.prefetchClients(messages)
 		now := time.Now()
 		for i := range messages {
 			message := &messages[i]

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -12,13 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
-
-func getLiveHeapSize() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc)
-}
 
 // BenchmarkMillionPrefixes looks up random addresses in disjoint prefixes. Those of IPv6 share 8 blocks of /16, as the registries' do.
 func BenchmarkMillionPrefixes(b *testing.B) {
@@ -41,13 +33,9 @@ func BenchmarkMillionPrefixes(b *testing.B) {
 		}
 		deployment := &config.Config{Regions: []config.Region{{Name: "isp", ClientPrefixFile: writeFile(b, text.String())}}}
 		b.Run(name+"/load", func(b *testing.B) {
-			var clients *clientmap.Map
-			initialSize := getLiveHeapSize()
 			for b.Loop() {
-				clients = testutil.RequireValue(clientmap.Load(deployment, nil))
+				testutil.RequireValue(clientmap.Load(deployment, nil))
 			}
-			b.ReportMetric((getLiveHeapSize()-initialSize)/(1<<20), "live-MiB")
-			runtime.KeepAlive(clients)
 		})
 		b.Run(name+"/lookup", func(b *testing.B) {
 			clients := testutil.RequireValue(clientmap.Load(deployment, nil))

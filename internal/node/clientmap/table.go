@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
+	"runtime"
 	"slices"
 )
 
 const (
-	// bucketBits leading bits of an address select the entries among which a lookup searches.
+	// bucketBits leading bits of an address select its bucket, and up to as many more the slot whose entries a lookup searches.
 	bucketBits = 16
 	// noParent is the largest index that entry.link can hold.
 	noParent = 1<<24 - 1
@@ -54,8 +55,32 @@ func compareKeys[Key key](a, b Key) int {
 type familyTable[Key key] struct {
 	// entries is in ascending order of address and then length, once buildIndex has run.
 	entries []entry[Key]
-	// bucketStarts holds the index of each bucket's first entry, and the number of entries.
-	bucketStarts []uint32
+	// bucketStarts holds the index of each bucket's first slot, and slotStarts that of each slot's first entry. Both end with the total.
+	bucketStarts, slotStarts []uint32
+}
+
+// findSlot divides the bucket of an address evenly among its slots.
+func (t *familyTable[Key]) findSlot(firstWord uint32) uint32 {
+	first, end := t.bucketStarts[firstWord>>(32-bucketBits)], t.bucketStarts[firstWord>>(32-bucketBits)+1]
+	return first + uint32(uint64(firstWord<<bucketBits)*uint64(end-first)>>32)
+}
+
+// buildSlots gives each bucket one slot, and another for every two of its entries.
+func (t *familyTable[Key]) buildSlots() {
+	t.bucketStarts = make([]uint32, 1<<bucketBits+1)
+	for index := range t.entries {
+		t.bucketStarts[t.entries[index].address[0]>>(32-bucketBits)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		t.bucketStarts[bucket+1] = t.bucketStarts[bucket] + 1 + t.bucketStarts[bucket+1]/2
+	}
+	t.slotStarts = make([]uint32, t.bucketStarts[1<<bucketBits]+1)
+	for index := range t.entries {
+		t.slotStarts[t.findSlot(t.entries[index].address[0])+1]++
+	}
+	for slot := range len(t.slotStarts) - 1 {
+		t.slotStarts[slot+1] += t.slotStarts[slot]
+	}
 }
 
 // mergeSiblings replaces the last two entries by one while they are the halves of a prefix and have the same value.
@@ -73,8 +98,9 @@ func (t *familyTable[Key]) buildIndex() *conflict {
 	if len(t.entries) == 0 {
 		return nil
 	}
+	defer runtime.KeepAlive(t)
 	slices.SortFunc(t.entries, func(a, b entry[Key]) int { return cmp.Or(compareKeys(a.address, b.address), int(a.link)-int(b.link)) })
-	t.entries, t.bucketStarts = slices.Compact(t.entries), make([]uint32, 1<<bucketBits+1)
+	t.entries = slices.Compact(t.entries)
 	for index := range t.entries {
 		current := &t.entries[index]
 		parent := t.findContaining(index-1, current.address)
@@ -87,11 +113,8 @@ func (t *familyTable[Key]) buildIndex() *conflict {
 			return &conflict{netip.PrefixFrom(address, current.getLength()), [2]uint32{t.entries[parent].value, current.value}}
 		}
 		current.link |= uint32(parent) << 8
-		t.bucketStarts[current.address[0]>>(32-bucketBits)+1]++
 	}
-	for bucket := range 1 << bucketBits {
-		t.bucketStarts[bucket+1] += t.bucketStarts[bucket]
-	}
+	t.buildSlots()
 	return nil
 }
 
@@ -109,8 +132,9 @@ func (t *familyTable[Key]) findValue(address Key) uint32 {
 	if len(t.entries) == 0 {
 		return 0
 	}
-	bucket := address[0] >> (32 - bucketBits)
-	low, high := int(t.bucketStarts[bucket]), int(t.bucketStarts[bucket+1])
+	defer runtime.KeepAlive(t)
+	slot := t.findSlot(address[0])
+	low, high := int(t.slotStarts[slot]), int(t.slotStarts[slot+1])
 	for low < high {
 		if middle := (low + high) / 2; compareKeys(t.entries[middle].address, address) <= 0 {
 			low = middle + 1
@@ -146,9 +170,9 @@ func splitAddress(address netip.Addr) (words [4]uint32) {
 
 func (t *prefixTable) addPrefix(prefix netip.Prefix, value uint32) {
 	if words := splitAddress(prefix.Masked().Addr()); prefix.Addr().Is4() {
-		t.ipv4.entries = append(t.ipv4.entries, entry[[1]uint32]{[1]uint32{words[3]}, value, uint32(prefix.Bits())})
+		t.ipv4.appendEntry(entry[[1]uint32]{[1]uint32{words[3]}, value, uint32(prefix.Bits())})
 	} else {
-		t.ipv6.entries = append(t.ipv6.entries, entry[[4]uint32]{words, value, uint32(prefix.Bits())})
+		t.ipv6.appendEntry(entry[[4]uint32]{words, value, uint32(prefix.Bits())})
 	}
 }
 

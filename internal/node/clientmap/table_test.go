@@ -2,6 +2,7 @@ package clientmap
 
 import (
 	"net/netip"
+	"runtime"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -65,4 +66,26 @@ func TestAggregationKeepsEveryValue(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLargeTableKeepsItsEntriesOutsideTheHeap(t *testing.T) {
+	table := new(prefixTable)
+	addresses := []netip.Addr{{}, netip.IPv4Unspecified(), netip.IPv6Unspecified(), netip.MustParseAddr("255.255.255.255"), netip.MustParseAddr("ffff::")}
+	unlistedCount := len(addresses)
+	for index := range 2 * largeTableLength {
+		for _, address := range []netip.Addr{netip.AddrFrom4([4]byte{10, byte(index), byte(index >> 8)}), netip.AddrFrom16([16]byte{32, byte(index), byte(index >> 8)})} {
+			table.addPrefix(netip.PrefixFrom(address, 24), uint32(len(addresses)))
+			addresses = append(addresses, address)
+		}
+	}
+	if found := table.buildIndex(); found != nil || min(cap(table.ipv4.entries), cap(table.ipv6.entries)) < MaxPrefixCount {
+		t.Fatalf("got the conflict %v and a capacity of %d, expected none and %d", found, cap(table.ipv4.entries), MaxPrefixCount)
+	}
+	runtime.GC()
+	(&Map{prefixes: table}).PrefetchAddresses(addresses)
+	for index, address := range addresses {
+		if value := table.findValue(address); index < unlistedCount && value != 0 || index >= unlistedCount && value != uint32(index) {
+			t.Fatalf("address %d, %v, has the value %d", index, address, value)
+		}
+	}
 }

@@ -41,7 +41,8 @@ func (c *comparison) listClientMapContenders() ([]testbed.Contender, error) {
 	path := filepath.Join(c.cluster.GetDirectory(), "prefixes.txt")
 	contenders := []testbed.Contender{newContender("no prefixes", "", config.GeoIPSettings{}), newContender("prefixes", path, config.GeoIPSettings{})}
 	if len(c.Databases) > 0 {
-		contenders = append(contenders, newContender("prefixes and databases", path, config.GeoIPSettings{Databases: c.Databases}))
+		countries := map[string][]config.Country{channelName: {"GB", "IE", "FR", "DE", "ES", "NO", "SE", "US", config.UnknownCountry}}
+		contenders = append(contenders, newContender("prefixes and databases", path, config.GeoIPSettings{Databases: c.Databases, ChannelCountries: countries}))
 	}
 	return contenders, os.WriteFile(path, text, 0o600)
 }
