@@ -67,10 +67,12 @@ edge:
     replay_lifetime: 30s
     max_replay_fetches: 16
     merge_misses: true
-  # The log line "session ended", which describes one viewer's playback.
+  # The log lines "session continues" and "session ended", with one viewer's bytes and playback. They ignore log_level.
   session_log:
     # Share of token subjects whose sessions are logged. All edges choose the same subjects.
     sample: 100%
+    # Time between two records of a session, and so what a crash can lose. 0s leaves only the last.
+    interval: 1m
     # Leading bits of the viewer's address that are logged. 0 logs none.
     ipv4_prefix_length: 24
     ipv6_prefix_length: 48

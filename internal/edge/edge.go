@@ -111,6 +111,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.revocations = revocation.NewFollower(env, s.relay.ListFollowedURLs)
 	s.shared.Ledger.IsRevoked = s.revocations.IsRevoked
+	s.sessionLog.epoch = s.shared.Epoch
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	env.SetWriteObserver(newNodeTrafficMeter(s.shared.Pacer, s.shared.Epoch).chargeWrite)
@@ -153,6 +154,7 @@ func (s *server) applyConfig(deployment *config.Config) error {
 	s.env.WarnOfFileLimit(countConnections(s.env.GetNode().MaxViewers))
 	s.shared.Tickets.Store(tickets)
 	s.shared.Settings.Store(&deployment.Edge)
+	s.shared.Audience.RecordInterval.Store(int64(deployment.Edge.SessionLog.Interval))
 	return nil
 }
 

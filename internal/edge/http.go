@@ -134,7 +134,10 @@ func (s *httpsService) waitAtGate(writer http.ResponseWriter, request *http.Requ
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.
 func (s *httpsService) serveTunnel(request *http.Request, conn *tunnel.Conn) {
-	err := s.tunnels.Serve(conn, viewerhttp.GetRemoteAddress(request).Addr(), func(_, wireLength int, chargeTime time.Time) error {
+	err := s.tunnels.Serve(conn, viewerhttp.GetRemoteAddress(request).Addr(), audience.NewClient("tunnel", request), func(_, wireLength int, chargeTime time.Time, sentBytes *atomic.Int64) error {
+		if sentBytes != nil {
+			viewerhttp.CountSentBytes(request, sentBytes)
+		}
 		return s.meter.WaitToWrite(request, wireLength, chargeTime)
 	}, func(subject string) { viewerhttp.SetOwner(request, subject) })
 	s.env.Logger.Debug("tunnel ended", "error", err)

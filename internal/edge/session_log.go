@@ -2,9 +2,11 @@ package edge
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -13,17 +15,33 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// sessionLogQueueLength holds the end of all sessions of a large edge at once.
-const sessionLogQueueLength = 1 << 14
+const (
+	// sessionLogQueueLength holds, in about 32 MiB, the end of all sessions of a large edge several times.
+	sessionLogQueueLength = 1 << 16
+	// maxQueuedProgressCount leaves the rest of the queue to sessions' last records, which no later one can replace.
+	maxQueuedProgressCount = sessionLogQueueLength / 4
+	// A record that the log refuses is written again after sessionLogRetryInterval, and at the edge's exit for sessionLogFlushTimeout.
+	sessionLogRetryInterval = 250 * time.Millisecond
+	sessionLogFlushTimeout  = 3 * time.Second
+)
 
-// sessionLog writes a line for each session that ends, without blocking the worker that ended it.
+// sessionLog writes each record as one line, without blocking the worker that made it.
 type sessionLog struct {
-	logger       *slog.Logger
-	getSettings  func() *config.SessionLogSettings
-	queue        chan *audience.Record
+	logger      *slog.Logger
+	getSettings func() *config.SessionLogSettings
+	queue       chan *audience.Record
+	// epoch is the time at which the edge's clock reads 0.
+	epoch        time.Time
 	droppedCount atomic.Uint64
+	// droppedBytes is the NewBytes of the dropped records.
+	droppedBytes atomic.Int64
+
+	// Only the writer uses these. refusedRecord precedes the queue, and reportedCount is droppedCount at its last report.
+	refusedRecord *audience.Record
+	reportedCount uint64
 }
 
 func newSessionLog(logger *slog.Logger, getSettings func() *config.SessionLogSettings) *sessionLog {
@@ -31,27 +49,38 @@ func newSessionLog(logger *slog.Logger, getSettings func() *config.SessionLogSet
 }
 
 // addRecord queues record if its subject is in the sample. Sessions without a subject are sampled at random.
-func (l *sessionLog) addRecord(record *audience.Record) {
+func (l *sessionLog) addRecord(record *audience.Record) (isQueued bool) {
 	position := float64(xxhash.Sum64String(record.Subject)>>32) / (math.MaxUint32 + 1)
 	if auth.IsAnonymousSubject(record.Subject) {
-		position = rand.Float64()
+		position = float64(binary.BigEndian.Uint32(record.ID[:])) / (math.MaxUint32 + 1)
 	}
-	if position >= float64(l.getSettings().Sample) {
-		return
+	if position >= float64(l.getSettings().Sample) || record.EndReason == "" && len(l.queue) >= maxQueuedProgressCount {
+		return false
 	}
 	select {
 	case l.queue <- record:
+		return true
 	default:
-		l.droppedCount.Add(1)
+		l.dropRecord(record)
+		return false
 	}
+}
+
+func (l *sessionLog) dropRecord(record *audience.Record) {
+	l.droppedBytes.Add(record.NewBytes)
+	l.droppedCount.Add(1)
 }
 
 // writeRecords writes queued records until ctx is cancelled.
 func (l *sessionLog) writeRecords(ctx context.Context) {
-	for {
+	for l.refusedRecord == nil {
 		select {
 		case record := <-l.queue:
-			l.writeRecord(record)
+			if !l.writeRecord(ctx, record) {
+				l.refusedRecord = record
+			} else if len(l.queue) == 0 {
+				l.reportDrops(ctx)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -60,12 +89,39 @@ func (l *sessionLog) writeRecords(ctx context.Context) {
 
 // flushRecords writes what is queued after writeRecords has returned.
 func (l *sessionLog) flushRecords() {
-	for len(l.queue) > 0 {
-		l.writeRecord(<-l.queue)
+	ctx, cancel := context.WithTimeout(context.Background(), sessionLogFlushTimeout)
+	defer cancel()
+	flushRecord := func(record *audience.Record) {
+		if record != nil && !l.writeRecord(ctx, record) {
+			l.dropRecord(record)
+		}
+	}
+	for flushRecord(l.refusedRecord); len(l.queue) > 0; {
+		flushRecord(<-l.queue)
+	}
+	l.reportDrops(ctx)
+}
+
+func (l *sessionLog) reportDrops(ctx context.Context) {
+	if count := l.droppedCount.Load(); count > l.reportedCount &&
+		l.writeLine(ctx, slog.LevelError, "session records were dropped since the edge's start, because the log is too slow", "record_count", count, "byte_count", l.droppedBytes.Load()) {
+		l.reportedCount = count
 	}
 }
 
-func (l *sessionLog) writeRecord(record *audience.Record) {
+// writeLine returns false if the log has refused the line until ctx is done. Unlike the logger, its handler reports that, and ignores the log level.
+func (l *sessionLog) writeLine(ctx context.Context, level slog.Level, message string, attributes ...any) bool {
+	line := slog.NewRecord(time.Now(), level, message, 0)
+	line.Add(attributes...)
+	for l.logger.Handler().Handle(ctx, line) != nil {
+		if wait.Sleep(ctx, sessionLogRetryInterval) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *sessionLog) writeRecord(ctx context.Context, record *audience.Record) bool {
 	settings := l.getSettings()
 	prefixLength := settings.IPv6PrefixLength
 	if record.Address.Is4() {
@@ -75,7 +131,14 @@ func (l *sessionLog) writeRecord(record *audience.Record) {
 	playedMilliseconds := int64(record.WatchMilliseconds) - int64(record.StallMilliseconds)
 	attributes := []any{
 		"subject", record.Subject, "channel", record.Channel, "player", record.Player.String(), "network", network.String(),
-		"start_reason", record.Reason.String(), "end_reason", record.EndReason, "duration_ms", record.Duration.Milliseconds(),
+		"session_id", fmt.Sprintf("%016x", uint64(record.Session)), "record_id", hex.EncodeToString(record.ID[:]), "sequence", record.Sequence,
+		"bytes_sent", record.SentBytes, "interval_bytes_sent", record.NewBytes,
+		"transport", record.Transport, "user_agent", record.UserAgent, "cmcd_sid", record.CMCDSessionID,
+		"start_time", l.epoch.Add(record.OpenTime).UTC().Truncate(time.Millisecond), "start_reason", record.Reason.String(), "duration_ms", record.Duration.Milliseconds(),
+	}
+	message := "session continues"
+	if record.EndReason != "" {
+		message, attributes = "session ended", append(attributes, "end_reason", record.EndReason)
 	}
 	if record.StartTime > 0 {
 		attributes = append(attributes, "start_ms", record.StartTime.Milliseconds())
@@ -86,12 +149,7 @@ func (l *sessionLog) writeRecord(record *audience.Record) {
 	if record.Lag > 0 {
 		attributes = append(attributes, "lag_ms", record.Lag.Milliseconds())
 	}
-	line := slog.NewRecord(time.Now(), slog.LevelInfo, "session ended", 0)
-	line.Add(append(attributes,
+	return l.writeLine(ctx, slog.LevelInfo, message, append(attributes,
 		"watch_ms", record.WatchMilliseconds, "stall_ms", record.StallMilliseconds, "stalls", record.StallCount, "frozen_at_end", record.IsFrozen,
 		"skipped_segments", record.SkippedSegmentCount, "jumps", record.JumpCount, "refusals", record.RefusalCount)...)
-	// Unlike the logger, its handler reports a line that the output has refused.
-	if ctx := context.Background(); l.logger.Enabled(ctx, line.Level) && l.logger.Handler().Handle(ctx, line) != nil {
-		l.droppedCount.Add(1)
-	}
 }

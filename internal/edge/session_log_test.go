@@ -5,13 +5,20 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 func logRecords(settings config.SessionLogSettings, records ...audience.Record) (output string, droppedCount uint64) {
@@ -52,18 +59,77 @@ func TestSessionLogSamplesAllOrNoneOfASubjectsSessions(t *testing.T) {
 }
 
 func TestSessionLogCountsWhatItDrops(t *testing.T) {
-	if _, droppedCount := logRecords(config.SessionLogSettings{Sample: 1}, make([]audience.Record, sessionLogQueueLength+5)...); droppedCount != 5 {
-		t.Errorf("%d records were dropped, expected 5", droppedCount)
+	output, droppedCount := logRecords(config.SessionLogSettings{Sample: 1}, slices.Repeat([]audience.Record{{EndReason: "closed", NewBytes: 7}}, sessionLogQueueLength+5)...)
+	if droppedCount != 5 || !strings.HasSuffix(output, `"record_count":5,"byte_count":35}`+"\n") {
+		t.Errorf("%d records were dropped and the log ends with %s, expected 5 and a report of their 35 bytes", droppedCount, output[len(output)-200:])
 	}
 }
 
 func TestSessionLogCountsRecordsThatTheOutputRefuses(t *testing.T) {
-	_, output := io.Pipe()
-	output.Close()
-	log := newSessionLog(telemetry.NewLogger(output, slog.LevelInfo), func() *config.SessionLogSettings { return &config.SessionLogSettings{Sample: 1} })
-	log.addRecord(&audience.Record{})
-	log.flushRecords()
-	if droppedCount := log.droppedCount.Load(); droppedCount != 1 {
-		t.Errorf("%d records were dropped, expected 1", droppedCount)
+	synctest.Test(t, func(t *testing.T) {
+		_, output := io.Pipe()
+		output.Close()
+		log := newSessionLog(telemetry.NewLogger(output, slog.LevelInfo), func() *config.SessionLogSettings { return &config.SessionLogSettings{Sample: 1} })
+		log.addRecord(&audience.Record{})
+		log.flushRecords()
+		if droppedCount := log.droppedCount.Load(); droppedCount != 1 {
+			t.Errorf("%d records were dropped, expected 1", droppedCount)
+		}
+	})
+}
+
+// recoveringOutput refuses each write before recoveryTime.
+type recoveringOutput struct {
+	buffer       bytes.Buffer
+	recoveryTime time.Time
+}
+
+func (o *recoveringOutput) Write(line []byte) (int, error) {
+	if time.Now().Before(o.recoveryTime) {
+		return 0, io.ErrShortWrite
 	}
+	return o.buffer.Write(line)
+}
+
+func TestSessionLogHasEachByteOnceAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sessionCount, intervalCount = maxQueuedProgressCount / 8, 14
+		output := &recoveringOutput{recoveryTime: time.Now().Add(12 * time.Minute)}
+		log := newSessionLog(telemetry.NewLogger(output, slog.LevelError), func() *config.SessionLogSettings { return &config.SessionLogSettings{Sample: 1} })
+		go log.writeRecords(t.Context())
+		collector := audience.Collector{HandleRecord: log.addRecord}
+		collector.RecordInterval.Store(int64(time.Minute))
+		sessions := make([]*audience.Session, sessionCount)
+		for index := range sessions {
+			sessions[index] = collector.OpenSession(0, &auth.Ticket{}, wire.PlayerNative)
+		}
+		for now := 30 * time.Second; now <= intervalCount*time.Minute; now += 30 * time.Second {
+			time.Sleep(30 * time.Second)
+			for _, session := range sessions {
+				if session.SentBytes.Add(500); now < intervalCount*time.Minute {
+					session.RecordProgress(now)
+				} else {
+					session.Close(now, "closed")
+				}
+			}
+		}
+		synctest.Wait()
+		totals, sequences := map[string]int64{}, map[string]int64{}
+		for line := range strings.Lines(output.buffer.String()) {
+			fields := gjson.GetMany(line, "record_id", "sequence", "interval_bytes_sent", "bytes_sent")
+			id := fields[0].Str
+			totals[id], sequences[id] = totals[id]+fields[2].Int(), sequences[id]+1
+			if fields[1].Int() != sequences[id] || fields[3].Int() != totals[id] {
+				t.Fatalf("got %s, expected sequence %d and a total of %d bytes", line, sequences[id], totals[id])
+			}
+		}
+		for id, total := range totals {
+			if total != 1000*intervalCount || sequences[id] < 8 || sequences[id] >= intervalCount {
+				t.Fatalf("a session has %d bytes in %d records, expected %d in records of which the outage has merged some", total, sequences[id], 1000*intervalCount)
+			}
+		}
+		if len(totals) != sessionCount || log.droppedCount.Load() != 0 {
+			t.Errorf("got %d sessions and %d dropped records, expected %d and 0", len(totals), log.droppedCount.Load(), sessionCount)
+		}
+	})
 }

@@ -2,12 +2,15 @@ package edge
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/edge/audience"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/webtransport"
 )
@@ -41,7 +44,11 @@ func (b *browserService) serveViewers(ctx context.Context) error {
 // serveSession forwards datagrams that a worker has already charged to the pacer, and charges QUIC's own bytes.
 func (b *browserService) serveSession(session *webtransport.Session) {
 	shared, hasMedia := b.server.shared, false
-	err := b.server.tunnels.Serve(session, session.GetRemoteAddress(), func(datagramCount, _ int, _ time.Time) error {
+	address, client := session.GetRemoteAddress(), audience.NewClient("webtransport", session.Request)
+	err := b.server.tunnels.Serve(session, address, client, func(datagramCount, wireLength int, _ time.Time, sentBytes *atomic.Int64) error {
+		if sentBytes != nil {
+			sentBytes.Add(int64(wireLength + datagramCount*(webtransport.DatagramOverhead+wire.GetIPOverhead(address)-wire.IPOverhead)))
+		}
 		// Only a burst of symbols has several datagrams.
 		if datagramCount > 1 && !hasMedia {
 			hasMedia = true

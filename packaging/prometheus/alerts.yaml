@@ -190,6 +190,10 @@ groups:
         expr: changes(process_start_time_seconds{role=~"origin|shield|steering|edge"}[5m]) > 0
         labels: {severity: info}
         annotations: {summary: "{{ $labels.node }} has restarted. Unless you restarted it, read its log."}
+      - alert: SpillwaySessionRecordsAreDropped
+        expr: increase(spillway_edge_dropped_session_records_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} drops session records, because its log is blocked."}
       - alert: SpillwayReloadFailed
         expr: spillway_node_last_reload_failed == 1 or spillway_node_geoip_database_invalid == 1
         labels: {severity: warning}

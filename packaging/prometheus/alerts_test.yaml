@@ -80,6 +80,7 @@ tests:
       - {series: 'process_start_time_seconds{node="edge-1", role="edge"}', values: 1x50 500x10}
       - {series: 'up{node="steering-1", role="steering", region="west"}', values: 0x60}
       - {series: 'spillway_node_last_reload_failed{node="edge-1"}', values: 1x60}
+      - {series: 'spillway_edge_dropped_session_records_total{node="edge-1"}', values: 0+1x60}
       - {series: 'spillway_node_certificate_expiry_timestamp_seconds{node="edge-1"}', values: 86400x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -99,6 +100,7 @@ tests:
           - {labels: '{alertname="SpillwayTimelineIsStale"}', value: 1}
           - {labels: '{alertname="SpillwayNodeIsDown"}', value: 1}
           - {labels: '{alertname="SpillwayReloadFailed"}', value: 1}
+          - {labels: '{alertname="SpillwaySessionRecordsAreDropped"}', value: 1}
           - {labels: '{alertname="SpillwayCertificateExpires"}', value: 1}
           - {labels: '{alertname="SpillwayChannelIsOffAir"}', value: 1}
           - {labels: '{alertname="SpillwayViewersAreFrozen"}', value: 1}

@@ -161,6 +161,8 @@ func (v *visitor) joinOverHLS(steeringName, query string) (playlist string) {
 type link struct {
 	sendDatagram func([]byte) error
 	received     chan []byte
+	// consumed holds the datagrams that have left received.
+	consumed [][]byte
 }
 
 // openLink returns a link that is closed when ctx is done.
@@ -202,7 +204,7 @@ func (l *link) exchangeDatagrams(t *testing.T, buildRequest func() []byte, isAns
 		for timeout := time.After(200 * time.Millisecond); ; {
 			select {
 			case datagram := <-l.received:
-				if isAnswer(datagram) {
+				if l.consumed = append(l.consumed, datagram); isAnswer(datagram) {
 					return true
 				}
 			case <-timeout:

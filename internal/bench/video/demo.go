@@ -20,7 +20,7 @@ func RunDemo(ctx context.Context, output, logOutput io.Writer) (err error) {
 	fmt.Fprintln(output, "Starting a cluster and ffmpeg. This takes about 10 s.")
 	d, err := Start(ctx, Options{
 		// Not every system routes the rest of 127.0.0.0/8, or forwards it from a container.
-		Cluster:   cluster.Options{Hosts: []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}, Settings: []string{"log_level=warn", "origin.retention=10m"}},
+		Cluster:   cluster.Options{Hosts: []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}, Settings: []string{"log_level=warn", "edge.session_log.sample=0%", "origin.retention=10m"}},
 		EdgeCount: demoEdgeCount, EdgeCapacity: units.Gbps, MaxViewers: 100, Container: media.ContainerMPEGTS, LogOutput: logOutput,
 		// Encoding these takes under one core.
 		Renditions: []media.Rendition{

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -8,6 +9,14 @@ import (
 
 // maxCMCDLength bounds the work for one request. Players send about 300 bytes.
 const maxCMCDLength = 2048
+
+// maxSessionIDLength is the limit of CTA-5004.
+const maxSessionIDLength = 64
+
+var (
+	cmcdHeaders     = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
+	stringUnescaper = strings.NewReplacer(`\\`, `\`, `\"`, `"`)
+)
 
 // CMCD is what a stock player says about itself in Common Media Client Data (CTA-5004).
 type CMCD struct {
@@ -20,6 +29,21 @@ type CMCD struct {
 	WasStarved bool
 	// IsPaused and IsRebuffering come from sta.
 	IsPaused, IsRebuffering bool
+	// SessionID is sid.
+	SessionID string
+}
+
+// ParseCMCD reads the query and the header of request.
+func ParseCMCD(request *http.Request) (data CMCD) {
+	if strings.Contains(request.URL.RawQuery, "CMCD=") {
+		data.Parse(request.URL.Query().Get("CMCD"))
+	}
+	for _, name := range cmcdHeaders {
+		if values := request.Header[name]; len(values) > 0 {
+			data.Parse(values[0])
+		}
+	}
+	return data
 }
 
 // Parse adds the keys of one CMCD header or query parameter to c. It ignores those that are unknown or invalid.
@@ -57,6 +81,9 @@ func (c *CMCD) setKey(key, value string) {
 		c.WasStarved = value == "" || value == "?1"
 	case key == "sta":
 		c.IsPaused, c.IsRebuffering = value == "a", value == "r"
+	case key == "sid":
+		id := stringUnescaper.Replace(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`))
+		c.SessionID = id[:min(len(id), maxSessionIDLength)]
 	case err != nil:
 	case key == "v":
 		c.Version = int(number)

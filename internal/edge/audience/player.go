@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -85,6 +86,14 @@ func NewStockPlayer(session *Session, reason wire.JoinReason) *StockPlayer {
 		session: session, modelTime: session.openTime,
 		report: wire.PlaybackReport{IsPresent: true, Player: wire.PlayerHLS, Reason: reason},
 	}
+}
+
+// SetClient is that of the Session. It returns the session's counter of sent bytes.
+func (p *StockPlayer) SetClient(client Client) *atomic.Int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.session.SetClient(client)
+	return &p.session.SentBytes
 }
 
 // BeginRequest records the arrival of request. EndRequest must follow.
@@ -226,6 +235,9 @@ func (p *StockPlayer) Tick(now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.session.ExcludeIfStale(now)
+	if !p.isClosed {
+		p.session.RecordProgress(now)
+	}
 	// A player in trouble backs off, and must not vanish from the figures.
 	if p.pendingCount == 0 && p.absenceTimeout > 0 && now > max(p.requestEndTime, p.lateAcknowledgementTime)+p.absenceTimeout && !p.report.IsFrozen && !p.hasFailedSegment {
 		p.recordDeparture(now)

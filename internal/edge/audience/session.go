@@ -3,8 +3,8 @@
 package audience
 
 import (
+	"crypto/rand"
 	"math"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -34,30 +34,17 @@ type Collector struct {
 	Clock    *admission.Clock
 	// ResumeCount counts the arrivals from failed and draining edges.
 	ResumeCount atomic.Int64
-	// HandleRecord, if not nil, receives the record of each session that ends. It must not block.
-	HandleRecord func(*Record)
-}
-
-// Record describes one session. It holds no credential.
-type Record struct {
-	Subject, Channel string
-	Address          netip.Addr
-	Player           wire.PlayerKind
-	// Reason says why the viewer came, and EndReason why the session ended.
-	Reason    wire.JoinReason
-	EndReason string
-	Duration  time.Duration
-	// StartTime is 0 unless playback started in this session.
-	StartTime time.Duration
-	wire.PlaybackCounters
-	PlayedKilobits int64
-	// Lag and IsFrozen are from the last report.
-	Lag      time.Duration
-	IsFrozen bool
+	// HandleRecord, if not nil, receives the records of each session, and returns false if it refuses one. It must not block or modify it.
+	HandleRecord func(*Record) bool
+	// RecordInterval is the time.Duration between two records of a session. With 0, there is one at its end.
+	RecordInterval atomic.Int64
 }
 
 // Session follows one admitted viewer. It is not safe for concurrent use.
 type Session struct {
+	// SentBytes counts the IP bytes sent to the viewer. Any goroutine may add to it.
+	SentBytes atomic.Int64
+
 	collector                                  *Collector
 	key                                        qoe.Key
 	openTime, reportTime, contactTime          time.Duration
@@ -73,10 +60,12 @@ type Session struct {
 
 // OpenSession counts the holder of ticket as a viewer until Session.Close.
 func (c *Collector) OpenSession(now time.Duration, ticket *auth.Ticket, player wire.PlayerKind) *Session {
+	var id [16]byte
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
 	return &Session{
 		collector: c, openTime: now, contactTime: now, reportTime: now - maxCarriedDuration,
 		key:    c.Add(now, qoe.Key{Channel: ticket.Channel, Player: player.String()}, &qoe.Summary{ViewerCount: 1}),
-		record: Record{Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player},
+		record: Record{ID: id, OpenTime: now, Session: ticket.Session, Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player},
 	}
 }
 
@@ -179,10 +168,8 @@ func (s *Session) setPresence(now time.Duration, isPresent bool) {
 // Close ends the session. endReason is a short phrase for the record.
 func (s *Session) Close(now time.Duration, endReason string) {
 	s.setPresence(now, false)
-	if s.collector.HandleRecord != nil {
-		s.record.EndReason, s.record.Duration = endReason, now-s.openTime
-		s.collector.HandleRecord(&s.record)
-	}
+	s.record.EndReason = endReason
+	s.offerRecord(now)
 }
 
 func countIf(condition bool) int {

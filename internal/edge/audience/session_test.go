@@ -18,7 +18,7 @@ func sumCumulative(collector *Collector, now time.Duration) qoe.Summary {
 
 func TestLostRepeatedAndReorderedReportsCountOnce(t *testing.T) {
 	var record Record
-	collector := Collector{HandleRecord: func(ended *Record) { record = *ended }}
+	collector := Collector{HandleRecord: func(ended *Record) bool { record = *ended; return true }}
 	session := collector.OpenSession(0, testTicket, wire.PlayerNative)
 	for index, second := range []uint32{1, 1, 4, 3, 10} {
 		session.AddReport(time.Duration(6+index)*time.Second, &wire.PlaybackReport{

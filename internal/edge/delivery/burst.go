@@ -40,6 +40,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 		FirstPacket: first.Number, SendTime: first.SendTime, PacketSize: uint16(packetSize), PacketCount: uint8(count),
 	})
 	byteCount := count * packetSize
+	e.countMessage(s, count, count*datagramSize)
 	if t.announceTime == minTime || !t.isAnnounced && (s.phase != phasePlaying || s.controller.GetLoss() > repeatAnnouncementLoss) {
 		// The last datagram of a message may be shorter, so the announcement usually needs no message of its own.
 		announcement := e.sealAnnouncement(now, s, t)
@@ -48,6 +49,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 		} else {
 			e.output.Add(s.address, announcement)
 		}
+		e.countMessage(s, 1, len(announcement))
 		byteCount += wire.IPOverhead + len(announcement)
 		e.shared.Ledger.RecordControlBytes(wire.IPOverhead + len(announcement))
 	}

@@ -151,6 +151,7 @@ func (e *Engine) sendControlAtRate(now time.Duration, s *session, datagram []byt
 	if s.allowanceTime <= now+maxControlDebt && e.shared.Pacer.GetSendTime() <= now+maxSessionsDebt {
 		s.chargeAllowance(now, wire.IPOverhead+len(datagram), minRate)
 		e.sendDatagram(now, s.address, datagram)
+		e.countMessage(s, 1, len(datagram))
 	}
 }
 

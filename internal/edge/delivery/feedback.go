@@ -44,6 +44,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 		e.closeSession(now, s, "closed")
 		return nil
 	}
+	s.playback.RecordProgress(now)
 	e.applyRenewal(now, s, feedback.Renewal, newest.Channel)
 	if e.endIfEvicted(now, s) {
 		return nil
@@ -136,6 +137,7 @@ func (e *Engine) followAddress(now time.Duration, s *session, from netip.AddrPor
 // setAddress sends the session's datagrams to address, which the viewer has proven.
 func (e *Engine) setAddress(s *session, address netip.AddrPort) {
 	s.address = address
+	s.playback.SetClient(e.describeClient(s))
 	if e.shared.SetOwner != nil {
 		e.shared.SetOwner(address, s.admission.Subject)
 	}

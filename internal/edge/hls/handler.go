@@ -273,6 +273,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	defer r.session.countRequest(-1)
 	viewerhttp.SetOwner(request, r.session.ticket.Subject)
 	h.options.Meter.SetPathObserver(request, r.session)
+	viewerhttp.CountSentBytes(request, r.session.player.SetClient(audience.NewClient("hls", request)))
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err
 	}

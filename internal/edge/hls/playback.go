@@ -4,7 +4,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/audience"
@@ -20,8 +19,6 @@ const (
 	maxJoinTicketAge, maxFirstCandidateTicketAge = 5 * time.Second, 30 * time.Second
 )
 
-var cmcdHeaders = [...]string{"Cmcd-Request", "Cmcd-Session", "Cmcd-Status"}
-
 // openPlayback starts the figures of s. The requests of a moving player do not say why it moves, so each move counts as a failover.
 func (s *session) openPlayback(now time.Time) {
 	reason, ticketAge := wire.ReasonFailover, max(now.Sub(s.ticket.IssuedAt), 0)
@@ -33,7 +30,7 @@ func (s *session) openPlayback(now time.Time) {
 
 // observeRequest tells the session's player model about r. The caller must call the result when r ends.
 func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest func()) {
-	request := audience.Request{CMCD: parseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
+	request := audience.Request{CMCD: audience.ParseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
 	player := r.session.player
 	player.BeginRequest(h.options.Edge.GetTime(), &request)
 	return func() {
@@ -71,16 +68,4 @@ func (r *mediaRequest) hasStartedOnSteering(entry *media.Entry) bool {
 		}
 	}
 	return !player.IsPinned()
-}
-
-func parseCMCD(request *http.Request) (data audience.CMCD) {
-	if strings.Contains(request.URL.RawQuery, "CMCD=") {
-		data.Parse(request.URL.Query().Get("CMCD"))
-	}
-	for _, name := range cmcdHeaders {
-		if values := request.Header[name]; len(values) > 0 {
-			data.Parse(values[0])
-		}
-	}
-	return data
 }

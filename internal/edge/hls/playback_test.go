@@ -17,7 +17,7 @@ func TestStockPlayerIsSeenToStartFreezeAndLeave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
 		records := make(chan *audience.Record, 1)
-		edge.audience.HandleRecord = func(record *audience.Record) { records <- record }
+		edge.audience.HandleRecord = func(record *audience.Record) bool { records <- record; return true }
 		ticket := edge.issueTicket()
 		edge.expectStatus(ticket, "0/1.ts?CMCD=su%2Cv%3D2", http.StatusOK)
 		edge.sendRequest(ticket, "0/2.ts")
@@ -41,7 +41,7 @@ func TestLagOfMovedPlayerCountsAsStallOnlyIfItIsLive(t *testing.T) {
 			source := newTestSource(3, media.ContainerMPEGTS)
 			edge := startTestEdge(t, source, ampleCapacity)
 			records := make(chan *audience.Record, 1)
-			edge.audience.HandleRecord = func(record *audience.Record) { records <- record }
+			edge.audience.HandleRecord = func(record *audience.Record) bool { records <- record; return true }
 			ticket := edge.issueTicket()
 			var newest *media.Entry
 			for range maxFirstCandidateTicketAge / feedtest.SegmentDuration {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
 
@@ -111,6 +112,17 @@ func (p *Port) SetECNCapable() {
 		p.sender.SetECNCapable()
 	}
 }
+
+// DescribeClient implements delivery.ConnectionOutput.
+func (p *Port) DescribeClient(address netip.AddrPort) (client audience.Client) {
+	if queue, isOpen := p.router.queues.Load(address.Addr().Zone()); isOpen {
+		client = queue.(*messageQueue).client
+	}
+	return client
+}
+
+// SetByteCounter implements delivery.ConnectionOutput. The WaitFunc of the message gets counter.
+func (p *Port) SetByteCounter(counter *atomic.Int64) { p.current.sentBytes = counter }
 
 // Flush sends the messages, and never blocks.
 func (p *Port) Flush() {

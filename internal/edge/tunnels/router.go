@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 )
@@ -33,8 +34,8 @@ type Connection interface {
 }
 
 // WaitFunc precedes each Send, with the datagrams that a worker charged to the pacer at sendTime.
-// wireLength includes their IP and UDP headers. An error ends the connection.
-type WaitFunc func(datagramCount, wireLength int, sendTime time.Time) error
+// wireLength includes their IP and UDP headers. sentBytes is the counter of their session, or nil. An error ends the connection.
+type WaitFunc func(datagramCount, wireLength int, sendTime time.Time, sentBytes *atomic.Int64) error
 
 // Router holds the connections of an edge. The zero value is ready for use.
 type Router struct {
@@ -49,21 +50,23 @@ type message struct {
 	pieces              [][]byte
 	length, segmentSize int
 	// owner keeps the pieces valid.
-	owner    any
-	sendTime time.Time
-	queue    *messageQueue
+	owner     any
+	sendTime  time.Time
+	queue     *messageQueue
+	sentBytes *atomic.Int64
 }
 
 type messageQueue struct {
 	messages chan *message
 	length   atomic.Int64
 	setOwner func(subject string)
+	client   audience.Client
 }
 
 // Serve forwards datagrams between connection and the workers until it fails. Its handshake must have proven address.
 // setOwner, if not nil, receives the subject of each SetOwner for this connection.
-func (r *Router) Serve(connection Connection, address netip.Addr, waitToSend WaitFunc, setOwner func(subject string)) error {
-	zone, queue := strconv.FormatUint(r.lastID.Add(1), 10), &messageQueue{messages: make(chan *message, maxQueuedCount), setOwner: setOwner}
+func (r *Router) Serve(connection Connection, address netip.Addr, client audience.Client, waitToSend WaitFunc, setOwner func(subject string)) error {
+	zone, queue := strconv.FormatUint(r.lastID.Add(1), 10), &messageQueue{messages: make(chan *message, maxQueuedCount), setOwner: setOwner, client: client}
 	r.queues.Store(zone, queue)
 	defer r.queues.Delete(zone)
 	group, ctx := errgroup.WithContext(context.Background())
@@ -120,7 +123,7 @@ func (q *messageQueue) forwardToViewer(ctx context.Context, connection Connectio
 
 func (m *message) sendDatagrams(connection Connection, waitToSend WaitFunc) error {
 	datagramCount := (m.length + m.segmentSize - 1) / m.segmentSize
-	if err := waitToSend(datagramCount, m.length+datagramCount*wire.IPOverhead, m.sendTime); err != nil {
+	if err := waitToSend(datagramCount, m.length+datagramCount*wire.IPOverhead, m.sendTime, m.sentBytes); err != nil {
 		return err
 	}
 	buffer := messageBuffers.Get().(*[udp.MaxMessageLength]byte)

@@ -7,9 +7,11 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
@@ -29,7 +31,7 @@ func startRouter(t *testing.T, workerCount int, waitToSend WaitFunc) (ports []*P
 		ports = append(ports, router.NewPort(socket, socket.NewSender(), true))
 	}
 	server := httptest.NewTLSServer(tunnel.NewHandler(time.Minute, func(_ *http.Request, conn *tunnel.Conn) {
-		_ = router.Serve(conn, viewerAddress, waitToSend, nil)
+		_ = router.Serve(conn, viewerAddress, audience.Client{}, waitToSend, nil)
 	}))
 	t.Cleanup(server.Close)
 	client := tunnel.NewClient(server.Client().Transport.(*http.Transport).TLSClientConfig)
@@ -40,7 +42,7 @@ func startRouter(t *testing.T, workerCount int, waitToSend WaitFunc) (ports []*P
 	}
 }
 
-func sendAtOnce(int, int, time.Time) error { return nil }
+func sendAtOnce(int, int, time.Time, *atomic.Int64) error { return nil }
 
 // exchangeDatagram sends datagram on conn, and returns the address from which port receives it.
 func exchangeDatagram(t *testing.T, conn *tunnel.Conn, port *Port, datagram []byte) netip.AddrPort {
@@ -105,7 +107,7 @@ func TestSessionHasTheSameWorkerOnBothTransports(t *testing.T) {
 
 func TestSlowConnectionDropsMessagesWithoutBlockingTheWorker(t *testing.T) {
 	blocked, released := make(chan struct{}, maxQueuedCount), make(chan struct{})
-	ports, dial := startRouter(t, 1, func(int, int, time.Time) error {
+	ports, dial := startRouter(t, 1, func(int, int, time.Time, *atomic.Int64) error {
 		blocked <- struct{}{}
 		<-released
 		return nil

@@ -2,8 +2,10 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
@@ -34,6 +36,8 @@ type Deployment struct {
 	Secrets    secrets.Directory
 	// Network is given to the nodes and clients created afterwards. Nil means the system's.
 	Network node.Network
+	// LogOutput replaces the test's for those nodes, unless it is nil.
+	LogOutput io.Writer
 
 	t testing.TB
 }
@@ -110,7 +114,7 @@ func (d *Deployment) NewClient(role pki.Role) *http.Client {
 // NewEnvironment returns the environment of the named node without opening its listener.
 func (d *Deployment) NewEnvironment(name string) *node.Environment {
 	d.t.Helper()
-	env, err := node.NewEnvironment(node.Options{ConfigPath: d.ConfigPath, Name: name, LogOutput: d.t.Output(), Network: d.Network})
+	env, err := node.NewEnvironment(node.Options{ConfigPath: d.ConfigPath, Name: name, LogOutput: cmp.Or(d.LogOutput, d.t.Output()), Network: d.Network})
 	testutil.RequireSuccess(d.t, err)
 	d.t.Cleanup(env.HTTPClient.CloseIdleConnections)
 	return env

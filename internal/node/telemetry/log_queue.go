@@ -14,7 +14,8 @@ const (
 	// maxQueuedBytes holds the records of all sessions of a large edge that end at once.
 	maxQueuedBytes = 16 << 20
 	// flushTimeout bounds the time for which a blocked log delays the exit of a process.
-	flushTimeout = 3 * time.Second
+	flushTimeout  = 3 * time.Second
+	retryInterval = 250 * time.Millisecond
 )
 
 var errLogQueueFull = errors.New("the log queue is full")
@@ -82,7 +83,7 @@ func (q *LogQueue) writeLines() {
 		q.lines, q.droppedCount = nil, 0
 		q.mutex.Unlock()
 		for _, line := range lines {
-			_, _ = q.output.Write(line) // A failure of the log cannot be logged.
+			q.writeLine(line)
 		}
 		if droppedCount > 0 {
 			NewLogger(q.output, slog.LevelWarn).Warn("dropped log lines, because their reader is too slow", "line_count", droppedCount)
@@ -92,4 +93,16 @@ func (q *LogQueue) writeLines() {
 	}
 	close(q.drained)
 	q.drained = nil
+}
+
+// writeLine waits for a full disk or a restarting reader as for a slow one, so that no line is lost without being counted.
+func (q *LogQueue) writeLine(line []byte) {
+	for {
+		length, err := q.output.Write(line)
+		if err == nil {
+			return
+		}
+		line = line[length:]
+		time.Sleep(retryInterval)
+	}
 }

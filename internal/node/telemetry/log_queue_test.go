@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,32 @@ func TestLogQueueDropsAndCountsLinesInsteadOfBlocking(t *testing.T) {
 		}
 		if !strings.HasSuffix(rest, fmt.Sprintf("\"line_count\":%d}\nlater line\n", excessCount)) {
 			t.Errorf("the output ends with %q, expected the count of %d dropped lines and the later line", rest, excessCount)
+		}
+	})
+}
+
+// fullDisk accepts freeLength bytes in each write, and fails if there are more.
+type fullDisk struct {
+	buffer     bytes.Buffer
+	freeLength int
+}
+
+func (d *fullDisk) Write(data []byte) (int, error) {
+	length, _ := d.buffer.Write(data[:min(len(data), d.freeLength)])
+	if length < len(data) {
+		return length, syscall.ENOSPC
+	}
+	return length, nil
+}
+
+func TestLogQueueContinuesAFailedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		output := &fullDisk{freeLength: 4}
+		queue := NewLogQueue(output)
+		fmt.Fprintln(queue, "first line")
+		fmt.Fprintln(queue, "second line")
+		if queue.Flush(); output.buffer.String() != "first line\nsecond line\n" {
+			t.Errorf("got %q, expected each line once", output.buffer.String())
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"time"
 )
 
@@ -112,4 +113,13 @@ func (a *SymbolAuthenticator) Verify(symbol *Symbol) bool {
 	datagram, end := symbol.Datagram, len(symbol.Datagram)-symbolMACSize
 	_, err := a.aead.Open(nil, datagram[:nonceSize], datagram[end:], datagram[:end])
 	return err == nil
+}
+
+// GetIPOverhead returns the length of the IP and UDP headers of a datagram to address.
+func GetIPOverhead(address netip.Addr) int {
+	const extraIPv6Length = 20
+	if address.Unmap().Is6() {
+		return IPOverhead + extraIPv6Length
+	}
+	return IPOverhead
 }

@@ -26,6 +26,7 @@ type account struct {
 	// progressTime is the latest reconciliation that found a new deliveredCount, or zero while no data is pending.
 	progressTime   time.Time
 	deliveredCount uint32
+	sentBytes      sentByteState
 }
 
 // correction is the result of a reconciliation.
@@ -64,13 +65,15 @@ func (a *account) reconcileCharges(info *unix.TCPInfo) correction {
 	if info.Bytes_sent == 0 || info.Bytes_sent < a.sentLength {
 		return correction{}
 	}
-	wireLength := int(info.Bytes_sent-a.sentLength) + packetHeaderLength*int(int32(info.Segs_out-a.packetCount))
+	packetCount := int(int32(info.Segs_out - a.packetCount))
+	wireLength := int(info.Bytes_sent-a.sentLength) + packetHeaderLength*packetCount
 	// The kernel counts a packet that the machine's own queue refuses, and again at each later attempt, but as no retransmission.
 	if payloadLength := int(info.Snd_mss); payloadLength > 0 {
 		refusedLength := max(int(info.Bytes_sent-info.Bytes_retrans)-int(info.Bytes_acked)-int(info.Unacked)*payloadLength, a.refusedLength)
 		wireLength -= (refusedLength - a.refusedLength) * (payloadLength + packetHeaderLength) / payloadLength
 		a.refusedLength = refusedLength
 	}
+	a.sentBytes.addPackets(packetCount, max(wireLength, 0))
 	result := correction{wireLength - a.chargedLength, int(info.Bytes_retrans - a.retransmittedLength)}
 	a.chargedLength, a.sentLength, a.retransmittedLength, a.packetCount = 0, info.Bytes_sent, info.Bytes_retrans, info.Segs_out
 	return result

@@ -155,8 +155,10 @@ func (m *Meter) reconcileActive() {
 // reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.
 func (m *Meter) reconcileClosing(connection *viewerConnection) {
 	info := connection.getTCPInfo()
-	info.Bytes_sent += uint64(info.Notsent_bytes)
-	info.Bytes_acked += uint64(info.Notsent_bytes)
+	if info.State != unix.BPF_TCP_CLOSE { // After a reset, it discards them.
+		info.Bytes_sent += uint64(info.Notsent_bytes)
+		info.Bytes_acked += uint64(info.Notsent_bytes)
+	}
 	m.applyCorrection(m.reconcileConnection(connection, &info))
 }
 

@@ -143,7 +143,7 @@ func serveConnection(connection *quic.Conn, options *Options) {
 			return
 		}
 		writer.WriteHeader(http.StatusOK)
-		session.stream = writer.(http3.HTTPStreamer).HTTPStream()
+		session.Request, session.stream = request, writer.(http3.HTTPStreamer).HTTPStream()
 		session.isFirefox = strings.Contains(request.UserAgent(), "Firefox/")
 		options.ServeSession(session)
 		_ = session.Close()
@@ -176,6 +176,9 @@ func serveControlStreams(connection *quic.Conn, requests *http3.RawServerConn) {
 
 // Session is one browser's session. Send may be called concurrently with everything; Receive by one goroutine.
 type Session struct {
+	// Request has opened the session.
+	Request *http.Request
+
 	connection  *quic.Conn
 	stream      *http3.Stream
 	waker       *sendWaker

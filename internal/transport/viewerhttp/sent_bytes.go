@@ -1,0 +1,40 @@
+package viewerhttp
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+)
+
+// CountSentBytes makes the Meter add to counter the IP bytes that the kernel sends on the request's connection, with
+// retransmissions, until a call names another counter. The first counter also gets the earlier bytes, such as the handshake.
+func CountSentBytes(request *http.Request, counter *atomic.Int64) {
+	connection, ok := tlsbatch.GetConnection(request).(*viewerConnection)
+	if !ok || connection.meter == nil || connection.account.sentBytes.counter.Load() == counter {
+		return
+	}
+	info := connection.getTCPInfo()
+	connection.meter.applyCorrection(connection.account.reconcileCharges(&info))
+	connection.account.mutex.Lock()
+	defer connection.account.mutex.Unlock()
+	connection.account.sentBytes.counter.Store(counter)
+	connection.account.sentBytes.extraHeaderLength = wire.GetIPOverhead(GetRemoteAddress(request).Addr()) - wire.IPOverhead
+}
+
+// sentByteState is the state of CountSentBytes. The account's mutex guards its changes.
+type sentByteState struct {
+	counter atomic.Pointer[atomic.Int64]
+	// pendingLength awaits the first counter. extraHeaderLength is what IPv6 adds to a packet.
+	pendingLength, extraHeaderLength int
+}
+
+// addPackets counts packetCount packets that would have wireLength bytes in IPv4.
+func (s *sentByteState) addPackets(packetCount, wireLength int) {
+	s.pendingLength += wireLength + packetCount*s.extraHeaderLength
+	if counter := s.counter.Load(); counter != nil {
+		counter.Add(int64(s.pendingLength))
+		s.pendingLength = 0
+	}
+}
