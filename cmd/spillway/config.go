@@ -1,8 +1,12 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
+
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/operations"
 )
 
@@ -22,6 +26,10 @@ func newConfigCommand() *cobra.Command {
 			return err
 		}
 		if err := deployment.CheckShields(); err != nil {
+			return newUsageError("%s: %w", configFile.path, err)
+		}
+		// A machine without steering nodes and edges need not have these files.
+		if err := node.CheckClientMap(deployment, deployment.ListNodes()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return newUsageError("%s: %w", configFile.path, err)
 		}
 		if *isQuiet {

@@ -37,9 +37,8 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	}
 	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
 	newest := getNewest(s.channel.ListRecent())
-	renditions := newest.Renditions
 	s.playback.RecordContact(now)
-	s.playback.AddReport(now, &feedback.Playback, renditions[len(renditions)-1].Bitrate)
+	s.playback.AddReport(now, &feedback.Playback, newest.Renditions[len(newest.Renditions)-1].Bitrate)
 	if feedback.Close {
 		e.closeSession(now, s, "closed")
 		return nil

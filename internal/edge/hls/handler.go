@@ -271,9 +271,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	}
 	r.session.countRequest(1)
 	defer r.session.countRequest(-1)
-	viewerhttp.SetOwner(request, r.session.ticket.Subject)
-	h.options.Meter.SetPathObserver(request, r.session)
-	viewerhttp.CountSentBytes(request, r.session.player.SetClient(audience.NewClient("hls", request)))
+	h.bindConnection(r)
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err
 	}
@@ -310,6 +308,13 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	default:
 		return h.serveFile(ctx, r)
 	}
+}
+
+// bindConnection attributes the connection of r, with its path and its bytes, to the session of r.
+func (h *Handler) bindConnection(r *mediaRequest) {
+	viewerhttp.SetOwner(r.Request, r.session.ticket.Subject)
+	h.options.Meter.SetPathObserver(r.Request, r.session)
+	viewerhttp.CountSentBytes(r.Request, r.session.player.SetClient(audience.NewClient("hls", r.Request)))
 }
 
 // openSession finds or admits the session of request. Any media request can be
