@@ -264,3 +264,19 @@ func TestOneBurstOfRepairDoesNotHideLastingLoss(t *testing.T) {
 		t.Errorf("got capacity %v, expected under 8e6", capacity)
 	}
 }
+
+func TestViewersInATimeoutCountAmongTheCongested(t *testing.T) {
+	for _, hasTimeout := range []bool{false, true} {
+		ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+		sessions := openInPrefixes(ledger, minObservedViewers)
+		for range briefLength {
+			for _, s := range sessions[5:] {
+				ledger.RecordPath(0, s, PathSample{HasTimeout: hasTimeout})
+			}
+			estimator.Update(observeCongestion(ledger, 0, sessions[:5]), ObservationInterval)
+		}
+		if capacity := estimator.GetCapacity(); (capacity < configuredCapacity) != hasTimeout {
+			t.Errorf("hasTimeout %t: got capacity %v", hasTimeout, capacity)
+		}
+	}
+}

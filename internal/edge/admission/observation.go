@@ -17,7 +17,7 @@ type Observation struct {
 	// SentBytes is what the feedback covers. DeliveredBytes passed the link: what viewers received, plus their random loss.
 	SentBytes, DeliveredBytes float64
 
-	// newlyCongestedCount of the CongestedCount viewers had reported no congestion for a segment interval.
+	// newlyCongestedCount viewers had congestion or a timeout, after a segment interval with neither.
 	newlyCongestedCount int
 	// deepCount of the QueuedCount viewers saw a queue that was longer than the interval throughout.
 	deepCount int
@@ -35,6 +35,8 @@ type PathSample struct {
 	HasVerdict bool
 	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
 	IsCongested, IsQueued bool
+	// HasTimeout is set if the transport retransmits and hears nothing. Such a viewer has no verdict, but counts among those that congestion has reached.
+	HasTimeout bool
 	// QueueDelay is the least time that a packet of the sample has waited, if the transport knows it.
 	QueueDelay time.Duration
 }
@@ -68,8 +70,8 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 	}
 	path.QueueDelay = sample.QueueDelay
 	path.HasVerdict, path.IsCongested, path.IsQueued = sample.HasVerdict, sample.IsCongested, sample.IsQueued
-	if sample.HasVerdict && sample.IsCongested {
-		path.isNewlyCongested, path.congestionEndTime = now >= path.congestionEndTime, now+peakLength*ObservationInterval
+	if sample.HasVerdict && sample.IsCongested || sample.HasTimeout {
+		path.isNewlyCongested, path.congestionEndTime = path.isNewlyCongested || now >= path.congestionEndTime, now+peakLength*ObservationInterval
 	}
 }
 
@@ -95,8 +97,8 @@ func (o *sampleSum) addPath(path *sessionPath) {
 		o.CongestedCount += countIf(path.IsCongested)
 		o.QueuedCount += countIf(path.IsQueued)
 		o.deepCount += countIf(path.IsQueued && path.QueueDelay > ObservationInterval)
-		o.newlyCongestedCount += countIf(path.isNewlyCongested)
 	}
+	o.newlyCongestedCount += countIf(path.isNewlyCongested)
 }
 
 func countIf(condition bool) int {

@@ -57,7 +57,7 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 	if p.lowestRTT == 0 || measurement.RTT < p.lowestRTT {
 		p.lowestRTT = measurement.RTT
 	}
-	isBulk := isBulk(measurement)
+	isBulk, hasTimeout := isBulk(measurement), acknowledged == 0 && retransmitted > 0
 	if isBulk {
 		p.bestRate = max(bestRateDecay*p.bestRate, measurement.DeliveryRate)
 	}
@@ -66,11 +66,11 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 		// A loss without a queue is on the viewer's radio link, so those bytes passed the uplink too.
 		p.sentCount += (acknowledged + retransmitted) / float64(measurement.PacketLength)
 		p.lostCount += (retransmitted - float64(measurement.SpuriousLength)) / float64(measurement.PacketLength)
-		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged + retransmitted, HasVerdict: isBulk}
+		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged + retransmitted, HasVerdict: isBulk, HasTimeout: hasTimeout}
 	case (isBulk || measurement.RetransmittedLength > measurement.SpuriousLength) && measurement.DeliveryRate < sharedRateFraction*p.bestRate:
 		return admission.PathSample{SentBytes: acknowledged + retransmitted, DeliveredBytes: acknowledged, HasVerdict: true, IsCongested: true, IsQueued: true}
 	default:
-		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged, IsQueued: isBulk}
+		return admission.PathSample{SentBytes: acknowledged, DeliveredBytes: acknowledged, IsQueued: isBulk, HasTimeout: hasTimeout}
 	}
 }
 
