@@ -53,6 +53,8 @@ Native viewers of 2.5 Mbit/s, whose link narrows at ten phases of the segment in
 
 - **One congested sample put a prefix behind the bottleneck.** A fiber viewer that overflowed its own queue was then cut for 30 s. Evidence now accumulates in both directions.
 - **Trials outside the uplink's observation.** Those behind the bottleneck took half of its rate, and the estimate fell to a quarter.
+- **The lowest rendition after every deep cut.** With 60 real viewers whose floors took a quarter of the uplink, that stood idle for a second while native viewers stalled.
+  Twelve runs had stall ratios of up to 0.013, against 0.0018 in six before. Restoring their allowance did not help. With the rule only for floors over a third, twelve runs had at most 0.0006, and no violation.
 
 ## Limits
 

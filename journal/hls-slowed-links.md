@@ -49,3 +49,4 @@ The same debt delays viewers when the uplink does narrow. These are 80 viewers o
 
 [Renditions by their deadlines](hls-deadlines.md) replace the fixed fractions of a slowed link. Single runs then had 21 violations, 12 with held reloads, 8 with BBR's restart and the corrected model,
 and 2 once the abandoned segment got a deadline too. The stall ratio fell from 0.010 to 0.0025. The five traced violations of the run with 8 had all abandoned a download, and then waited 0.9 to 1.7 s for a playlist.
+A later run had one violation, of another kind: 300 kB took 4.7 s. That run also had one false cut of an uplink. Whether the cut was the cause is not traced.

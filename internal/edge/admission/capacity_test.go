@@ -280,3 +280,19 @@ func TestViewersInATimeoutCountAmongTheCongested(t *testing.T) {
 		}
 	}
 }
+
+func TestDeepCutGrantsOnlyTheLowestRenditionIfTheFloorsAreLarge(t *testing.T) {
+	rates := []float64{100e3, 200e3, 1e6}
+	for capacity, expected := range map[float64]int{2.5e6: 0, 3.1e6: 1} {
+		ledger := NewLedger(configuredCapacity, 100)
+		sessions := openInPrefixes(ledger, 10)
+		for _, s := range sessions {
+			ledger.Grant(s, rates)
+		}
+		ledger.SetLimits(capacity, 100)
+		ledger.SetUncutCapacity(configuredCapacity)
+		if actual := ledger.Grant(sessions[0], rates); actual != expected {
+			t.Errorf("capacity %g: got rendition %d, expected %d", capacity, actual, expected)
+		}
+	}
+}

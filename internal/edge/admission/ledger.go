@@ -27,6 +27,8 @@ const (
 	overcommitFraction = 1.4
 	// overcommitDuration lets every viewer report, so that the last ones step down although the others have ended the excess.
 	overcommitDuration = 1500 * time.Millisecond
+	// With floors under minCatchUpFloorFraction of the capacity, the lowest rendition would leave the uplink idle while viewers wait.
+	minCatchUpFloorFraction = 1.0 / 3
 	// floorTolerance covers the change of one rendition's wire rate between two segments.
 	floorTolerance = 0.1
 	// raiseHysteresis keeps a raised viewer on its rendition while the fair share moves slightly.
@@ -249,7 +251,8 @@ func (l *Ledger) Grant(s *Session, wireRates []float64) int {
 			rendition--
 		}
 	} else if isFull := l.load.Demand+s.demand > budget; isFull || share < s.demand {
-		if l.uncutCapacity > 0 && l.IsOvercommitted() { // The time before a deep cut is lost, and only the lowest rendition makes up for it.
+		// The time before a deep cut is lost, and only the lowest rendition makes up for it.
+		if l.uncutCapacity > 0 && l.IsOvercommitted() && l.load.Floor > minCatchUpFloorFraction*l.load.Capacity {
 			share = 0
 		} else if isFull {
 			share = min(share, s.floor+l.extraDemands.computeFairShare(available-s.floor, s.demand-s.floor))
