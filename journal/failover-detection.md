@@ -61,3 +61,8 @@ These runs had that scenario's 6,000 viewers and links at a twentieth of the byt
 | After | 2,843 | 3,003 | 2,857 | 2,664 |
 
 A killed process refuses the probe at once. A silent machine fails it after 1 s, so fewer of its viewers gain.
+
+## A probe between two segments
+
+One full-size run still had a p99 of 3,173 ms, without a stall. A playing viewer could probe after 1 s of silence, and so find a death before its next segment is due.
+That was rejected in simulation, before its gain was measured. An edge near its CPU limit went from no stall to a ratio of 0.04, and viewers left healthy edges after outages of their own link in two tests.
