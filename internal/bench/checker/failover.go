@@ -23,7 +23,7 @@ const (
 // checkFailover evaluates a viewer of a dead edge when it resumes or leaves.
 func (c *Checker) checkFailover(viewer *Viewer, step *history.Step) {
 	failover := &step.Failover
-	if failover.Fault == nil || !failover.Fault.IsDeath() || viewer.hasFailoverViolation {
+	if failover.Fault == nil || !failover.Fault.IsDeath() || failover.WaitsForRegion || viewer.hasFailoverViolation {
 		return
 	}
 	start := failover.Fault.At

@@ -60,7 +60,7 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	}
 	start := viewer.lastNoticeTime
 	viewer.lastNoticeTime, viewer.isUnanswered = event.Time, event.IsUnanswered
-	if event.Time-start <= silenceLimit || viewer.hasSilentStall {
+	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, event.Time) {
 		return
 	}
 	if findLongestTime(start, event.Time, func(now time.Duration) bool { return c.canReachSteering(step.Session, now) }) > silenceLimit {

@@ -181,3 +181,27 @@ func TestFailoverIsUncheckedWithoutADeath(t *testing.T) {
 		t.Errorf("unchecked kinds = %v, expected only failover", unchecked)
 	}
 }
+
+func TestOnlyAnUnsteeredPlayerMayWaitForItsLostRegion(t *testing.T) {
+	buildWait := func(kind scenario.PlatformKind, isWholeRegion bool) func(*historytest.Script) {
+		return func(s *historytest.Script) {
+			var nodes []int
+			for index, node := range s.Scenario.Nodes {
+				if node.Region == 0 && (isWholeRegion || node.Role == scenario.RoleEdge) {
+					nodes = append(nodes, index)
+				}
+			}
+			s.AddFault(killAt(11*second), nodes...)
+			viewer := s.Start(0, 5)
+			profile := &viewer.Events[0].Profile
+			profile.IsHLS, profile.IsPlatform, profile.PlatformKind = true, true, kind
+			viewer.Leave(20 * second)
+		}
+	}
+	violations := counts{checker.Failover: 1, checker.SilentStall: 1}
+	runCases(t, []checkCase{
+		{"unsteered", buildWait(scenario.PlatformUnsteered, true), nil},
+		{"steered", buildWait(scenario.PlatformMedia3, true), violations},
+		{"part of the region", buildWait(scenario.PlatformUnsteered, false), violations},
+	})
+}

@@ -27,7 +27,7 @@ func (c *Checker) checkStarvation(viewer *Viewer, step *history.Step) {
 	}
 	// The wait begins when the next segment is due.
 	starvationLimit := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration + history.FailoverLimit
-	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall {
+	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall || c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, event.Time) {
 		return
 	}
 	if findLongestTime(start, event.Time, func(now time.Duration) bool { return c.canBeServed(step, now) }) > starvationLimit {

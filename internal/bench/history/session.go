@@ -54,6 +54,8 @@ type Failover struct {
 	FirstSkipped uint64
 	// WasRefused is set if the viewer got a refusal in that time.
 	WasRefused bool
+	// WaitsForRegion is Run.WaitsForRegion at the fault.
+	WaitsForRegion bool
 }
 
 // Step is one event with its consequences. Apply reuses its memory.
@@ -95,6 +97,9 @@ func (s *Session) Apply(run *Run, event *Event, step *Step) {
 	s.updateFailover(step)
 }
 
+// GetLastSegmentTime returns the time of the latest segment or, before the first, of the start of playback.
+func (s *Session) GetLastSegmentTime() time.Duration { return s.lastSegmentTime }
+
 func (s *Session) detectOutage(run *Run, now time.Duration) {
 	if s.edge == NoEdge {
 		return
@@ -102,16 +107,16 @@ func (s *Session) detectOutage(run *Run, now time.Duration) {
 	for _, fault := range run.ListNodeFaults(s.edge) {
 		isNew := s.lastOutage == nil || fault.At > s.lastOutage.At
 		if isNew && fault.IsOutage() && fault.Overlaps(s.edgeSince, now) && fault.At > s.edgeSince-maxFlightTime {
-			s.startFailover(fault)
+			s.startFailover(run, fault)
 		}
 	}
 }
 
 // startFailover restarts the clock of a failover in progress, unless that one is already over the limit.
-func (s *Session) startFailover(outage *Fault) {
+func (s *Session) startFailover(run *Run, outage *Fault) {
 	s.lastOutage = outage
 	if earlier := s.failover.Fault; earlier == nil || !earlier.IsDeath() || outage.At-earlier.At <= FailoverLimit {
-		s.failover = Failover{Fault: outage, Edge: s.edge}
+		s.failover = Failover{Fault: outage, Edge: s.edge, WaitsForRegion: run.WaitsForRegion(&s.Profile, s.edge, outage.At, outage.At)}
 	}
 }
 

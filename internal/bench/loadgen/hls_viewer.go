@@ -99,11 +99,16 @@ func (v *hlsViewer) play(ctx context.Context) {
 	if v.shard.network.external != nil {
 		tlsConfig.ServerName = ""
 	}
-	hlsplayer.Play(ctx, hlsplayer.Config{
+	filter := rejoinFilter{handleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) }}
+	playerConfig := hlsplayer.Config{
 		JoinURLs: v.joinURLs, LocalURLCount: v.localURLCount, Transport: hlsplayer.NewTransport(ctx, tlsConfig, v.dial, join.Profile.IsPlatform),
 		AudioLanguage: language, IsPlatform: join.Profile.IsPlatform, PlatformKind: join.Profile.PlatformKind,
-		HandleEvent: func(event hlsplayer.Event) { v.handleEvent(&event, min(v.shard.getTime(), leaveTime)) },
-	})
+		HandleEvent: filter.filterEvent,
+	}
+	hlsplayer.Play(ctx, playerConfig)
+	for ctx.Err() == nil && v.hasLostRegion(v.shard.getTime()) {
+		hlsplayer.Play(ctx, playerConfig)
+	}
 	<-ctx.Done()
 	v.observeEvent(&history.Event{Kind: history.KindLeave}, min(v.shard.getTime(), leaveTime))
 	// Only the link must outlive the viewer, for the packets that close its connections.

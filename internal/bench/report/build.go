@@ -165,6 +165,7 @@ func (b *builder) buildViewerMetrics(network *Network, index int, interval scena
 		OverheadRatio:           computeRatio(float64(totals.SentBytes-totals.VerifiedBytes), float64(totals.VerifiedBytes)),
 		VerifiedGbps:            roundSignificant(computeGbps(totals.VerifiedBytes, interval.End-interval.Start)),
 		Failover:                totals.Failover.Summarize(),
+		RegionLossResume:        totals.RegionLossResume.Summarize(),
 		MovedViewerCount:        totals.MovedViewerCount,
 		MovedStalledViewerCount: totals.MovedStalledViewerCount,
 		RebalancedViewerCount:   totals.RebalancedViewerCount,

@@ -220,7 +220,11 @@ func (r *Recorder) recordFailover(viewer *Viewer, step *history.Step) {
 		sample = UnfinishedMilliseconds
 	}
 	for totals := range r.findTotals(viewer, failover.Fault.At) {
-		totals.Failover.addValue(fineMapping, sample)
+		if failover.WaitsForRegion {
+			totals.RegionLossResume.addValue(fineMapping, sample)
+		} else {
+			totals.Failover.addValue(fineMapping, sample)
+		}
 	}
 }
 

@@ -84,6 +84,7 @@ type ViewerMetrics struct {
 	OverheadRatio           *float64      `json:"overhead_ratio"`
 	VerifiedGbps            float64       `json:"verified_gbps"`
 	Failover                *Distribution `json:"failover_ms"`
+	RegionLossResume        *Distribution `json:"region_loss_resume_ms"`
 	MovedViewerCount        int64         `json:"moved_viewer_count"`
 	MovedStalledViewerCount int64         `json:"moved_stalled_viewer_count"`
 	RebalancedViewerCount   int64         `json:"rebalanced_viewer_count"`

@@ -51,11 +51,12 @@ type Network struct {
 // Totals is the additive measurements of some viewers in one window. Times are
 // float seconds, because the watch time of a large run overflows a time.Duration.
 type Totals struct {
-	Join          Sketch `json:"join,omitzero"`
-	Start         Sketch `json:"start,omitzero"`
-	JoinOverFloor Sketch `json:"join_over_floor,omitzero"`
-	FirstRefusal  Sketch `json:"first_refusal,omitzero"`
-	Failover      Sketch `json:"failover,omitzero"`
+	Join             Sketch `json:"join,omitzero"`
+	Start            Sketch `json:"start,omitzero"`
+	JoinOverFloor    Sketch `json:"join_over_floor,omitzero"`
+	FirstRefusal     Sketch `json:"first_refusal,omitzero"`
+	Failover         Sketch `json:"failover,omitzero"`
+	RegionLossResume Sketch `json:"region_loss_resume,omitzero"`
 
 	JoinCount               int64 `json:"join_count"`
 	UnfinishedJoinCount     int64 `json:"unfinished_join_count"`
@@ -173,6 +174,7 @@ func (t *Totals) merge(other *Totals) {
 	t.JoinOverFloor.Merge(&other.JoinOverFloor)
 	t.FirstRefusal.Merge(&other.FirstRefusal)
 	t.Failover.Merge(&other.Failover)
+	t.RegionLossResume.Merge(&other.RegionLossResume)
 	t.JoinCount += other.JoinCount
 	t.UnfinishedJoinCount += other.UnfinishedJoinCount
 	t.RefusedViewerCount += other.RefusedViewerCount
