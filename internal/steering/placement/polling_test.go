@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 )
@@ -133,6 +134,21 @@ func TestRegionThatStartsLateIsProbedAfterItsFirstRequest(t *testing.T) {
 	f.placer.HandleSummaryRequest(f.now, "0")
 	f.runFor(time.Second)
 	f.expectNeighbors("0")
+}
+
+func TestRegionIsCutOffTogetherWithItsParents(t *testing.T) {
+	for _, isParentCutOff := range []bool{false, true} {
+		placer := placement.NewPlacer(placement.Settings{SteeringSettings: config.NewDefault().Steering, NodeCount: 1, HasParents: true}, 1)
+		placer.SetRemoteRegions([]placement.Region{{Name: "parent", IsUpstream: true}, {Name: "other"}})
+		const now, heartbeatAge = time.Minute, 2 * time.Second
+		report := newReport(0)
+		report.HeartbeatAge = heartbeatAge
+		placer.HandleHeartbeat(now, heartbeatAge, 1)
+		placer.HandleSummary(now, "parent", &placement.Summary{IsCutOff: isParentCutOff}, time.Millisecond)
+		if handleReport(t, placer, now, report); placer.GetStatus(now).IsCutOff != isParentCutOff {
+			t.Errorf("IsCutOff differs from the parent's %t", isParentCutOff)
+		}
+	}
 }
 
 // BenchmarkFirstMinute measures the decisions of one steering node from its start.
