@@ -22,3 +22,8 @@ and nodes kept changing their neighbors. Among 200 equally distant sites, the me
 
 **The configuration.** `BenchmarkLoad` reads 7,000 nodes in 155 ms, half of it in the YAML library, once for each start or reload. We left that. Each new connection converted all entries to find
 its peer's name, and each node resolved all shields' and steering nodes' names; both now cover only the regions concerned.
+
+## Results
+
+[Scale](../docs/scale.md#many-sites) has them. With the margin, that node has 15 sockets. On only six cores, 20 sites of `many-sites.yaml` saturated the machine before these changes (875 violations).
+With them, one run was clean at 71%. A later one, with other changes too, saturated the cores (822 violations), and did not recover. We did not trace that run.

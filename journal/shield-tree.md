@@ -27,14 +27,13 @@ There are 40 roots, so the cup final's 40 regions are unchanged, and 10 of the 5
 
 ## Results
 
-`go test ./internal/distribution/relay -v -run 'OnlyTheRoots|FaultyParent' -regions 64`: production relays, a simulated clock, and no propagation delay, which would add up to four round trips to a hedge.
+`go test ./internal/distribution/relay -v -run 'OnlyTheRoots|FaultyParent' -regions 1000`: production relays, a simulated clock, and no propagation delay, which would add up to four round trips to a hedge.
 
 | Fault of a root | Longest delay of any other region, ms | Origin's copies |
 |---|---|---|
 | None, or killed | 0 | 40, or 39 |
 | Silent, or cut off from the origin | 300 | 39 |
-| Slow from the origin | 300 | 40 |
-| Slow to its children | 500 | 40 |
+| Slow from the origin, or to its children | 300 to 500 | 40 |
 
 A child does not request upcoming segments, because that response needs a length, and a parent forwards a segment while it arrives. It pays one round trip to its parent, which overlaps the parent's own fetch.
 
