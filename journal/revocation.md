@@ -34,3 +34,33 @@ Two mistakes were found while designing:
 | The encoded records in an anonymous mapping, and an index of 32-bit slots | 49 MB and 8 MB. Chosen. |
 
 A lookup takes no lock, and a miss usually reads one cache line of the index.
+
+## Measurements
+
+`spillway bench peer steering --prefixes --rights` on six cores of a busy AMD EPYC virtual machine. The rate of one contender varies by 15% between rounds, so the shares are from `perf`.
+
+| Step | The lookup's share of steering's CPU time | Memory above steering without rights, with 54,000 session records |
+|---|---|---|
+| The table above, with its index on the Go heap | 3.8% | 96 MiB |
+| 96-bit fingerprints on edges and steering nodes, a Bloom filter of 1 MB, and session records without pointers | 2.4% | 70 MiB |
+| The index outside the heap | Not profiled | 63 MiB |
+
+The guess was that one cache miss costs 1% of a join. It took about 400 ns, and even the filter often misses on that machine. Loading the slot before the token's signature is checked was written and dropped unmeasured:
+Go has no prefetch instruction, and an ordinary load stalls long before the hashes end. The index now has huge pages; their gain was not measured by itself.
+
+The target of 5% fewer joins is not shown. The profile attributes about 5% to the lookup and the counting, but the medians of three series fell by 16%, 12% and 15%. The difference is not traced.
+A fourth series is void, because its replicas kept the revocations for the contenders without rights.
+
+In `kickoff.yaml` with `--scale viewers=0.1,nodes=0.5` and seeds 5701 to 5703, no run had a stall or a violation:
+
+| Run | Start p99, ms |
+|---|---|
+| Without rights, two series | 135, 150, 154 and 133, 152, 155 |
+| `--session-limit`, and a million subjects revoked before the surge | 135, 153, 153 |
+| The same, revoked during the surge | 136, 160, 155 |
+
+During the surge, the command took 2.7 to 3.7 s, and all edges had the list after 8 to 8.5 s. Copying it cost an edge about 2 s of CPU time.
+The peak resident memory rose by about 40 MiB on edges and steering nodes, 58 MiB on replicas, and 70 to 83 MiB on shields.
+
+A test in Chromium found that an edge aborted the blocking reload of an evicted player. The page took that for a dead edge and joined again, so an excess session lasted 30 s.
+A waiting request now gets the denial, and a body that has begun is completed.

@@ -33,3 +33,17 @@ A verdict also goes to the ticket's other edges, or a stock player would get ano
 
 Edges repeat every record every 2 s. Sending only changes would save most of the bytes, but every restart and lost request would then need a resynchronization, and the bytes are a ten-thousandth of the video's.
 Records have the subject's text instead of a hash, which doubles them, because the operators' list needs it.
+
+## Traffic
+
+`go test ./internal/steering/subjects -run LargeFleet -v -steering S -edges E -viewers V` runs the production code on simulated time, with round trips of 150 ms and subjects of 36 bytes. The bytes are those of request bodies.
+
+| Steering nodes | Edges | Viewers | Bytes/s per viewer | Busiest node, Mbit/s | Its requests/s | Its peers | The excess ends in |
+|---|---|---|---|---|---|---|---|
+| 12 | 240 | 650,000 | 59 | 16.4 | 28 | 11 | 10.3 s |
+| 120 | 240 | 130,000 | 102 | 1.3 | 28 | 11 | 11.2 s |
+| 120 | 2,400 | 1,300,000 | 83 | 6.6 | 28 | 11 | 10.9 s |
+| 3,000 | 3,000 | 650,000 | 115 | 0.4 | 39 | 15 | 10.9 s |
+| 3,000, with 4 s segments | 3,000 | 30,000 | 146 | 0.03 | 24 | 15 | 13.5 s |
+
+Counting a node's share of 6.5 million sessions took about 2.5% of one core in a real process.
