@@ -45,6 +45,8 @@ type server struct {
 	metrics    *metrics
 	startTime  time.Time
 	peers      map[uint64]*peerLink
+	// A backlog has a queue of its own, so that it takes only a fixed share from live uploads.
+	liveUploads, backlogUploads *uploadQueue
 	// lifetime is cancelled when the replica stops, which is before the requests' contexts are.
 	lifetime context.Context
 	// tasks holds the goroutines that use the storage.
@@ -78,7 +80,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	defer cancel()
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
-		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(),
+		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), liveUploads: newUploadQueue(maxLiveWeight), backlogUploads: newUploadQueue(maxBacklogWeight),
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)

@@ -108,10 +108,9 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		s.refuseUpload(writer, err, http.StatusBadRequest)
 		return
 	}
-	result, err := s.saveUpload(ctx, entries, request.Body, startTime, func() {
-		if request.Header.Get(upload.ReceiptHeader) != "" {
-			writer.WriteHeader(http.StatusProcessing)
-		}
+	result, err := s.saveUpload(ctx, entries, uploadRequest{
+		writer: writer, body: request.Body, startTime: startTime,
+		isBacklog: request.Header.Get(upload.BacklogHeader) != "", needsReceipt: request.Header.Get(upload.ReceiptHeader) != "",
 	})
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
@@ -140,21 +139,32 @@ func (s *server) refuseUpload(writer http.ResponseWriter, err error, statusCode 
 	http.Error(writer, err.Error(), statusCode)
 }
 
+// uploadRequest is an upload whose manifest has been read.
+type uploadRequest struct {
+	writer    http.ResponseWriter
+	body      io.Reader
+	startTime time.Time
+	// isBacklog follows upload.BacklogHeader, and needsReceipt upload.ReceiptHeader.
+	isBacklog, needsReceipt bool
+}
+
 // saveUpload is saveEntries, except that an entry which must be held does not delay those before it.
-func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time, onStored func()) (upload.Result, error) {
+func (s *server) saveUpload(ctx context.Context, entries []upload.Entry, request uploadRequest) (upload.Result, error) {
 	lastIndex := len(entries) - 1
 	if lastIndex == 0 || s.getHoldDuration(entries) == 0 {
-		return s.saveEntries(ctx, entries, body, startTime, onStored)
+		return s.saveEntries(ctx, entries, request)
 	}
-	result, err := s.saveUpload(ctx, entries[:lastIndex], body, startTime, func() {})
+	earlierRequest := request
+	earlierRequest.needsReceipt = false
+	result, err := s.saveUpload(ctx, entries[:lastIndex], earlierRequest)
 	switch {
 	case err != nil:
 	case result.Outcome == upload.Saved:
 		earlierDecisions := result.Decisions
-		result, err = s.saveEntries(ctx, entries[lastIndex:], body, startTime, onStored)
+		result, err = s.saveEntries(ctx, entries[lastIndex:], request)
 		result.SavedCount, result.Decisions = lastIndex+result.SavedCount, append(earlierDecisions, result.Decisions...)
 	default:
-		_, err = io.Copy(io.Discard, body)
+		_, err = io.Copy(io.Discard, request.body)
 	}
 	return result, err
 }
@@ -182,9 +192,17 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 }
 
 // saveEntries stores the segments that follow the manifest in body, and waits for the log's decision.
-func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body io.Reader, startTime time.Time, onStored func()) (upload.Result, error) {
+func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, request uploadRequest) (upload.Result, error) {
+	queue := s.liveUploads
+	if request.isBacklog {
+		queue = s.backlogUploads
+	}
+	endTurn, err := queue.waitForTurn(ctx, entries)
+	if err != nil {
+		return upload.Result{}, err
+	}
+	defer endTurn()
 	var uploadID uint64
-	var err error
 	s.updateReplica(func() {
 		if err = s.checkUploadsAccepted(); err == nil && entries[0].IsCandidate() && !s.replica.HasCurrentPeers() {
 			err = errOlderPeer
@@ -201,18 +219,28 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, body i
 		s.replica.EndUpload(uploadID)
 		s.tasks.Done()
 	})
-	if err := s.storeSegments(upload.ListSegments(entries), body); err != nil {
+	receiveTimer := time.AfterFunc(maxReceiveDuration, endTurn)
+	err = s.storeSegments(upload.ListSegments(entries), request.body)
+	if receiveTimer.Stop(); err != nil {
 		return upload.Result{}, err
 	}
+	if request.isBacklog {
+		request.writer.WriteHeader(http.StatusEarlyHints)
+	}
 	holdDuration := s.getHoldDuration(entries)
+	if holdDuration > 0 {
+		endTurn()
+	}
 	if err := wait.Sleep(ctx, holdDuration); err != nil {
 		return upload.Result{}, err
 	}
-	onStored()
+	if request.needsReceipt {
+		request.writer.WriteHeader(http.StatusProcessing)
+	}
 	results := make(chan upload.Result, 1)
 	s.updateReplica(func() {
 		// The pending upload shares entries.
-		s.addToAges(entries, time.Since(startTime))
+		s.addToAges(entries, time.Since(request.startTime))
 		s.replica.SubmitUpload(uploadID, holdDuration, func(result upload.Result) { results <- result })
 	})
 	select {

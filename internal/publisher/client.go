@@ -131,7 +131,7 @@ func (c *originClient) sendRequest(ctx context.Context, method, address, path st
 	if len(readers) > 0 {
 		request.Body = io.NopCloser(io.MultiReader(readers...))
 	}
-	document, err := httpcall.FetchBody(c.httpClient, request, maxReplyLength, http.StatusNoContent)
+	document, err := httpcall.FetchBody(c.httpClient, markBacklog(request), maxReplyLength, http.StatusNoContent)
 	if err != nil || result == nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // A request's duration cannot tell a large upload from a paused replica, so the
@@ -62,7 +63,7 @@ func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 
 // probeReplica suspects the replica after suspicionDelay, and keeps waiting for its answer.
 func (c *originClient) probeReplica(ctx context.Context, replicaIndex int, suspicionDelay time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(httpcall.WithPool(ctx, httpcall.ControlPoolIndex), probeTimeout)
 	defer cancel()
 	result := make(chan error, 1)
 	go func() {

@@ -3,6 +3,7 @@ package publisher
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
 	"slices"
@@ -159,8 +160,8 @@ func (c *hedgedCall[T]) runHedge(ctx, callCtx context.Context, slow *startedAtte
 		client.logger.Warn("origin replica is slow; uploads move to another", "address", client.addresses[slow.replicaIndex], "next_address", client.addresses[replicaIndex])
 	})
 	// In the log, the hedge waits for the files of the other channels. So those move as soon as its receipt shows that the uplink is fast.
-	trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		if time.Since(startTime) < time.Since(slow.startTime)/2 {
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(statusCode int, _ textproto.MIMEHeader) error {
+		if statusCode == http.StatusProcessing && time.Since(startTime) < time.Since(slow.startTime)/2 {
 			preferReplica()
 		}
 		return nil

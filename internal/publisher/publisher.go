@@ -60,6 +60,7 @@ type Publisher struct {
 	publisherID uint64
 	origin      *originClient
 	buffers     *semaphore.Weighted
+	backlog     *backlogQueue
 	// unsyncedBytes counts the contents of records.
 	unsyncedBytes *semaphore.Weighted
 	// newChannels hands each channel to Run.
@@ -85,6 +86,7 @@ func Open(options Options) (*Publisher, error) {
 		options: options, spool: spool{directory}, buffers: semaphore.NewWeighted(maxBufferedLength),
 		unsyncedBytes: semaphore.NewWeighted(maxUnsyncedLength),
 		origin:        newOriginClient(options),
+		backlog:       newBacklogQueue(),
 		newChannels:   make(chan *channelQueue, feed.MaxChannelCount),
 		channels:      make(map[string]*channelQueue),
 	}

@@ -42,9 +42,13 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 	case isCandidate && q.mayHoldSavedRecords:
 		return q.removeSavedRecords(ctx)
 	}
-	startTime := time.Now()
-	result, err := q.sendBatch(ctx, batch, length)
+	uploadCtx, endUpload, err := q.backlog.waitForTurn(ctx, batch, length)
 	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	result, err := q.sendBatch(uploadCtx, batch, length)
+	if endUpload(); err != nil {
 		return err
 	}
 	if length > 0 {

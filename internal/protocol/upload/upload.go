@@ -23,6 +23,9 @@ const (
 // ReceiptHeader with any value asks for status 102 once the replica has stored the segments of an upload.
 const ReceiptHeader = "Spillway-Confirm-Receipt"
 
+// BacklogHeader with any value lets live uploads go first, and asks for status 103 once the upload's turn at the replica has come and its first entries are stored.
+const BacklogHeader = "Spillway-Backlog"
+
 const (
 	// MaxEntryCount bounds one upload, and so one entry of the origin's log.
 	MaxEntryCount = 64

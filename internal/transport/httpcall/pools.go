@@ -6,20 +6,30 @@ import (
 	"sync/atomic"
 )
 
-// PoolCount is the number of connection pools of a PoolTransport.
-const PoolCount = 8
+const (
+	// PoolCount is the number of a PoolTransport's connection pools for data.
+	PoolCount = 8
+	// ControlPoolIndex selects a further pool for health probes, whose connection a burst of other requests must not take.
+	ControlPoolIndex = PoolCount
+)
 
 type poolKey struct{}
 
-// WithPool makes a PoolTransport use the pool with index, which must be below PoolCount. The default is 0.
+// WithPool makes a PoolTransport use the pool with index, which must be below PoolCount or ControlPoolIndex. The default is 0.
 func WithPool(ctx context.Context, index int) context.Context {
 	return context.WithValue(ctx, poolKey{}, index)
+}
+
+// GetPool returns the index of WithPool.
+func GetPool(ctx context.Context) int {
+	index, _ := ctx.Value(poolKey{}).(int)
+	return index
 }
 
 // PoolTransport reuses a connection only for requests of the same pool, so that the
 // congestion control state of the connection comes from responses of a similar length.
 type PoolTransport struct {
-	pools [PoolCount]atomic.Pointer[http.Transport]
+	pools [ControlPoolIndex + 1]atomic.Pointer[http.Transport]
 }
 
 // NewPoolTransport uses base for pool 0, and clones it at the first request of each other pool.
@@ -31,8 +41,7 @@ func NewPoolTransport(base *http.Transport) *PoolTransport {
 
 // RoundTrip implements http.RoundTripper.
 func (t *PoolTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	index, _ := request.Context().Value(poolKey{}).(int)
-	pool := &t.pools[index]
+	pool := &t.pools[GetPool(request.Context())]
 	if pool.Load() == nil {
 		pool.CompareAndSwap(nil, t.pools[0].Load().Clone())
 	}
