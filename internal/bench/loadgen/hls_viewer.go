@@ -64,7 +64,7 @@ func newHLSViewer(s *hlsShard, visit *visit, addressIndex int) (*hlsViewer, erro
 	}
 	v := &hlsViewer{
 		shard: s, visit: visit, addressIndex: addressIndex, edge: history.NoEdge, localURLCount: len(s.network.steering[visit.region][0]),
-		link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart), senders: map[*server]*server{},
+		link: s.network.newLink(visit), senders: map[*server]*server{},
 	}
 	query := url.Values{"region": {plan.Regions[visit.region].Name}, "network": {visit.formatNetworkHint(plan)}}
 	if visit.replayOffset > 0 {

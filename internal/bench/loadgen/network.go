@@ -23,6 +23,8 @@ type network struct {
 	assignedAddressCount atomic.Uint32
 	// steering holds, for the viewers of each region, the steering nodes of all regions, nearest first.
 	steering [][][]viewer.PeerID
+	// sharedLinks holds those of each region's viewers.
+	sharedLinks [][]*netem.SharedLink
 }
 
 // server is a node that viewers talk to.
@@ -84,7 +86,22 @@ func newNetwork(config *Config) *network {
 	for index := range plan.Links {
 		n.linkClasses = append(n.linkClasses, convertLinkClass(&plan.Links[index]))
 	}
+	n.sharedLinks = make([][]*netem.SharedLink, len(plan.Regions))
+	for _, entry := range plan.SharedLinks {
+		shared := &netem.SharedLink{Start: entry.At, End: entry.At + entry.Duration, RateFactor: entry.RateFactor}
+		for region := range plan.Regions {
+			if entry.Region == scenario.Any || entry.Region == region {
+				n.sharedLinks[region] = append(n.sharedLinks[region], shared)
+			}
+		}
+	}
 	return n
+}
+
+func (n *network) newLink(visit *visit) netem.Link {
+	link := netem.NewLink(&n.linkClasses[visit.link], visit.linkSeed, visit.linkStart)
+	link.Shared = n.sharedLinks[visit.region]
+	return link
 }
 
 // sortByDistance orders one value for each region: that of origin first, then by round-trip time from it.

@@ -98,7 +98,7 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 	v := &emulatedViewer{
 		shard: s, port: s.ports[s.createdViewerCount%len(s.ports)], visit: visit, clock: visit.join, leaveTime: min(visit.leave, s.plan.Duration), wakeSlot: notScheduled,
 		repeatEndTime: math.MinInt64,
-		region:        int(visit.region), link: netem.NewLink(&s.network.linkClasses[visit.link], visit.linkSeed, visit.linkStart),
+		region:        int(visit.region), link: s.network.newLink(visit),
 	}
 	channel := s.plan.Channels[visit.channel].Name
 	token, err := auth.MintToken(s.config.TokenKey, auth.Claims{

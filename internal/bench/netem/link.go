@@ -39,6 +39,9 @@ type LinkChange struct {
 
 // Link is one viewer's access link. It is not safe for concurrent use.
 type Link struct {
+	// Shared lists further queues that each packet passes first.
+	Shared []*SharedLink
+
 	class *LinkClass
 	// Parameters, bursts and packets draw from separate generators, so the
 	// traffic on a link does not change the conditions that it meets.
@@ -114,6 +117,9 @@ func (l *Link) TakeLowestGoodput(now time.Duration) float64 {
 // the delay. It returns the arrival time at the viewer, or false for a drop.
 // Jitter can make a packet arrive before one that was sent earlier.
 func (l *Link) SendDownstream(now time.Duration, length int) (arrival time.Duration, delivered bool) {
+	if now, delivered = l.passSharedLinks(now); !delivered {
+		return 0, false
+	}
 	l.Advance(now)
 	return l.enqueuePacket(now, length, l.bandwidth, &l.busyUntil)
 }
@@ -125,6 +131,9 @@ func (l *Link) SendUpstream(now time.Duration) (arrival time.Duration, delivered
 
 // SendUpstreamPacket is SendDownstream for a packet from the viewer to a server.
 func (l *Link) SendUpstreamPacket(now time.Duration, length int) (arrival time.Duration, delivered bool) {
+	if now, delivered = l.passSharedLinks(now); !delivered {
+		return 0, false
+	}
 	l.Advance(now)
 	if l.upstreamBandwidth == 0 {
 		return l.propagatePacket(now, now)

@@ -17,16 +17,17 @@ const (
 // The types in this file mirror the YAML document. A pointer is nil when its key is absent.
 
 type scenarioFile struct {
-	Seed      uint64               `yaml:"seed"`
-	Duration  timeValue            `yaml:"duration" required:"true"`
-	RegionRTT timeRange            `yaml:"region_rtt"`
-	Scale     Scale                `yaml:"scale"`
-	Regions   []regionEntry        `yaml:"regions" required:"true"`
-	Channels  []channelEntry       `yaml:"channels" required:"true"`
-	Links     []linkEntry          `yaml:"links" required:"true"`
-	Audience  []groupEntry         `yaml:"audience" required:"true"`
-	Faults    []faultEntry         `yaml:"faults"`
-	Windows   map[string]timeRange `yaml:"windows"`
+	Seed        uint64               `yaml:"seed"`
+	Duration    timeValue            `yaml:"duration" required:"true"`
+	RegionRTT   timeRange            `yaml:"region_rtt"`
+	Scale       Scale                `yaml:"scale"`
+	Regions     []regionEntry        `yaml:"regions" required:"true"`
+	Channels    []channelEntry       `yaml:"channels" required:"true"`
+	Links       []linkEntry          `yaml:"links" required:"true"`
+	Audience    []groupEntry         `yaml:"audience" required:"true"`
+	Faults      []faultEntry         `yaml:"faults"`
+	SharedLinks []sharedLinkEntry    `yaml:"shared_links"`
+	Windows     map[string]timeRange `yaml:"windows"`
 
 	ClientNetworkCount *int        `yaml:"client_network_count"`
 	HLSPlatformShare   probability `yaml:"hls_platform_share"`

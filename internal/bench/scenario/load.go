@@ -64,7 +64,7 @@ func (b *builder) Validate() error {
 	); err != nil {
 		return err
 	}
-	for _, step := range []func() error{b.addPlatformKinds, b.addRegions, b.addChannels, b.addLinks, b.addAudience, b.addFaults, b.addWindows} {
+	for _, step := range []func() error{b.addPlatformKinds, b.addRegions, b.addChannels, b.addLinks, b.addAudience, b.addFaults, b.addSharedLinks, b.addWindows} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -40,7 +40,8 @@ type Scenario struct {
 	// HLSPlatformKinds divide that fraction evenly. It is empty for all kinds.
 	HLSPlatformKinds []PlatformKind `json:",omitzero"`
 	// Faults is in order of At.
-	Faults []Fault
+	Faults      []Fault
+	SharedLinks []SharedLink
 	// Windows is in order of Start, and does not include the whole run.
 	Windows []Window
 	// Nodes lists every process. The first EdgeCount are the edges, so an edge

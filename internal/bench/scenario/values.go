@@ -87,10 +87,12 @@ func (r *probabilityRange) UnmarshalText(text []byte) error {
 }
 
 func (r *factorRange) UnmarshalText(text []byte) error {
-	return (*Range[float64])(r).parseBounds(text, func(text string) (float64, error) {
-		factor, err := units.ParsePercentage(text)
-		return float64(factor), requireValue(err, factor > 0, "above 0%", text)
-	})
+	return (*Range[float64])(r).parseBounds(text, parseFactor)
+}
+
+func parseFactor(text string) (float64, error) {
+	value, err := units.ParsePercentage(text)
+	return float64(value), requireValue(err, value > 0, "above 0%", text)
 }
 
 func (s *selection) UnmarshalText(text []byte) error {

@@ -23,7 +23,7 @@ const (
 	rampTime = time.Second
 )
 
-// workload is the load on one role. Its limit is in viewers, joins per second or edges.
+// workload is the load on one role. Its limit is in viewers, joins per second, edges or publishers.
 type workload struct {
 	limit      float64
 	edgeCount  int
@@ -35,6 +35,7 @@ var workloads = map[scenario.Role]workload{
 	scenario.RoleEdge:     {1000, 1, "200kbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runViewer) }},
 	scenario.RoleSteering: {300, 3, "200kbps", (*clients).runJoins},
 	scenario.RoleShield:   {60, 1, "400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runEdge) }},
+	scenario.RoleOrigin:   {3, 1, "200kbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runPublisher) }},
 }
 
 // outcome is what a client has got from the node.
@@ -53,19 +54,20 @@ type clients struct {
 	tlsConfig  *tls.Config
 	tokenKey   []byte
 	limit      float64
+	audience   string
 	goroutines sync.WaitGroup
 
 	load, workCount atomic.Int64
 	all, hls        outcomeCounts
 }
 
-func newClients(nodes *cluster.Cluster, limit float64) (*clients, error) {
+func newClients(nodes *cluster.Cluster, limit float64, audience string) (*clients, error) {
 	authorities, authoritiesErr := nodes.GetSecrets().ReadTrustedAuthorities()
 	keys, keysErr := nodes.GetSecrets().ReadTokenKeys()
 	if err := errors.Join(authoritiesErr, keysErr); err != nil {
 		return nil, err
 	}
-	c := &clients{nodes: nodes, tlsConfig: &tls.Config{RootCAs: authorities, ServerName: "localhost"}, tokenKey: keys[0], limit: limit}
+	c := &clients{nodes: nodes, tlsConfig: &tls.Config{RootCAs: authorities, ServerName: "localhost"}, tokenKey: keys[0], limit: limit, audience: audience}
 	c.setLoad(1)
 	return c, nil
 }
@@ -87,8 +89,8 @@ func (c *outcomeCounts) takeShares() (shares [outcomeCount]float64) {
 	return shares
 }
 
-func (c *clients) countOutcome(viewerIndex int, result outcome) {
-	if c.all[result].Add(1); viewerIndex%hlsPeriod == 0 {
+func (c *clients) countOutcome(isHLS bool, result outcome) {
+	if c.all[result].Add(1); isHLS {
 		c.hls[result].Add(1)
 	}
 }
@@ -114,23 +116,27 @@ func (c *clients) runPopulation(ctx context.Context, runClient func(ctx context.
 	}
 }
 
-// runViewer plays until ctx ends, and counts its outcome once a second.
 func (c *clients) runViewer(ctx context.Context, index int) {
+	c.playChannel(ctx, index, c.watchClient(ctx, c.isHLS(index)))
+}
+
+// watchClient counts the outcome of one client once a second until ctx ends.
+func (c *clients) watchClient(ctx context.Context, isHLS bool) reportFunc {
 	// The times are in Unix nanoseconds.
 	var endTimes [outcomeCount]atomic.Int64
 	c.goroutines.Go(func() {
-		c.playChannel(ctx, index, func(result outcome, retryAfter time.Duration) {
-			if endTimes[result].Store(time.Now().Add(retryAfter + answerTimeout).UnixNano()); result == outcomeServed {
-				c.workCount.Add(1)
+		for delay := answerTimeout; wait.Sleep(ctx, delay) == nil; delay = time.Second {
+			result := outcomeServed
+			for result > outcomeUnanswered && time.Now().UnixNano() > endTimes[result].Load() {
+				result--
 			}
-		})
-	})
-	for delay := answerTimeout; wait.Sleep(ctx, delay) == nil; delay = time.Second {
-		result := outcomeServed
-		for result > outcomeUnanswered && time.Now().UnixNano() > endTimes[result].Load() {
-			result--
+			c.countOutcome(isHLS, result)
 		}
-		c.countOutcome(index, result)
+	})
+	return func(result outcome, retryAfter time.Duration) {
+		if endTimes[result].Store(time.Now().Add(retryAfter + answerTimeout).UnixNano()); result == outcomeServed {
+			c.workCount.Add(1)
+		}
 	}
 }
 
@@ -156,7 +162,7 @@ func (c *clients) runJoin(ctx context.Context, index int, startTime time.Time) {
 			cancel()
 		}
 	})
-	if c.countOutcome(index, outcome(best.Load())); outcome(best.Load()) == outcomeServed {
+	if c.countOutcome(c.isHLS(index), outcome(best.Load())); outcome(best.Load()) == outcomeServed {
 		c.workCount.Add(1)
 	}
 }

@@ -24,11 +24,20 @@ import (
 )
 
 const (
-	// One of hlsPeriod viewers has a stock HLS player, and the others the Go client with its default options.
+	// In a mixed audience, one of hlsPeriod viewers has a stock HLS player, and the others the Go client with its default options.
 	hlsPeriod = 3
 	// reloadDelay is the time in which a page replaces a player that has failed.
 	reloadDelay = time.Second
 )
+
+const audienceMixed, audienceNative, audienceHLS = "mixed", "native", "hls"
+
+// Audiences lists the kinds of viewers of an edge or a steering node.
+var Audiences = []string{audienceMixed, audienceNative, audienceHLS}
+
+func (c *clients) isHLS(viewerIndex int) bool {
+	return c.audience == audienceHLS || c.audience == audienceMixed && viewerIndex%hlsPeriod == 0
+}
 
 // reportFunc receives each segment and each refusal of a viewer, possibly on several goroutines.
 type reportFunc func(result outcome, retryAfter time.Duration)
@@ -36,7 +45,7 @@ type reportFunc func(result outcome, retryAfter time.Duration)
 // playChannel runs one viewer until ctx ends. A viewer that cannot start reports nothing, and so counts as unanswered.
 func (c *clients) playChannel(ctx context.Context, index int, report reportFunc) {
 	audience, play := auth.AudienceUDP, c.playNative
-	if index%hlsPeriod == 0 {
+	if c.isHLS(index) {
 		audience, play = auth.AudienceHLS, c.playHLS
 	}
 	token, err := auth.MintToken(c.tokenKey, auth.Claims{

@@ -1,4 +1,4 @@
-// Package throttled measures the useful work of an edge, a steering node or a shield
+// Package throttled measures the useful work of an edge, a steering node, a shield or the origin
 // that is offered several times the load that its CPU time allows.
 package throttled
 
@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,12 +26,14 @@ const (
 	// calibrationFactor times the limit is served without a throttle, which gives the CPU time of a unit of work.
 	calibrationFactor = 3
 	// recoveryFactor times the limit remains when the load falls. Everyone must be served recoveryTime later.
-	recoveryFactor, recoveryTime = 0.5, 10 * time.Second
+	recoveryFactor, recoveryTime = 0.5, 5 * time.Second
+	// A node has recovered from the second on in which it serves recoveredShare until maxRecoveryTime.
+	recoveredShare, maxRecoveryTime = 0.98, 14 * time.Second
 	// settleTime precedes the measurements of the calibration and of the overload.
 	settleTime = 10 * time.Second
 	// playlistFillTime precedes the first join. HLS players would otherwise wait for a playlist, be admitted last, and so be shed first.
 	playlistFillTime = 7 * time.Second
-	// shortDuration is the measured time of the calibration and of the recovery.
+	// shortDuration is the measured time of the calibration.
 	shortDuration = 6 * time.Second
 )
 
@@ -44,11 +47,11 @@ audience: [{viewers: {0s: 1}}]
 `
 
 // Roles lists the nodes that can be measured.
-var Roles = []string{string(scenario.RoleEdge), string(scenario.RoleSteering), string(scenario.RoleShield)}
+var Roles = []string{string(scenario.RoleEdge), string(scenario.RoleSteering), string(scenario.RoleShield), string(scenario.RoleOrigin)}
 
-// Options configures the runs. Each combination of Roles, Throttles and Factors is one.
+// Options configures the runs. Each combination of Roles, Audiences, Throttles and Factors is one.
 type Options struct {
-	Roles, Throttles []string
+	Roles, Audiences, Throttles []string
 	// Factors are the offered loads, as multiples of the limit.
 	Factors    []float64
 	RoundCount int
@@ -72,10 +75,17 @@ func Run(ctx context.Context, output io.Writer, options Options) error {
 	runtime.SetDefaultGOMAXPROCS()
 	var contenders []testbed.Contender
 	for _, role := range options.Roles {
-		for _, throttle := range options.Throttles {
-			for _, factor := range options.Factors {
-				r := run{Options: options, role: scenario.Role(role), throttle: throttle, factor: factor, cores: cores}
-				contenders = append(contenders, testbed.Contender{Name: fmt.Sprintf("%s, %s, %gx", role, throttle, factor), Measure: r.measureNode})
+		audiences := options.Audiences
+		if role != string(scenario.RoleEdge) && role != string(scenario.RoleSteering) {
+			audiences = []string{""}
+		}
+		for _, audience := range audiences {
+			for _, throttle := range options.Throttles {
+				for _, factor := range options.Factors {
+					r := run{Options: options, role: scenario.Role(role), audience: audience, throttle: throttle, factor: factor, cores: cores}
+					name := fmt.Sprintf("%s, %s, %gx", strings.TrimSpace(role+" "+audience), throttle, factor)
+					contenders = append(contenders, testbed.Contender{Name: name, Measure: r.measureNode})
+				}
 			}
 		}
 	}
@@ -86,13 +96,16 @@ func Run(ctx context.Context, output io.Writer, options Options) error {
 type run struct {
 	Options
 	role     scenario.Role
+	audience string
 	throttle string
 	factor   float64
 	cores    testbed.Cores
 
 	nodes     *cluster.Cluster
 	nodeIndex int
-	clients   *clients
+	// processIDs holds that of the node, or those of all three replicas.
+	processIDs []int
+	clients    *clients
 }
 
 func (r run) measureNode(ctx context.Context) (_ testbed.Figures, err error) {
@@ -120,8 +133,16 @@ func (r run) measureNode(ctx context.Context) (_ testbed.Figures, err error) {
 	if err := wait.Sleep(ctx, playlistFillTime); err != nil {
 		return nil, err
 	}
-	r.nodeIndex = plan.ListNodes(r.role, 0)[0]
-	if r.clients, err = newClients(r.nodes, r.Scale*load.limit); err != nil {
+	r.nodeIndex = plan.ListNodes(r.role, scenario.Any)[0]
+	for _, index := range plan.ListNodes(r.role, scenario.Any) {
+		if index == r.nodeIndex || r.role == scenario.RoleOrigin {
+			r.processIDs = append(r.processIDs, r.nodes.GetProcessID(index))
+		}
+	}
+	if r.audience == audienceHLS {
+		load.limit /= hlsPeriod
+	}
+	if r.clients, err = newClients(r.nodes, r.Scale*load.limit, r.audience); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -140,7 +161,7 @@ func (r run) measurePhases(ctx context.Context) (testbed.Figures, error) {
 	if control.workRate == 0 {
 		return nil, errors.New("the node served nobody without a throttle")
 	}
-	share, endThrottle, err := startThrottle(ctx, r.throttle, r.nodes.GetProcessID(r.nodeIndex), r.cores, control.coreFraction/calibrationFactor)
+	share, endThrottle, err := startThrottle(ctx, r.throttle, r.processIDs, r.cores, control.coreFraction/calibrationFactor)
 	if err != nil {
 		return nil, err
 	}
@@ -150,11 +171,16 @@ func (r run) measurePhases(ctx context.Context) (testbed.Figures, error) {
 	if r.ProfileDirectory != "" {
 		profiler.Go(func() { r.saveProfile(ctx) })
 	}
+	var calls operator
+	var caller sync.WaitGroup
+	operatorCtx, stopOperator := context.WithCancel(ctx)
+	caller.Go(func() { calls.callNode(operatorCtx, r.nodes.AdminClient, r.nodes.Addresses[r.nodeIndex].String()) })
 	overloaded, err := r.measurePhase(ctx, r.factor, settleTime, r.Duration)
-	if err != nil {
+	if stopOperator(); err != nil {
 		return nil, err
 	}
-	recovered, err := r.measurePhase(ctx, recoveryFactor, recoveryTime, shortDuration)
+	recoveryDuration, recoveredServed, err := r.measureRecovery(ctx)
+	caller.Wait()
 	// A throttle is not exact, so a node that got more than its share is held to what it got.
 	share = max(share, overloaded.coreFraction)
 	return testbed.Figures{
@@ -162,8 +188,30 @@ func (r run) measurePhases(ctx context.Context) (testbed.Figures, error) {
 		"useful_work": overloaded.workRate / (control.workRate * share / control.coreFraction),
 		"served":      overloaded.shares[outcomeServed], "unanswered": overloaded.shares[outcomeUnanswered],
 		"hls_served": overloaded.hlsShares[outcomeServed], "hls_unanswered": overloaded.hlsShares[outcomeUnanswered],
-		"recovered_served": recovered.shares[outcomeServed],
+		"recovered_served": recoveredServed, "recovery_s": recoveryDuration.Seconds(),
+		"operator_failures": float64(calls.failureCount) / float64(max(calls.callCount, 1)), "operator_max_s": calls.longestDuration.Seconds(),
 	}, err
+}
+
+// measureRecovery lets the load fall. It returns the time until the node has recovered, and the share that it serves from recoveryTime on.
+func (r run) measureRecovery(ctx context.Context) (duration time.Duration, servedShare float64, err error) {
+	var sampleCount float64
+	for elapsed := time.Second; elapsed <= maxRecoveryTime; elapsed += time.Second {
+		sample, err := r.measurePhase(ctx, recoveryFactor, 0, time.Second)
+		if err != nil {
+			return 0, 0, err
+		}
+		if sample.shares == [outcomeCount]float64{} {
+			continue
+		}
+		if sample.shares[outcomeServed] < recoveredShare {
+			duration = elapsed
+		}
+		if elapsed > recoveryTime {
+			servedShare, sampleCount = servedShare+sample.shares[outcomeServed], sampleCount+1
+		}
+	}
+	return duration, servedShare / max(sampleCount, 1), nil
 }
 
 // phase is the result of one measured period.
@@ -178,14 +226,21 @@ func (r run) measurePhase(ctx context.Context, factor float64, delay, duration t
 	if err := wait.Sleep(ctx, delay); err != nil {
 		return phase{}, err
 	}
-	processID := r.nodes.GetProcessID(r.nodeIndex)
 	r.takeCounts(duration)
-	firstTime, firstErr := usage.GetCPUTime(processID)
+	firstTime, firstErr := r.getCPUTime()
 	sleepErr := wait.Sleep(ctx, duration)
-	lastTime, lastErr := usage.GetCPUTime(processID)
+	lastTime, lastErr := r.getCPUTime()
 	result := r.takeCounts(duration)
 	result.coreFraction = (lastTime - firstTime).Seconds() / duration.Seconds()
 	return result, errors.Join(firstErr, sleepErr, lastErr)
+}
+
+func (r run) getCPUTime() (sum time.Duration, err error) {
+	for _, processID := range r.processIDs {
+		duration, readErr := usage.GetCPUTime(processID)
+		sum, err = sum+duration, errors.Join(err, readErr)
+	}
+	return sum, err
 }
 
 // takeCounts returns what the clients have observed in the duration since the previous call.
