@@ -110,7 +110,7 @@ func newOverloadPeerCommand() *cobra.Command {
 	var options throttled.Options
 	command := newComparisonCommand("overload", "Useful work of an edge, a steering node, a shield and the origin at several times their CPU's limit",
 		"Each node first serves three times its limit, and is then left a third of the CPU time that this took.\n"+
-			"The limits are 1,000 viewers, 300 joins per second (a third of each with only HLS), 60 edges and 60 channels. Needs taskset and about 8 cores.", &options, throttled.Run)
+			"The limits are 500 viewers, 120 joins per second (a third of each with only HLS), 60 edges and 60 channels. Needs taskset and about 8 cores.", &options, throttled.Run)
 	flags := command.Flags()
 	addChoicesFlag(command, &options.Roles, "roles", throttled.Roles, "the `roles` to overload")
 	addChoicesFlag(command, &options.Audiences, "audiences", throttled.Audiences, "the `kinds` of viewers of an edge or a steering node; a third of the mixed ones use HLS")

@@ -33,7 +33,7 @@ import (
 const (
 	// capacityPerWorker, in bit/s, is what one core sends without segmentation offload, about. With it, a core sends five times as much.
 	capacityPerWorker = 5e9
-	// socketBufferSize holds a herd of attach requests, or a few milliseconds of bursts.
+	// socketBufferSize holds thousands of reports, or a few milliseconds of bursts.
 	socketBufferSize = 4 << 20
 )
 
@@ -174,7 +174,10 @@ func (s *server) createWorkers(entry config.Node) error {
 	if workerCount == 0 {
 		workerCount = min(int(math.Ceil(float64(entry.Capacity)/capacityPerWorker)), runtime.GOMAXPROCS(0))
 	}
-	options := udp.Options{ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, DontFragment: true, Logger: s.env.Logger}
+	options := udp.Options{
+		ReceiveBufferSize: socketBufferSize, SendBufferSize: socketBufferSize, SendErrors: true, DontFragment: true,
+		SecondaryFirstByte: wire.AttachFirstByte, SecondaryBufferSize: socketBufferSize / delivery.AttachQueueDivisor, Logger: s.env.Logger,
+	}
 	var err error
 	if s.sockets, err = dualstack.ListenForViewers(context.Background(), entry.ViewerAddress, entry.ViewerListenAddress, workerCount, options); err != nil {
 		return err

@@ -98,7 +98,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, &s.env.ViewerGate), s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
+	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, s.env.GetViewerGate), s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
 		GetMaxConnectionCount: func() int {
 			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
@@ -120,13 +120,13 @@ func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admissi
 // waitAtGate returns false after it has refused a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.
 func (s *httpsService) waitAtGate(writer http.ResponseWriter, request *http.Request) bool {
 	ticket, file, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
-	if s.env.ViewerGate.IsClosed.Load() && file != hlsformat.SteeringFileName && !s.handler.IsAdmitted(ticket) {
+	if s.env.ViewerGate.IsFull.Load() && file != hlsformat.SteeringFileName && !s.handler.IsAdmitted(ticket) {
 		s.handler.RefuseRequest(writer, request)
 		return false
 	}
 	s.shared.QueuedRequestCount.Add(1)
 	defer s.shared.QueuedRequestCount.Add(-1)
-	if s.env.ViewerGate.Wait() {
+	if s.env.RequestGate.Wait() {
 		s.hasDelayedRequest.Store(true)
 	}
 	return true

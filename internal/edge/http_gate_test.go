@@ -14,14 +14,17 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
-func TestOverloadedEdgeAnswersAConnectedViewerWithoutASlot(t *testing.T) {
+func TestShedViewerGetsRetryAfter(t *testing.T) {
 	s := &httpsService{env: &node.Environment{}, shared: &delivery.Shared{}}
 	s.shared.Tickets.Store(testutil.RequireValue(auth.NewTicketCipher([][]byte{make([]byte, auth.MinKeyLength)})))
 	s.handler = hls.NewHandler(hls.Options{Edge: s, Ledger: admission.NewLedger(1e9, 1), Metrics: prometheus.NewRegistry()})
-	s.env.ViewerGate.IsClosed.Store(true)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.waitAtGate(writer, request) }))
+	s.env.ViewerGate.IsFull.Store(true)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.waitAtGate(writer, request) }))
+	server.Listener = overload.NewListener(server.Listener, s.env.GetViewerGate)
+	server.StartTLS()
 	defer server.Close()
 	response, err := server.Client().Get(server.URL + hlsformat.PathPrefix + "ticket/0/live.m3u8")
 	testutil.RequireSuccess(t, err)

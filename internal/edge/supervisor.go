@@ -141,7 +141,7 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
 	isBusy := sample.SaturatedTime > 0 || s.processor.GetUtilization() > admission.TargetUtilization
 	isFull := isBusy && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers
-	if wasFull := s.env.ViewerGate.IsClosed.Swap(isFull); isFull && !wasFull {
+	if wasFull := s.env.ViewerGate.IsFull.Swap(isFull); isFull && !wasFull {
 		s.requestReport()
 	}
 	return load.ViewerCount > limits.MaxViewers

@@ -17,7 +17,7 @@ import (
 const (
 	receiveBatchSize = 64
 	// maxDatagramsPerStep is several times the feedback on one step's bursts, and takes about as long as they do.
-	// A flood of datagrams therefore leaves media half of the time, and the kernel drops its excess.
+	// A flood of datagrams therefore leaves media half of the time, and the kernel drops its excess. Attach requests have their own queue and quota.
 	maxDatagramsPerStep = 3 * receiveBatchSize
 	// timeSlice is the work after which a worker lets the other goroutines run. Nothing preempts it, because the runtime is told of none of its system calls.
 	timeSlice = 10 * time.Millisecond
@@ -62,9 +62,10 @@ func postCall(workers []*worker, call func(*delivery.Engine, time.Duration)) {
 func (w *worker) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.socket.Interrupt)()
 	receiver := w.socket.NewReceiver(receiveBatchSize, wire.MaxDatagramSize)
+	attachReceiver := w.socket.NewSecondaryReceiver(delivery.MaxAttachQuota, wire.MaxDatagramSize)
 	var err error
 	for err == nil && ctx.Err() == nil {
-		err = w.runStep(receiver)
+		err = w.runStep(receiver, attachReceiver)
 	}
 	w.engine.EndAllSessions(time.Since(w.shared.Epoch), wire.RefusalUnavailable)
 	w.port.Flush()
@@ -72,12 +73,18 @@ func (w *worker) run(ctx context.Context) error {
 }
 
 // runStep handles the queued datagrams and a batch of bursts, then waits if nothing more is due.
-func (w *worker) runStep(receiver *udp.Receiver) error {
+func (w *worker) runStep(receiver, attachReceiver *udp.Receiver) error {
 	startTime := time.Since(w.shared.Epoch)
 	datagramCount, err := w.receiveDatagrams(receiver)
 	if err != nil {
 		return err
 	}
+	attachQuota := w.engine.GetAttachQuota(time.Since(w.shared.Epoch), datagramCount >= maxDatagramsPerStep)
+	requests, err := attachReceiver.PollAtMost(attachQuota)
+	if err != nil {
+		return err
+	}
+	datagramCount += w.handleMessages(requests)
 	now := time.Since(w.shared.Epoch)
 	if w.hasCalls.Swap(false) {
 		w.runCalls(now)
@@ -91,7 +98,7 @@ func (w *worker) runStep(receiver *udp.Receiver) error {
 		w.completeStepCount.Add(1)
 	}
 	w.shareProcessor(stepTime)
-	if deadline <= now || datagramCount >= maxDatagramsPerStep {
+	if deadline <= now || datagramCount >= maxDatagramsPerStep || len(requests) == attachQuota {
 		return nil
 	}
 	switch tickTime, hasTick := findNextTick(now, deadline, w.engine.GetTickInterval(now), w.shared.Pacer.WakeInterval, datagramCount > 1); {
@@ -139,7 +146,7 @@ func (w *worker) handleMessages(messages []udp.Message) int {
 	if len(messages) == 0 {
 		return 0
 	}
-	var ids [receiveBatchSize]wire.SessionID
+	var ids [max(receiveBatchSize, delivery.MaxAttachQuota)]wire.SessionID
 	for index := range messages {
 		header, _ := wire.ParseHeader(messages[index].Data) // HandleDatagram counts a malformed one.
 		ids[index] = header.Session

@@ -53,7 +53,7 @@ func NewClient(deployment *config.Config, role pki.Role, network Network) (*http
 	refresh := rate.Sometimes{Interval: identityRefreshInterval}
 	var current atomic.Pointer[state]
 	current.Store(&state{config: deployment, identity: identity})
-	return newClient(getNetworkOrDefault(network), func() *state {
+	return newClient(getNetworkOrDefault(network), role, func() *state {
 		refresh.Do(func() {
 			// While the files are being replaced they may not match, and the previous identity stays in use.
 			if identity, err := directory.ReadIdentity(role); err == nil {
@@ -73,10 +73,14 @@ func getNetworkOrDefault(network Network) Network {
 
 // newClient uses HTTP/1.1: each concurrent request has its own connection, so a large segment never
 // delays a heartbeat. See journal/node-transport.md.
-func newClient(network Network, getState func() *state) *http.Client {
+func newClient(network Network, role pki.Role, getState func() *state) *http.Client {
+	backoff := dialBackoff{retryTimes: map[string]time.Time{}}
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialTLS(ctx, network, getState(), address)
+			if role == pki.RoleAdmin || role == pki.RoleMonitor || httpcall.GetPool(ctx) == httpcall.ControlPoolIndex {
+				return dialTLS(ctx, network, getState(), address)
+			}
+			return backoff.dialPeer(address, func() (net.Conn, error) { return dialTLS(ctx, network, getState(), address, dataProtocol) })
 		},
 		DisableCompression:    true,
 		MaxIdleConns:          maxIdleConnections,
@@ -89,7 +93,7 @@ func newClient(network Network, getState func() *state) *http.Client {
 }
 
 // dialTLS requires the server to hold the certificate of the role and node that are configured for address.
-func dialTLS(ctx context.Context, network Network, current *state, address string) (net.Conn, error) {
+func dialTLS(ctx context.Context, network Network, current *state, address string, protocols ...string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := network.DialContext(ctx, "tcp", address)
@@ -97,6 +101,7 @@ func dialTLS(ctx context.Context, network Network, current *state, address strin
 		return nil, err
 	}
 	tlsConfig := current.identity.NewClientConfig(pki.AnyNodeServerName)
+	tlsConfig.NextProtos = protocols
 	if peer, isConfigured := current.config.FindNodeByAddress(address); isConfigured {
 		tlsConfig.ServerName = peer.Role.GetServerName()
 		tlsConfig.VerifyConnection = func(handshake tls.ConnectionState) error {

@@ -19,7 +19,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/system/process"
-	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
 // RunFunc runs a node. When ctx is cancelled, it drains and returns nil.
@@ -49,10 +48,9 @@ type Environment struct {
 	Metrics prometheus.Registerer
 	// HTTPClient calls other nodes at https://ADDRESS/PATH with this node's role certificate.
 	HTTPClient *http.Client
-	// NodeGate admits new work from other nodes, and ViewerGate from viewers, whose queue therefore never delays a node.
-	NodeGate, ViewerGate overload.Gate
-	Network              Network
-	FileBudget           FileBudget
+	Gates
+	Network    Network
+	FileBudget FileBudget
 
 	options   Options
 	startTime time.Time
@@ -93,7 +91,8 @@ func NewEnvironment(options Options) (*Environment, error) {
 	env.state.Store(initial)
 	env.logLevel.Set(initial.config.LogLevel)
 	env.Logger = telemetry.NewLogger(options.LogOutput, &env.logLevel).With("node", env.Name)
-	env.HTTPClient = newClient(observedDialer{env.Network, env}, env.state.Load)
+	env.configureGates(env.Role)
+	env.HTTPClient = newClient(observedDialer{env.Network, env}, env.Role, env.state.Load)
 	env.metrics = newProcessMetrics(env)
 	env.registerAddressMetrics()
 	env.registerCommonEndpoints(registry)

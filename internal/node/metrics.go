@@ -47,7 +47,7 @@ func newProcessMetrics(env *Environment) *processMetrics {
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spillway_node_overload_refusals_total", Help: "New connections, and a shield's transfers, that were refused for lack of CPU time.",
-	}, func() float64 { return float64(env.NodeGate.RefusalCount.Load() + env.ViewerGate.RefusalCount.Load()) })
+	}, func() float64 { return float64(env.countRefusals()) })
 	return &processMetrics{
 		lastReloadFailed: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "spillway_node_last_reload_failed", Help: "1 if the last reload was rejected, otherwise 0.",

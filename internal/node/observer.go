@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 )
 
 // SetWriteObserver makes each write to a TCP connection of HTTPClient or of the node's listener call observe, which must not block.
@@ -11,6 +13,9 @@ func (e *Environment) SetWriteObserver(observe func(byteCount int)) { e.writeObs
 
 // StopObservingWrites exempts an accepted connection from SetWriteObserver.
 func StopObservingWrites(connection net.Conn) {
+	if gated, ok := connection.(*overload.Conn); ok {
+		connection = gated.Conn
+	}
 	if observed, ok := connection.(*observedConnection); ok {
 		observed.isExempt.Store(true)
 	}

@@ -98,7 +98,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	serveResult := make(chan error, 1)
 	go func() {
 		defer cancelRun()
-		limited := connlimit.NewFairListener(observedListener{overload.NewListener(listener, &e.NodeGate), e}, func() int { return e.FileBudget.NodeConnections })
+		limited := connlimit.NewFairListener(overload.NewClassifyingListener(observedListener{listener, e}, e.selectNodeGate), func() int { return e.FileBudget.NodeConnections })
 		serveResult <- server.Serve(tlsbatch.NewListener(limited, e.newServerTLSConfig()))
 	}()
 

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -128,13 +129,30 @@ func TestRestartTakesTheNodesOfARegionInOrder(t *testing.T) {
 
 func TestReloadWaitsForANodeThatRefusesConnections(t *testing.T) {
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{EdgeCount: 1})
-	target, client, targets := deployment.StartHandlers("edge-1", func(*node.Environment) {}), newAdminClient(t, deployment), selectNodes(t, deployment, "edge")
-	target.NodeGate.IsClosed.Store(true)
-	result := make(chan error, 1)
-	go func() { result <- client.ReloadAtOnce(t.Context(), targets) }()
-	testutil.WaitUntil(t, "the node has refused two connections", func() bool { return target.NodeGate.RefusalCount.Load() >= 2 || len(result) > 0 })
-	target.NodeGate.IsClosed.Store(false)
-	testutil.RequireSuccess(t, <-result)
+	deployment.StartHandlers("edge-1", func(*node.Environment) {})
+	network := &refusingNetwork{listener: testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))}
+	defer network.listener.Close()
+	client := &Client{httpClient: testutil.RequireValue(node.NewClient(deployment.Config, pki.RoleAdmin, network))}
+	defer client.httpClient.CloseIdleConnections()
+	testutil.RequireSuccess(t, client.ReloadAtOnce(t.Context(), selectNodes(t, deployment, "edge")))
+	if count := network.dialCount.Load(); count < 3 {
+		t.Errorf("the reload made %d connections, expected two refused ones and another", count)
+	}
+}
+
+// refusingNetwork leads the first two connections to listener, which closes them before their handshake.
+type refusingNetwork struct {
+	node.SystemNetwork
+	listener  net.Listener
+	dialCount atomic.Int64
+}
+
+func (n *refusingNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if n.dialCount.Add(1) <= 2 {
+		address = n.listener.Addr().String()
+		go func() { testutil.RequireValue(n.listener.Accept()).Close() }()
+	}
+	return n.SystemNetwork.DialContext(ctx, network, address)
 }
 
 func TestShieldAvoidsAReplicaOnlyForAnother(t *testing.T) {

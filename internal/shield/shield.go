@@ -41,7 +41,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 			source.PrefetchSegment(entry, 0)
 		}
 	})
-	handler := source.GuardHandler(feed.NewHandler(gatedSource{source, &env.NodeGate}, env.Metrics), !node.HasBBR())
+	handler := source.GuardHandler(feed.NewHandler(gatedSource{source, &env.RequestGate}, env.Metrics), !node.HasBBR())
 	env.Handle(feed.PathPrefix, handler, pki.RoleEdge, pki.RoleSteering, pki.RoleShield)
 	source.ServeChannelEnds(env)
 	env.SetStatusSource(func() any { return source.GetReport() })

@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/player"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -48,7 +49,8 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
-	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, func() bool { return true }), viewerhttp.Options{
+	gates := newViewerGates(s.env)
+	return viewerhttp.Serve(ctx, overload.NewListener(listener, gates.selectGate), s.env.ReturnViewers(gates.recordProbes(mux), func() bool { return true }), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return min(maxHTTPConnectionCount, s.env.FileBudget.ViewerConnections) }, Logger: s.env.Logger,
 		ReceivesJoins: true, Metrics: s.env.Metrics,
 	})

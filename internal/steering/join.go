@@ -34,6 +34,8 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 		catalog: s.startCatalog, firstParts: firstpart.NewSender(s.mediaBudget, s.startTime),
 	}
 	var queue overload.QueueMonitor
+	var yielder overload.Yielder
+	limiter := overload.BufferLimiter{MaxSize: socketBufferSize}
 	for shouldShed := false; ; {
 		messages, err := receiver.Receive(time.Time{})
 		if errors.Is(err, net.ErrClosed) {
@@ -42,7 +44,7 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 			return err
 		}
 		s.prefetchClients(messages)
-		now := time.Now()
+		now, answerCount := time.Now(), 0
 		for i := range messages {
 			message := &messages[i]
 			// Behind a standing queue the node first gives up first parts, then refuses, and then ignores what is stale.
@@ -54,8 +56,16 @@ func (s *server) serveJoins(ctx context.Context, socket *udp.Socket) error {
 			// A refusal costs over half as much as a placement. Refusing all might not drain the queue, and would place nobody.
 			shouldShed = handler.isBehind && queueDelay > staleRequestAge/2 && !shouldShed
 			handler.answerMessage(now, message, shouldShed)
+			answerCount++
 		}
 		sender.Flush()
+		isDrained := len(messages) < receiveBatchSize
+		if size := limiter.RecordBatch(now, answerCount, handler.isBehind, isDrained); size != 0 {
+			socket.SetReceiveBufferSize(size)
+		}
+		if !isDrained {
+			yielder.YieldProcessor()
+		}
 	}
 }
 

@@ -27,7 +27,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/steering/placement"
 	"github.com/bolero-sports/spillway/internal/steering/subjects"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
-	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -131,7 +130,7 @@ func Run(ctx context.Context, env *node.Environment) error {
 		group.Go(func() error { return s.serveJoins(ctx, socket) })
 		group.Go(func() error { return s.serveBrowsers(ctx, quicSockets[index]) })
 	}
-	group.Go(func() error { return s.serveHTTPViewers(ctx, overload.NewListener(listener, &env.ViewerGate)) })
+	group.Go(func() error { return s.serveHTTPViewers(ctx, listener) })
 	group.Go(func() error { s.runMaintenance(ctx); return nil })
 	group.Go(func() error { s.relay.Run(ctx); return nil })
 	group.Go(func() error { s.revocations.Run(ctx); return nil })

@@ -110,7 +110,7 @@ func (v *Viewer) continueAttach(now time.Duration) {
 			v.sendAttach(now, index)
 		}
 	}
-	a.timer.advanceDeadline(now, &v.random)
+	v.scheduleCopy(now)
 }
 
 func (v *Viewer) getHedgeDelay() time.Duration { return v.roundTrip*5/4 + hedgeMargin }

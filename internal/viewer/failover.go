@@ -75,10 +75,18 @@ func (v *Viewer) recordAnswer(now time.Duration, status *wire.Status) {
 
 // recordProgress clears the edge's misses, and cancels a failover that they began.
 func (v *Viewer) recordProgress(now time.Duration) {
+	v.endSilence(now)
 	if v.needsFailover() {
 		v.setPhase(now, phaseStreaming)
 	}
 	v.session.missCount, v.session.silentMissCount, v.session.unansweredProbeTime = 0, 0, NoDeadline
+}
+
+// endSilence precedes the end of the session's misses. TCP has its own backoff.
+func (v *Viewer) endSilence(now time.Duration) {
+	if !v.isStreamPath {
+		v.retries.recordSilence(now, v.session.missCount)
+	}
 }
 
 // detectLinkOutage follows an answer of steering, on a stream only the home region's, and reports whether it is late. The viewer's own link has then been down.
@@ -106,9 +114,10 @@ func (v *Viewer) getProbeTime() time.Duration {
 	} else if v.isStreamPath && !v.isEdgeAnswering() {
 		interval *= 2 // TCP doubles its retransmission timeout.
 	}
+	interval = max(interval, v.retries.getMinInterval(s.lastProbeTime))
 	switch {
 	case v.hasEdgeFailed():
-		return s.lastProbeTime + failedProbeInterval
+		return s.lastProbeTime + max(interval, failedProbeInterval)
 	case v.isStreamPath && s.silentMissCount >= ticketMissCount && s.missCount == failedMissCount-1 && s.unansweredProbeTime != NoDeadline:
 		return max(s.unansweredProbeTime+minStreamSilence, max(s.lastProbeTime, s.retransmissionTime)+interval)
 	case s.unansweredProbeTime != NoDeadline:

@@ -178,7 +178,7 @@ func (v *Viewer) continueJoin(now time.Duration) {
 		distance := 1 + (turn+index)%(regionCount-1)
 		v.sendJoin(now, (v.search.region+distance)%regionCount, turn/(regionCount-1), 0)
 	}
-	a.timer.advanceDeadline(now, &v.random)
+	v.scheduleCopy(now)
 }
 
 func (v *Viewer) getSteeringNode(region, node int) PeerID {

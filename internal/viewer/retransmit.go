@@ -37,6 +37,14 @@ func (t *retransmitTimer) raiseMinInterval(doublingCount int) {
 	t.minInterval = max(t.minInterval, min(t.minInterval<<doublingCount, retransmitIntervals[len(retransmitIntervals)-1]))
 }
 
+// scheduleCopy follows each copy of the attempt's request.
+func (v *Viewer) scheduleCopy(now time.Duration) {
+	timer := &v.attempt.timer
+	timer.advanceDeadline(now, &v.random)
+	timer.dueTime = max(timer.dueTime, now+v.retries.getMinInterval(now))
+	v.attempt.hedgeTime = max(v.attempt.hedgeTime, now+v.retries.getMinInterval(now))
+}
+
 // advanceDeadline schedules the copy after the one that is sent at now.
 func (t *retransmitTimer) advanceDeadline(now time.Duration, random *rand.PCG) {
 	interval := retransmitIntervals[min(t.copyCount, len(retransmitIntervals)-1)]

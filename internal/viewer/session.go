@@ -101,6 +101,7 @@ func (v *Viewer) closeSession(now time.Duration) {
 }
 
 func (v *Viewer) sendClose(now time.Duration) {
+	v.endSilence(now)
 	for range closeCopyCount {
 		v.sendFeedback(now, feedbackOptions{isClose: true})
 	}

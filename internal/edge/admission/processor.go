@@ -121,6 +121,10 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 
 // updateDeficit counts only TargetUtilization of what is delivered, because an edge that just keeps up never clears its backlog.
 func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
+	if sample.FollowsPause {
+		e.deficit = -maxDeficit // The backlog of a pause says nothing about the number of viewers.
+		return
+	}
 	if !sample.HasBacklog {
 		e.deficit -= e.deficit / (windowDuration / ObservationInterval)
 		return
@@ -155,7 +159,7 @@ func (e *ProcessorEstimator) GetUtilization() float64 { return min(e.utilization
 // IsBehind reports whether work has recently queued for the CPU, and shedding viewers
 // would end that. Those of an edge with almost no CPU time must leave by themselves.
 func (e *ProcessorEstimator) IsBehind() bool {
-	return e.timeSinceBehind == 0 && e.workCapacity > minWorkCapacity
+	return e.timeSinceBehind == 0 && max(e.workCapacity, e.measuredCapacity) > minWorkCapacity
 }
 
 // Limits is what an edge may serve.

@@ -55,7 +55,6 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 
 	e.shared.Counters.SentBytes.Add(uint64(byteCount))
-	e.answerCredit = min(e.answerCredit+max(byteCount, minBurstCost), maxAnswerCredit)
 	e.shared.Ledger.RecordDelivery(t.segment.Duration * time.Duration(count-repairCount) / time.Duration(t.encoding.GetLayout().GetSegmentSourceCount()))
 	if repairBytes := repairCount * packetSize; repairBytes > 0 {
 		e.shared.Counters.RepairBytes.Add(uint64(repairBytes))

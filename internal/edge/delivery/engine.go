@@ -51,7 +51,6 @@ type Engine struct {
 	admittedCount uint64
 	shortTickEnd  time.Duration
 	starvation    starvationMeter
-	answerCredit  int
 	prefetchBatch []*session
 
 	// Messages are reused, so that the datagram paths do not allocate.
@@ -81,7 +80,6 @@ func (e *Engine) HandleDatagram(now time.Duration, from netip.AddrPort, datagram
 	case header.Type == wire.TypeFeedback:
 		// A viewer repeats its Close, and reports to an edge that has restarted.
 		e.repeatDenial(now, header.Session, from, len(datagram))
-	case header.Type == wire.TypeAttach && !e.takeAnswer(now):
 	case header.Type == wire.TypeAttach && s != nil:
 		err = e.handleRepeatedAttach(now, s, from, datagram)
 	case header.Type == wire.TypeAttach:

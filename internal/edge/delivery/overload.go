@@ -12,18 +12,28 @@ const (
 	// overloadedSilence, in segment durations, is the least NextSend of an overloaded edge.
 	overloadedSilence = 1.125
 	// inputQueueDelay is how long feedback may wait in the socket of an overloaded edge.
-	inputQueueDelay = 300 * time.Millisecond
-	// While bursts wait for the CPU, answers get a quarter of its time: each answerCost bytes of media earn one.
-	// A burst counts as at least minBurstCost bytes.
-	answerCost, minBurstCost = 6000, answerCost / 3
-	maxAnswerCredit          = 256 * answerCost
+	inputQueueDelay = time.Second
 	// Probes of one viewer within minProbeInterval have waited in a queue together, and share one answer.
 	minProbeInterval = 10 * time.Millisecond
 	// answerRate, in bit/s, is one Status of about 100 IP bytes per overdueProbeInterval.
 	answerRate = 8 * 100 * float64(time.Second/overdueProbeInterval)
 	// The answers to waiting viewers may take maxAnswerFraction of the capacity, which is a part of what the grants leave free.
 	maxAnswerFraction = 0.05
+	// Attach requests wait in a queue of their own. Beside maxBurstsPerAdvance bursts, busyAttachQuota of them take about a tenth of the time.
+	busyAttachQuota = maxBurstsPerAdvance / 8
+	// AttachQueueDivisor makes that queue shorter than the one for feedback. The answer to an outdated request only causes more requests.
+	AttachQueueDivisor = 4
+	// MaxAttachQuota is the highest result of GetAttachQuota.
+	MaxAttachQuota = 64
 )
+
+// GetAttachQuota returns how many attach requests the caller may pass before the next Advance. hasInput says that datagrams of sessions are waiting.
+func (e *Engine) GetAttachQuota(now time.Duration, hasInput bool) int {
+	if hasInput || e.GetDeadline() <= now {
+		return busyAttachQuota
+	}
+	return MaxAttachQuota
+}
 
 // getExpiryTime returns when s ends for silence. Neither a pause nor a socket that drops feedback is the viewer's silence.
 func (e *Engine) getExpiryTime(now time.Duration, s *session) time.Duration {
@@ -63,28 +73,23 @@ func (e *Engine) getInputDelay(now time.Duration) time.Duration {
 	return 0
 }
 
-// answerProbe shows the viewer that the edge is alive. An overloaded engine does
-// so with the session's due work if there is any, which costs no more than a Status.
+// answerProbe shows the viewer that the edge is alive. An overloaded engine does so with the session's due work if there is any,
+// which costs no more than a Status, and ignores a probe that may have waited in the socket since before its last message.
 func (e *Engine) answerProbe(now time.Duration, s *session) {
-	if now < s.nextProbeTime {
+	isOverloaded := e.isOverloaded(now)
+	if isOverloaded && now < max(s.probeAnswerTime, s.lastBurstTime)+inputQueueDelay {
+		e.shared.Counters.IgnoredRequests.Add(1)
 		return
 	}
-	s.nextProbeTime = now + minProbeInterval
-	if e.isOverloaded(now) && s.readyQueue != nil && e.shared.Pacer.GetSendTime() <= now {
+	if now < s.probeAnswerTime+minProbeInterval {
+		return
+	}
+	s.probeAnswerTime = now
+	if isOverloaded && s.readyQueue != nil && e.shared.Pacer.GetSendTime() <= now {
 		e.serveSession(now, s)
-	} else if e.takeAnswer(now) {
+	} else {
 		e.sendStatus(now, s)
 	}
-}
-
-// takeAnswer reports whether the engine has time for a request that its sender will repeat.
-func (e *Engine) takeAnswer(now time.Duration) bool {
-	if e.answerCredit >= answerCost || e.GetDeadline() > now || !e.isOverloaded(now) {
-		e.answerCredit = max(e.answerCredit-answerCost, 0)
-		return true
-	}
-	e.shared.Counters.IgnoredRequests.Add(1)
-	return false
 }
 
 // SetUtilization records the busy fraction of the edge's scarcest processor.

@@ -18,9 +18,9 @@ import (
 type slowWorker struct {
 	*simulation
 	// messageCost is the time to send a message. Receiving a datagram takes a third of it.
-	messageCost  time.Duration
-	pauseEndTime time.Duration
-	socketBuffer []func()
+	messageCost                time.Duration
+	pauseEndTime               time.Duration
+	socketBuffer, attachBuffer []func()
 
 	// estimator is optional. The other fields cover the time since its latest sample.
 	estimator *admission.ProcessorEstimator
@@ -36,6 +36,7 @@ func (w *slowWorker) limitLoad(sample admission.ProcessorSample) {
 		sample.SaturatedTime, sample.HasBacklog = sample.Interval, true
 	}
 	w.busyTime, w.hasWaited = 0, false
+	sample.FollowsPause = w.now < w.shared.Clock.GetListeningEndTime(w.now)
 	w.estimator.Update(sample)
 	w.shared.IsBehind.Store(w.estimator.IsBehind())
 	load := w.shared.Ledger.GetLoad()
@@ -45,20 +46,30 @@ func (w *slowWorker) limitLoad(sample admission.ProcessorSample) {
 }
 
 func (w *slowWorker) queueDatagram(from netip.AddrPort, datagram []byte) {
-	const capacity = 1000
-	if len(w.socketBuffer) < capacity {
-		w.socketBuffer = append(w.socketBuffer, func() { w.engine.HandleDatagram(w.now, from, datagram) })
+	buffer, capacity := &w.socketBuffer, 1000
+	if datagram[0] == wire.AttachFirstByte {
+		buffer, capacity = &w.attachBuffer, capacity/AttachQueueDivisor
 	}
+	if len(*buffer) < capacity {
+		*buffer = append(*buffer, func() { w.engine.HandleDatagram(w.now, from, datagram) })
+	}
+}
+
+// handleDatagrams takes up to maxCount datagrams from buffer, and returns their number.
+func handleDatagrams(buffer *[]func(), maxCount int) int {
+	count := min(len(*buffer), maxCount)
+	for _, handleDatagram := range (*buffer)[:count] {
+		handleDatagram()
+	}
+	*buffer = (*buffer)[count:]
+	return count
 }
 
 func (w *slowWorker) runStep() {
 	const maxDatagramsPerStep = 192
-	datagramCount := min(len(w.socketBuffer), maxDatagramsPerStep)
 	w.messageCount = 0
-	for _, handleDatagram := range w.socketBuffer[:datagramCount] {
-		handleDatagram()
-	}
-	w.socketBuffer = w.socketBuffer[datagramCount:]
+	datagramCount := handleDatagrams(&w.socketBuffer, maxDatagramsPerStep)
+	datagramCount += handleDatagrams(&w.attachBuffer, w.engine.GetAttachQuota(w.now, datagramCount == maxDatagramsPerStep))
 	w.engine.Advance(w.now)
 	w.flushDatagrams()
 	cost := w.messageCost * time.Duration(3*w.messageCount+datagramCount) / 3
@@ -77,6 +88,16 @@ func TestBusyEdgeRecoversFromAPause(t *testing.T) {
 		requireAtMost(t, "stall ratio 10 s after the pause", result.stallRatio, 0.001)
 		requireAtLeast(t, "segments in 6 s", result.segmentCount, 3*viewerCount*99/100)
 	}, 1, 2)
+}
+
+func TestSaturatedEdgeRecoversFromAPause(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	runWithSeeds(t, func(t *testing.T, random netem.Random) {
+		const viewerCount = 1000
+		result := measureAfterPause(t, random, viewerCount, 0.8, 1200*time.Microsecond)
+		requireAtLeast(t, "segments from 10 to 16 s after the pause", result.segmentCount, 3*viewerCount*99/100)
+	}, 1, 2, 3)
 }
 
 // startBusyEdge returns an edge whose processor has served viewerCount viewers until 11 s.
@@ -169,4 +190,33 @@ func TestBacklogOfALargeSegmentDoesNotDelayFailover(t *testing.T) {
 	for _, delay := range []time.Duration{2 * time.Second, 3 * time.Second} {
 		requireAtMost(t, "time until the last viewer asks steering", measureDeathDetection(t, delay), testSegmentDuration+750*time.Millisecond)
 	}
+}
+
+func TestEdgeRecoversAfterSharingItsCore(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount, processCount = 1000, 4
+	s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.6, 900*time.Microsecond)
+	s.worker.messageCost *= processCount
+	s.runUntil(21 * time.Second)
+	s.worker.messageCost /= processCount
+	s.runUntil(41 * time.Second)
+	requireAtLeast(t, "segments from 20 to 26 s after the core became free", s.measurePlayback(47*time.Second, viewers...).segmentCount, 3*viewerCount*9/10)
+}
+
+// The simulated steering refuses nobody, as if it had no load report.
+func TestEdgeRecoversFromTenTimesItsAudience(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const viewerCount = 1000
+	s, viewers := startBusyEdge(t, netem.NewRandom(1, 1), viewerCount, 0.8, 1200*time.Microsecond)
+	excess := s.addViewers(9*viewerCount, 2*time.Second, newFixedLink(20e6, 0))
+	requireAtLeast(t, "segments during the overload", s.measurePlayback(17*time.Second, viewers...).segmentCount, 3*viewerCount*9/10)
+	for _, viewer := range excess {
+		viewer.filterUpstream = func([]byte) bool { return false }
+	}
+	s.runUntil(21 * time.Second)
+	result := s.measurePlayback(33*time.Second, viewers...)
+	requireAtLeast(t, "segments from 4 to 16 s after the overload", result.segmentCount, 6*viewerCount*99/100)
+	requireAtMost(t, "stall ratio in that time", result.stallRatio, 0)
 }

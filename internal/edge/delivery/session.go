@@ -74,8 +74,8 @@ type session struct {
 	lastDeliveryTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
 	reminderTime time.Duration
-	// nextProbeTime is from when a probe is answered again.
-	nextProbeTime time.Duration
+	// probeAnswerTime is when a probe was last answered.
+	probeAnswerTime time.Duration
 	// pushTime is when the next of pendingPushCount statuses about an early save is due.
 	pushTime         time.Duration
 	pendingPushCount uint8

@@ -67,6 +67,9 @@ func (h Header) Append(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, Version<<4|byte(h.Type)), uint64(h.Session))
 }
 
+// AttachFirstByte starts every Attach, and no other datagram.
+const AttachFirstByte = Version<<4 | byte(TypeAttach)
+
 // ParseHeader decodes the first HeaderSize bytes of datagram.
 func ParseHeader(datagram []byte) (Header, error) {
 	if len(datagram) < HeaderSize {

@@ -4,6 +4,7 @@
 package overload
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,31 +36,65 @@ func (m *QueueMonitor) HasStandingQueue(now, arrivalTime time.Time) bool {
 	return now.Sub(m.delayStartTime) >= standingDuration
 }
 
-// Gate gives new work a lower priority than all other goroutines. The zero value is ready, and it is safe for concurrent use.
+// maxDebt bounds the wait for a Gate's share, because a pause of the process can pass for the cost of a handshake.
+const maxDebt = 500 * time.Millisecond
+
+// refusalsPerRound closed connections cost about one handshake. Without a bound, a flood of them takes the whole processor.
+const refusalsPerRound = 8
+
+var processStartTime = time.Now()
+
+// Gate is the queue of one kind of new work, which gets the time that is idle, and otherwise a fixed share.
+// The zero value is ready, and it is safe for concurrent use.
 type Gate struct {
-	// IsClosed makes Admit refuse everything.
-	IsClosed     atomic.Bool
+	// Share is the fraction of all processors' time for the work that is reported to Charge.
+	Share float64
+	// MaxWait is how long work may wait before it counts as delayed.
+	MaxWait time.Duration
+	// IsFull limits the work to Share also while time is idle, for a node that would refuse it afterwards.
+	IsFull       atomic.Bool
 	RefusalCount atomic.Uint64
 
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
 	monitor QueueMonitor
 	yielder Yielder
+
+	debtMutex sync.Mutex
+	// debtEndTime is when Share has paid for the work so far.
+	debtEndTime time.Time
 }
 
-// Admit returns true for one caller in each round of the runnable goroutines. While
+// Admit returns true for at most one caller in each round of the runnable goroutines. While
 // the queue stands, it returns false for those that have waited too long since arrivalTime.
 func (g *Gate) Admit(arrivalTime time.Time) bool {
-	if !g.IsClosed.Load() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if !g.monitor.HasStandingQueue(time.Now(), arrivalTime) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.monitor.HasStandingQueue(time.Now(), arrivalTime.Add(g.MaxWait)) {
+		if g.RefusalCount.Add(1)%refusalsPerRound == 0 {
 			g.yielder.YieldProcessor()
-			return true
 		}
+		return false
 	}
-	g.RefusalCount.Add(1)
-	return false
+	g.yielder.YieldProcessor()
+	if debtEndTime := g.Charge(0); g.IsFull.Load() {
+		time.Sleep(time.Until(debtEndTime))
+	} else {
+		g.yielder.WaitUntilIdle(debtEndTime)
+	}
+	return true
+}
+
+// Charge records work that took duration on one processor, and returns when Share has paid for it.
+// Wall time stretches with a quota or other processes, so the share is one of the time that the node really gets.
+func (g *Gate) Charge(duration time.Duration) (debtEndTime time.Time) {
+	g.debtMutex.Lock()
+	defer g.debtMutex.Unlock()
+	if now := time.Now(); duration > 0 && g.Share > 0 {
+		debt := max(g.debtEndTime.Sub(now), 0) + time.Duration(float64(duration)/g.Share)/time.Duration(runtime.GOMAXPROCS(0))
+		g.debtEndTime = now.Add(min(debt, maxDebt))
+	}
+	return g.debtEndTime
 }
 
 // Wait is Admit for the request of an admitted viewer, which is never refused. Without it, thousands

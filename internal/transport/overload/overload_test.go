@@ -2,6 +2,8 @@ package overload
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -50,6 +52,52 @@ func TestACrowdAtTheGateLeavesAdmittedWorkItsTurns(t *testing.T) {
 	}
 }
 
+func TestGateWaitsForItsShareOnlyWithoutIdleTime(t *testing.T) {
+	gate := Gate{Share: 0.1, debtEndTime: time.Now().Add(time.Minute)}
+	if gate.Admit(time.Now()); !time.Now().Before(gate.debtEndTime) {
+		t.Error("an idle process waited for the share")
+	}
+	requireWait := func(state string) {
+		startTime := time.Now()
+		gate.debtEndTime = startTime
+		gate.Charge(time.Duration(runtime.GOMAXPROCS(0)) * 10 * time.Millisecond)
+		if !gate.Admit(time.Now()) || time.Since(startTime) < 100*time.Millisecond {
+			t.Errorf("%s gate answered %v after work of 10 ms, expected an admission after 100 ms", state, time.Since(startTime))
+		}
+	}
+	gate.IsFull.Store(true)
+	requireWait("a full")
+	gate.IsFull.Store(false)
+	startAdmittedWork(t)
+	requireWait("a saturated")
+}
+
+func TestHandshakeIsChargedToItsGate(t *testing.T) {
+	gate := Gate{Share: 0.1}
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Listener = NewListener(server.Listener, func(net.Addr) *Gate { return &gate })
+	server.StartTLS()
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	testutil.RequireSuccess(t, err)
+	if response.Body.Close(); gate.Charge(0).IsZero() {
+		t.Error("the gate has no debt after a handshake")
+	}
+}
+
+func TestBufferHoldsOnlyWhatIsAnsweredInTimeWhileItsQueueStands(t *testing.T) {
+	limiter := BufferLimiter{MaxSize: 1000 * datagramSize}
+	for _, step := range []struct {
+		nowMilliseconds             int64
+		answerCount, expectedCount  int
+		hasStandingQueue, isDrained bool
+	}{{1000, 5, 0, false, true}, {1050, 100, 0, true, false}, {1200, 300, 200, true, false}, {1300, 200, 0, false, false}, {1400, 1, 400, false, true}, {9000, 1, 1000, false, true}} {
+		if size := limiter.RecordBatch(time.UnixMilli(step.nowMilliseconds), step.answerCount, step.hasStandingQueue, step.isDrained); size != step.expectedCount*datagramSize {
+			t.Errorf("step %+v: got %d bytes", step, size)
+		}
+	}
+}
+
 func TestProcessIsIdleOnlyWithoutRunnableWork(t *testing.T) {
 	if !new(Yielder).WaitUntilIdle(time.Now().Add(time.Minute)) {
 		t.Error("the process is not idle without work")
@@ -61,7 +109,7 @@ func TestProcessIsIdleOnlyWithoutRunnableWork(t *testing.T) {
 
 func TestListenerClosesOnlyConnectionsOfAStandingQueue(t *testing.T) {
 	gate := Gate{monitor: QueueMonitor{delayStartTime: time.Now().Add(-standingDuration)}}
-	listener := NewListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), &gate)
+	listener := NewListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), func(net.Addr) *Gate { return &gate })
 	defer listener.Close()
 	waiting := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
 	defer waiting.Close()

@@ -27,8 +27,8 @@ func ListenForQUIC(group []*Socket, options Options) (*Socket, error) {
 	program := append([]unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 0},
 		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: quicFixedBit, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: uint32(len(group))},
-	}, buildRoutingProgram(len(group))...)
+		{Code: unix.BPF_RET | unix.BPF_K, K: uint32(first.groupSize)},
+	}, first.routingProgram...)
 	if err := first.attachRoutingProgram(program); err != nil {
 		return nil, errors.Join(fmt.Errorf("route the QUIC packets of %s: %w", first.localAddress, err), socket.Close())
 	}

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -50,4 +51,45 @@ func TestAddSegmentKeepsDatagramBoundaries(t *testing.T) {
 	}
 	sender.Flush()
 	expectDatagrams(t, destination, expected)
+}
+
+func TestFloodOfTheSecondaryQueueDisplacesNoOtherDatagram(t *testing.T) {
+	const primaryByte, secondaryByte, quicByte = 0x21, 0x22, 0x40
+	for _, socketCount := range []int{1, 3} {
+		group := testutil.RequireValue(ListenGroup(netip.MustParseAddrPort("127.0.0.1:0"), socketCount, Options{SecondaryBufferSize: 16 << 10, SecondaryFirstByte: secondaryByte}))
+		quicSocket := testutil.RequireValue(ListenForQUIC(group, Options{}))
+		sender := testutil.RequireValue(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(group[0].GetLocalAddress())))
+		deadline := time.Now().Add(time.Minute)
+		for index, socket := range group {
+			sendDatagram := func(firstByte byte) {
+				testutil.RequireValue(sender.Write([]byte{firstByte, 0, 0, 0, 0, 0, 0, 0, byte(index)}))
+			}
+			for socket.GetStats().ReceiveDrops == 0 && time.Now().Before(deadline) {
+				sendDatagram(secondaryByte)
+			}
+			if testutil.RequireSuccess(t, socket.Wait(deadline)); !time.Now().Before(deadline) {
+				t.Fatal("a full secondary queue caused no drop, or did not end Wait")
+			}
+			for firstByte, destination := range map[byte]*Socket{primaryByte: socket, quicByte: quicSocket} {
+				sendDatagram(firstByte)
+				var messages []Message
+				for receiver := destination.NewReceiver(4, 16); len(messages) == 0 && time.Now().Before(deadline); {
+					messages = testutil.RequireValue(receiver.Receive(deadline))
+				}
+				if len(messages) != 1 || messages[0].Data[0] != firstByte {
+					t.Errorf("socket %d of %d: got %v, expected only the datagram that begins with %#x", index, socketCount, messages, firstByte)
+				}
+			}
+			if messages := testutil.RequireValue(socket.NewSecondaryReceiver(4, 16).PollAtMost(2)); len(messages) != 2 || messages[0].Data[0] != secondaryByte {
+				t.Errorf("socket %d of %d: got %v from the secondary queue, expected 2 of its datagrams", index, socketCount, messages)
+			}
+		}
+		for _, socket := range append(group, quicSocket) {
+			testutil.RequireSuccess(t, socket.Close())
+		}
+		testutil.RequireSuccess(t, sender.Close())
+		if _, err := group[0].NewSecondaryReceiver(1, 16).Poll(); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the secondary queue returned %v after Close, expected net.ErrClosed", err)
+		}
+	}
 }

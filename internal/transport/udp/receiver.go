@@ -69,9 +69,17 @@ func (s *Socket) NewReceiver(batchSize, bufferSize int) *Receiver {
 	return r
 }
 
+// NewSecondaryReceiver is NewReceiver for the queue of Options.SecondaryFirstByte, which must have been set.
+func (s *Socket) NewSecondaryReceiver(batchSize, bufferSize int) *Receiver {
+	return s.secondary.NewReceiver(batchSize, bufferSize)
+}
+
 // Poll returns the queued messages, up to the batch size, and never blocks.
-func (r *Receiver) Poll() ([]Message, error) {
-	count, errno := r.socket.transferMessages(unix.SYS_RECVMMSG, r.headers, 0)
+func (r *Receiver) Poll() ([]Message, error) { return r.PollAtMost(len(r.headers)) }
+
+// PollAtMost is Poll for up to maxCount messages. maxCount must be from 1 to the batch size.
+func (r *Receiver) PollAtMost(maxCount int) ([]Message, error) {
+	count, errno := r.socket.transferMessages(unix.SYS_RECVMMSG, r.headers[:maxCount], 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		return nil, nil

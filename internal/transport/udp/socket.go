@@ -39,6 +39,10 @@ type Options struct {
 	// DontFragment sets the IPv4 DF flag on segmented messages too, which saves the kernel from drawing their IP IDs.
 	// A Sender still fragments datagrams that exceed a path MTU of which the kernel knows.
 	DontFragment bool
+	// SecondaryFirstByte, if not 0, gives each socket of ListenGroup a secondary receive queue of SecondaryBufferSize bytes for the datagrams
+	// that start with it. A flood of those then displaces no other datagram, and the kernel drops what the owner does not read.
+	SecondaryFirstByte  byte
+	SecondaryBufferSize int
 	// Logger receives warnings about clamped buffers and lost GSO support; nil discards them.
 	Logger *slog.Logger
 }
@@ -70,6 +74,11 @@ type Socket struct {
 	waiter        *waiter
 	hasErrorQueue bool
 	dontFragment  bool
+	// secondary is nil without Options.SecondaryFirstByte.
+	secondary *Socket
+	// groupSize sockets share localAddress, including secondary ones. routingProgram selects one of them.
+	groupSize      int
+	routingProgram []unix.SockFilter
 
 	gsoEnabled        atomic.Bool
 	sendDrops         atomic.Uint64
@@ -96,6 +105,7 @@ func createSocket(address netip.AddrPort, options Options, reusePort bool) (*Soc
 		return nil, fmt.Errorf("listen udp %s: %w", address, err)
 	}
 	socket := &Socket{descriptor: descriptor, logger: options.Logger, hasErrorQueue: options.SendErrors, dontFragment: options.DontFragment}
+	socket.groupSize, socket.routingProgram = 1, buildRoutingProgram(1, 0)
 	if socket.logger == nil {
 		socket.logger = slog.New(slog.DiscardHandler)
 	}
@@ -144,15 +154,13 @@ func (s *Socket) configureDescriptor(address netip.AddrPort, options Options, re
 	return err
 }
 
-// setBufferSize tries forceOption, which needs CAP_NET_ADMIN, and then option, which sysctlName limits.
+// setBufferSize is requestBufferSize with a warning if sysctlName has limited the size.
 func (s *Socket) setBufferSize(forceOption, option, size int, sysctlName string) error {
 	if size == 0 {
 		return nil
 	}
-	if unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, forceOption, size) != nil {
-		if err := unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, option, size); err != nil {
-			return fmt.Errorf("set buffer size %d: %w", size, err)
-		}
+	if err := s.requestBufferSize(forceOption, option, size); err != nil {
+		return fmt.Errorf("set buffer size %d: %w", size, err)
 	}
 	reportedSize, err := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, option)
 	if err != nil {
@@ -163,6 +171,21 @@ func (s *Socket) setBufferSize(forceOption, option, size int, sysctlName string)
 			"sysctl", sysctlName, "requested_bytes", size, "granted_bytes", grantedSize)
 	}
 	return nil
+}
+
+// SetReceiveBufferSize replaces Options.ReceiveBufferSize. Queued datagrams stay.
+func (s *Socket) SetReceiveBufferSize(size int) {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	_ = s.requestBufferSize(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, size) // It fails only after Close.
+}
+
+// requestBufferSize tries forceOption, which needs CAP_NET_ADMIN, and then option, which a sysctl limits.
+func (s *Socket) requestBufferSize(forceOption, option, size int) error {
+	if unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, forceOption, size) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, option, size)
 }
 
 // kernelBufferFactor is the factor by which Linux multiplies a requested buffer size to cover its bookkeeping.
@@ -201,11 +224,16 @@ func (s *Socket) GetStats() Stats {
 	defer s.closeMutex.RUnlock()
 	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&length)), 0)
+	receiveDrops, truncatedMessages := uint64(memory[unix.SK_MEMINFO_DROPS]), s.truncatedMessages.Load()
+	if s.secondary != nil {
+		secondary := s.secondary.GetStats()
+		receiveDrops, truncatedMessages = receiveDrops+secondary.ReceiveDrops, truncatedMessages+secondary.TruncatedMessages
+	}
 	return Stats{
 		ReceiveBufferSize: int(memory[unix.SK_MEMINFO_RCVBUF]) / kernelBufferFactor,
 		SendBufferSize:    int(memory[unix.SK_MEMINFO_SNDBUF]) / kernelBufferFactor,
-		ReceiveDrops:      uint64(memory[unix.SK_MEMINFO_DROPS]),
-		TruncatedMessages: s.truncatedMessages.Load(),
+		ReceiveDrops:      receiveDrops,
+		TruncatedMessages: truncatedMessages,
 		SendDrops:         s.sendDrops.Load(),
 		GSO:               s.gsoEnabled.Load(),
 	}
@@ -220,7 +248,11 @@ func (s *Socket) Close() error {
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
-	return errors.Join(s.waiter.close(), unix.Close(descriptor))
+	err := errors.Join(s.waiter.close(), unix.Close(descriptor))
+	if s.secondary != nil {
+		err = errors.Join(err, s.secondary.Close())
+	}
+	return err
 }
 
 // messageHeader is the kernel's struct mmsghdr.

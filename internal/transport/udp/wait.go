@@ -72,7 +72,7 @@ func (s *Socket) UseKernelTimer() (err error) {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.waiter.descriptor, unix.EPOLL_CTL_ADD, s.waiter.timer.GetDescriptor(), &event))
 }
 
-// Wait returns when a datagram can be received, when deadline passes, or when
+// Wait returns when a datagram is in either receive queue, when deadline passes, or when
 // Interrupt is called. The zero deadline never passes. Without UseKernelTimer, a
 // deadline may be up to 1 ms late in an idle process. The only error is net.ErrClosed.
 func (s *Socket) Wait(deadline time.Time) error {
@@ -104,22 +104,27 @@ func (s *Socket) watchEvents(events uint32) {
 		operation = unix.EPOLL_CTL_ADD
 	}
 	// Adding fails only without kernel memory. The wait then lasts until its deadline, and the next one adds again.
-	s.waiter.isRegistered = s.controlEpoll(operation, events) == nil
+	s.waiter.isRegistered = s.controlEpoll(s.waiter, operation, events) == nil
 }
 
 func (s *Socket) unregisterSocket() {
 	if s.waiter.isRegistered {
-		s.waiter.isRegistered = s.controlEpoll(unix.EPOLL_CTL_DEL, 0) != nil
+		s.waiter.isRegistered = s.controlEpoll(s.waiter, unix.EPOLL_CTL_DEL, 0) != nil
 	}
 }
 
-func (s *Socket) controlEpoll(operation int, events uint32) error {
+func (s *Socket) controlEpoll(w *waiter, operation int, events uint32) error {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.descriptor < 0 {
 		return net.ErrClosed
 	}
-	return unix.EpollCtl(s.waiter.descriptor, operation, s.descriptor, &unix.EpollEvent{Events: events})
+	err := unix.EpollCtl(w.descriptor, operation, s.descriptor, &unix.EpollEvent{Events: events})
+	if err == nil && s.secondary != nil {
+		// After a failure, its datagrams wait for the deadline until the socket is next added.
+		_ = s.secondary.controlEpoll(w, operation, events)
+	}
+	return err
 }
 
 // parkUntil blocks until deadline or an interrupt. With watchesSocket it also ends, and returns true, once the socket is readable.

@@ -32,8 +32,8 @@ type workload struct {
 }
 
 var workloads = map[scenario.Role]workload{
-	scenario.RoleEdge:     {1000, 1, "200kbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runViewer) }},
-	scenario.RoleSteering: {300, 3, "200kbps", (*clients).runJoins},
+	scenario.RoleEdge:     {500, 1, "1Mbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runViewer) }},
+	scenario.RoleSteering: {120, 3, "2Mbps", (*clients).runJoins},
 	scenario.RoleShield:   {60, 1, "400kbps, 1Mbps, 2.5Mbps, 5Mbps, 8Mbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runEdge) }},
 	scenario.RoleOrigin:   {3, 1, "200kbps", func(c *clients, ctx context.Context) { c.runPopulation(ctx, c.runPublisher) }},
 }

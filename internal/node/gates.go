@@ -1,0 +1,52 @@
+package node
+
+import (
+	"bytes"
+	"net"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
+)
+
+const (
+	// dataProtocol is offered in ALPN by the connections that carry the nodes' own traffic. No server selects it.
+	// It marks those, and not the operator's, because Prometheus and health checks cannot mark theirs.
+	dataProtocol = "spillway-data"
+	// maxHandshakeWait is well below connectTimeout. A caller that is refused sooner only dials again.
+	maxHandshakeWait = 2 * time.Second
+	// unadmittedShare of a saturated node's CPU time goes to each kind of new connection.
+	unadmittedShare = 0.1
+	// shieldHandshakeShare is lower, because each further edge costs a saturated shield heartbeats from then on.
+	shieldHandshakeShare = 0.01
+)
+
+// Gates are a node's queues for work that can wait. None of them delays another.
+type Gates struct {
+	// OperatorGate admits the connections of commands, monitoring and health probes, NodeGate those of other nodes, and ViewerGate those of viewers.
+	OperatorGate, NodeGate, ViewerGate overload.Gate
+	// RequestGate orders the requests for media on open connections.
+	RequestGate overload.Gate
+}
+
+func (g *Gates) configureGates(role pki.Role) {
+	g.OperatorGate.Share, g.NodeGate.Share, g.ViewerGate.Share = unadmittedShare, unadmittedShare, unadmittedShare
+	g.OperatorGate.MaxWait, g.NodeGate.MaxWait = maxHandshakeWait, maxHandshakeWait
+	if role == pki.RoleShield {
+		g.NodeGate.Share = shieldHandshakeShare
+	}
+}
+
+func (g *Gates) selectNodeGate(clientHello []byte) *overload.Gate {
+	if bytes.Contains(clientHello, []byte(dataProtocol)) {
+		return &g.NodeGate
+	}
+	return &g.OperatorGate
+}
+
+// GetViewerGate is an argument for overload.NewListener.
+func (g *Gates) GetViewerGate(net.Addr) *overload.Gate { return &g.ViewerGate }
+
+func (g *Gates) countRefusals() uint64 {
+	return g.OperatorGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() + g.ViewerGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
+}
