@@ -1,6 +1,6 @@
-# A separate queue and share for attach requests (rejected for now)
+# A separate queue and share for attach requests
 
-The commit "Give attach requests their own queue and share" has the code and its tests.
+This attempt was reverted, and [later restored](overload-shares.md).
 
 ## Problem
 

@@ -1,4 +1,6 @@
-# An edge does not recover after other processes have saturated its core (open)
+# An edge does not recover after other processes have saturated its core
+
+[Fixed shares for unadmitted work](overload-shares.md) later made these tests pass.
 
 - **Found by** [runs with many nodes on each core](scale.md), whose collapses did not end. A model then **simulated** one such edge.
 - **Symptom.** An edge that needs 60% of a core gets a quarter of it for 10 s. From 20 to 26 s after the core is free again, its 1,000 viewers get 950 of 3,000 segments.

@@ -1,4 +1,6 @@
-# Unanswered attach requests kept a saturated edge from recovering (partly open)
+# Unanswered attach requests kept a saturated edge from recovering
+
+[Fixed shares for unadmitted work](overload-shares.md) later made these tests pass.
 
 - **Found by** a model that traced the simulations of `saturated-edge-recovers-slowly` and `edge-collapses-at-ten-times-capacity`.
 - **Symptom.** 20 s after the fault, the edge's socket was still full. Its 400 to 500 shed viewers sent about 1,300 requests per second, of which it answered under a tenth.

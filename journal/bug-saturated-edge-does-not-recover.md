@@ -1,4 +1,6 @@
-# A saturated edge recovers slowly from a pause or a flood of joins (open)
+# A saturated edge recovers slowly from a pause or a flood of joins
+
+[Fixed shares for unadmitted work](overload-shares.md) later made these tests pass.
 
 - **Found by** a model, with `spillway bench peer overload` and the edge's simulation.
 - **Symptom.** A simulated edge at 80% CPU kept 545 of 1,000 viewers 35 s after a pause of 3 s, and 135 after 10,000 further joins.

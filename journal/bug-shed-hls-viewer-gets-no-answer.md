@@ -1,4 +1,6 @@
-# An overloaded node gives HLS viewers no answer (partly open)
+# An overloaded node gives HLS viewers no answer
+
+[Fixed shares for unadmitted work](overload-shares.md) later made these tests pass.
 
 - **Found by** a model that compared the documents with the promise of an explicit refusal.
 - **Symptom.** An edge without spare CPU time closed the connection of a viewer that had lost its slot, with no response.

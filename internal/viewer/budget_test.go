@@ -6,17 +6,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-func TestRepeatedSilencesLowerTheViewersOfferedLoad(t *testing.T) {
+func TestRepeatedSilencesLowerTheRateOfJoins(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1)
 	s.start()
 	s.runFor(10 * second)
-	for _, edge := range s.edges {
-		edge.inputDelay = 3 * second / 2
+	s.setLink(createLinkClass(20e6, 140*millisecond, 0.7))
+	s.runFor(80 * second)
+	if count := s.sentCounts[wire.TypeJoin]; count == 0 || count > 100 {
+		t.Errorf("the viewer sent %d joins in 80 s on a full link, expected 1 to 100", count)
 	}
-	s.runFor(20 * second)
-	countRequests := func() int { return s.sentCounts[wire.TypeFeedback] + s.sentCounts[wire.TypeAttach] }
-	previousCount := countRequests()
-	s.runFor(60 * second)
-	t.Log(countRequests()-previousCount, s.sentCounts)
 }

@@ -22,8 +22,8 @@ const immediately time.Duration = math.MinInt64
 // Viewer plays one channel at a time. It is not safe for concurrent use.
 type Viewer struct {
 	retries retryBudget
-	host   Host
-	config Config
+	host    Host
+	config  Config
 
 	connection
 	receiver receiver.Receiver

@@ -15,10 +15,10 @@ type SharedLink struct {
 }
 
 type sharedLinkEntry struct {
-	At         timeValue   `yaml:"at" required:"true"`
-	Duration   timeValue   `yaml:"duration" required:"true"`
-	Region     *string     `yaml:"region"`
-	PacketRate factor `yaml:"packet_rate" required:"true"`
+	At         timeValue `yaml:"at" required:"true"`
+	Duration   timeValue `yaml:"duration" required:"true"`
+	Region     *string   `yaml:"region"`
+	PacketRate factor    `yaml:"packet_rate" required:"true"`
 }
 
 // factor is a percentage that may exceed 100%.

@@ -31,8 +31,6 @@ const (
 type fetchState struct {
 	stage    fetchStage
 	isUrgent bool
-	// hasReader says that a queued file is in fetchQueues.reads.
-	hasReader bool
 	// isUrgentSlot says which limit a running fetch counts against.
 	isUrgentSlot bool
 	// notFoundMask has the bit of each peer ID whose last answer was FetchNotFound.
@@ -49,8 +47,8 @@ func (s *fetchState) countNotFound() int { return bits.OnesCount8(s.notFoundMask
 
 // fetchQueues order the missing files. An element whose file is in another stage is stale, and is skipped.
 type fetchQueues struct {
-	// reads precedes urgent, and both are first in, first out. repairs is last in, first out, because viewers request recent segments.
-	reads, urgent, repairs, retries []*file
+	// urgent is first in, first out. repairs is last in, first out, because viewers request recent segments.
+	urgent, repairs, retries []*file
 
 	urgentCount, repairCount int
 	startedCount             int
@@ -58,16 +56,13 @@ type fetchQueues struct {
 }
 
 // ExpediteFetch moves a missing segment that a reader waits for ahead of all
-// other fetches. It reports whether the segment is missing and a peer may have it.
+// repairs. It reports whether the segment is missing and a peer may have it.
 func (r *Replica) ExpediteFetch(digest media.Digest) bool {
 	f := r.files.byDigest[digest]
 	if f == nil || !f.isMissing() || f.isLost() {
 		return false
 	}
 	r.files.expediteFetch(digest, f.fetch.sourceID)
-	if f.fetch.stage == stageQueued && !f.fetch.hasReader {
-		f.fetch.hasReader, r.files.reads = true, append(r.files.reads, f)
-	}
 	r.processPendingWork()
 	return true
 }
@@ -121,20 +116,15 @@ func (r *Replica) startFetches() {
 		return
 	}
 	queues := &r.files.fetchQueues
-	r.startUrgentFetches(&queues.reads)
-	r.startUrgentFetches(&queues.urgent)
+	for len(queues.urgent) > 0 && queues.urgentCount < maxUrgentFetchCount {
+		next := queues.urgent[0]
+		queues.urgent = queues.urgent[1:]
+		r.startFetch(next, true)
+	}
 	for len(queues.repairs) > 0 && queues.repairCount < maxRepairFetchCount {
 		next := queues.repairs[len(queues.repairs)-1]
 		queues.repairs = queues.repairs[:len(queues.repairs)-1]
 		r.startFetch(next, false)
-	}
-}
-
-func (r *Replica) startUrgentFetches(queue *[]*file) {
-	for len(*queue) > 0 && r.files.urgentCount < maxUrgentFetchCount {
-		next := (*queue)[0]
-		*queue = (*queue)[1:]
-		r.startFetch(next, true)
 	}
 }
 
@@ -156,7 +146,6 @@ func (r *Replica) startFetch(f *file, isUrgentSlot bool) {
 		r.files.repairCount++
 	}
 	f.fetch.stage, f.fetch.isUrgent, f.fetch.isUrgentSlot, f.fetch.sourceID = stageRunning, isUrgentSlot, isUrgentSlot, source.id
-	f.fetch.hasReader = false
 	r.files.copies.beginCopy(f, r.tick)
 	r.host.FetchFile(source.id, f.segment)
 }

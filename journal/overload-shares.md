@@ -1,0 +1,57 @@
+# Fixed shares for unadmitted work
+
+## Problem
+
+A simulated edge stayed overloaded after a pause, a shared core or a flood of joins. A full edge closed every new connection, and the operator's handshakes were refused with all others.
+
+The benchmark had hidden the size of this. Its mixed audience let cheap native viewers replace HLS viewers, so that `useful_work` exceeded 1 on a node that wasted half of its time.
+That noise also decided [the revert of the attach queue](attach-queue.md). It now has one kind of viewer per run, the origin, and an operator.
+
+## Nodes
+
+Each kind of new connection has a gate. It gets idle time, and otherwise a share of the wall time, to which its handshakes are charged. Attach requests have their socket and quota again, which replace the credit for answers.
+
+Cells are `useful_work`, and in brackets the share of the operator's calls that failed. Each is one run of `bench peer overload --throttles stop --factors 10 --duration 10s`, on 6 reserved cores of an AMD EPYC machine whose other cores were saturated.
+
+| Version | Edge, native | Edge, HLS | Steering, native | Steering, HLS | Shield | Origin |
+|---|---|---|---|---|---|---|
+| Before | invalid | 0.49 (13%) | invalid | 0.61 (0) | 0.37 (100%) | 0.43 (100%) |
+| Gates with shares, the attach queue, steering's shrinking socket buffer, and [upload queues](live-first.md) | invalid | 0.86 (0) | invalid | 0.52 (0) | 0.12 (0) | 1.01 |
+| Refused nodes back off; steering holds a connection for 0.7 s before it closes it | 0.82 (0) | 1.33 (0) | 0.22 (0) | 1.46 (0) | 0.24 (0) | |
+
+The invalid runs had 10,000 clients in one process, which had 20,000 file descriptors. The last row has fewer viewers at higher bitrates, so its figures for edges and steering do not compare with those above.
+
+**A refusal is not free.** Accepting and closing a connection takes about 30 µs, which was 35% of steering's time with HLS players, and 77% with native viewers that had fallen back to the tunnel.
+Holding a connection lowers the rate of retries, and the loop now yields after eight refusals. A shorter listen backlog would let the kernel drop the excess, but with it the health checks. We did not build that.
+
+**The shield got worse** once its handshakes no longer queued behind its transfers. It admitted further edges, whose heartbeats took 25% of its time. Its share for handshakes is therefore 1%.
+
+## The simulated pause
+
+1,000 viewers keep an edge 80% busy, and it stops for 3 s. Cells are the segments from 13 to 16 s after the pause, of which playback needs 1,500, and the sessions.
+
+| Version | Segments | Sessions |
+|---|---|---|
+| The attach queue, and viewers with the first budget below | 988 | 814 |
+| No reminder for 1.5 s | 1,234 | 900 |
+| Probes of queued sessions are ignored too | 1,676 | 837 |
+| The backlog of a pause sheds nobody | 1,872 | 1,000 |
+| Instead of ignoring those probes: one answer and no reminder for 0.3 s | 1,045 | 938 |
+| **The same for 1 s, with the second budget** | 1,872 | 1,000 |
+
+Serving the viewers in turn instead of by deadline changed nothing. Ignoring probes altogether would make viewers leave an edge that has only just become busy.
+The cost is that an overloaded edge notices the loss of a whole burst 0.7 s later. The simulation had omitted `FollowsPause`, which the real edge sets.
+
+## Viewers on a full link
+
+1,500 native viewers at `media=0.004` share a link for 150% of their packets, which carries 40% for 15 s. One run each, on shared cores.
+
+| Viewer | Mbit/s at the end of the 15 s, of 48 | Moves | Result in the viewer's simulations |
+|---|---|---|---|
+| Before | 0.3 | 1,002 | |
+| First budget: every repetition counts at once | 12.5 | 487 | At least seven tests fail: it returns late from an outage of its own link, and a hard failover exceeds 5 s. |
+| **Second budget: misses count once their silence has ended** | 0.4 | 1,093 | All pass. At 70% loss, it sends 57 joins instead of 183, and 8% less feedback. |
+| That, and one request a second after 3 s of search | 0.4 | | A lossy viewer leaves a healthy edge. |
+
+All recover by themselves within about 10 s, so this does not reproduce [the lasting collapse](cup-final-between-machines.md#the-large-runs).
+**The collapse while the link is full is open.** A viewer cannot tell it from an outage of its own link, after which it must return at once. A signal from the edge or steering could.
