@@ -356,6 +356,9 @@ func (l *Ledger) GetExcess() float64 {
 
 // accountSession adds s to the totals if sign is 1, and removes it if sign is -1.
 func (l *Ledger) accountSession(s *Session, sign int) {
+	if s.isVacant {
+		return
+	}
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
 	floor, demand, grant := math.Round(s.floor), math.Round(s.demand), math.Round(s.grant)

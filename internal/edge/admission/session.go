@@ -93,6 +93,8 @@ type Session struct {
 	joinFloor                      float64
 	rendition                      uint8
 	isMeasured, isReleased, isIdle bool
+	// isVacant is set while the session counts in no total of Load.
+	isVacant bool
 	// keptRendition is the lowest that Grant returns to a viewer that has just been rebalanced, and otherwise 0.
 	keptRendition uint8
 	// admissionTime is a value of the Ledger's elapsedTime.
@@ -285,7 +287,9 @@ func (l *Ledger) closeSession(s *Session) {
 	l.setPaused(s, false)
 	l.accountSession(s, -1)
 	s.isReleased = true
-	l.load.DepartureCount++
+	if !s.isVacant {
+		l.load.DepartureCount++
+	}
 	l.subjects.Remove(s.subjectEntry)
 	lastIndex := len(l.sessions) - 1
 	last := l.sessions[lastIndex]
@@ -322,12 +326,12 @@ func (l *Ledger) countYieldable(group *owners.Group[*Session]) int {
 func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	remainingCount := len(l.sessions) - int(math.Ceil(min(fraction, 1)*float64(len(l.sessions))))
+	remainingCount := l.load.ViewerCount - int(math.Ceil(min(fraction, 1)*float64(l.load.ViewerCount)))
 	for _, s := range l.listInEvictionOrder() {
-		for largest := l.subjects.GetLargest(); !s.IsReplay && len(l.sessions) > remainingCount && l.countYieldable(largest) > 0; largest = l.subjects.GetLargest() {
+		for largest := l.subjects.GetLargest(); !s.IsReplay && l.load.ViewerCount > remainingCount && l.countYieldable(largest) > 0; largest = l.subjects.GetLargest() {
 			l.evictSession(largest.GetNewest(), reason)
 		}
-		if len(l.sessions) == remainingCount {
+		if l.load.ViewerCount == remainingCount && fraction < 1 {
 			return
 		}
 		l.evictSession(s, reason)

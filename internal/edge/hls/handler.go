@@ -269,8 +269,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if mustStay {
 		r.session.markImmovable()
 	}
-	r.session.countRequest(1)
-	defer r.session.countRequest(-1)
+	defer r.session.beginResponse(request)()
 	h.bindConnection(r)
 	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
 		return err

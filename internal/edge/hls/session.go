@@ -101,6 +101,7 @@ type session struct {
 	interruptedIndex int
 	// activeRequestCount requests are being answered.
 	activeRequestCount int
+	presence           presence
 	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
 	playlistIndex, segmentIndex int
 	// grantedIndex is the highest rendition that the viewer may fetch.
@@ -167,7 +168,7 @@ func (s *session) chargeFetch(ctx context.Context, digest media.Digest, millisec
 func (s *session) recordRequest(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isIdle || s.admission.GetEviction() != 0 {
+	if s.reclaimSlot(); s.isIdle || s.admission.GetEviction() != 0 {
 		return false
 	}
 	s.lastRequestTime, s.path.isStalled = now, false
@@ -182,13 +183,6 @@ func (s *session) getMinRTT(request *http.Request) time.Duration {
 		s.path.minRTT = viewerhttp.GetMinRTT(request)
 	}
 	return s.path.minRTT
-}
-
-// countRequest adds 1 when a response begins, and -1 when it ends.
-func (s *session) countRequest(difference int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount+difference, time.Now()
 }
 
 // openAdmission enters s in the ledger, or returns false if the edge is full.
@@ -302,6 +296,7 @@ func (s *session) closeIfIdle(now time.Time) (isObsolete bool) {
 	case s.activeRequestCount == 0 && min(now.Sub(s.lastRequestTime), now.Sub(s.lastSendTime)) > s.idleTimeout:
 		s.closeAdmission()
 	default:
+		s.vacateIfDeparted(now)
 		s.player.Tick(s.options.Edge.GetTime())
 		if now.Sub(s.lastPlayTime) > s.idleTimeout {
 			s.options.Ledger.SetPaused(s.admission, true)
@@ -334,5 +329,5 @@ func (s *session) getAdmission() *admission.Session {
 func (s *session) hasSlot() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.isIdle && s.admission.GetEviction() == 0
+	return !s.isIdle && !s.presence.isVacant && s.admission.GetEviction() == 0
 }

@@ -38,7 +38,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter}
+	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter, use: &connectionUse{}}
 	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
@@ -56,6 +56,7 @@ type viewerConnection struct {
 	// handshake is nil without Options.ReceivesJoins.
 	handshake   *handshakeTimer
 	duplication duplicationState
+	use         *connectionUse
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
@@ -122,6 +123,7 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 }
 
 func (c *viewerConnection) Close() error {
+	c.use.isClosed.Store(true)
 	if c.meter != nil {
 		c.meter.reconcileClosing(c)
 	}
