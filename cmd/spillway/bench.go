@@ -61,7 +61,7 @@ See docs/reference/scenarios.md for the file format, and docs/guides/bench.md fo
 	flags.StringVar(&f.options.Cluster.Executable, "node-program", "", "run the nodes from this `file`, such as another version of spillway")
 	flags.BoolVar(&f.options.ServesDashboard, "dashboard", false, "serve the live dashboard on loopback and print its address")
 	flags.BoolVar(&f.options.Cluster.HasServiceAddresses, serviceAddressesFlagName, false,
-		"give the edges service addresses; by default they have them if one with built-in players fails")
+		"give edges and steering nodes service addresses; the default if one fails in a run with built-in players")
 	f.machines = addMachineFlags(command, &f.options)
 	command.RunE = func(command *cobra.Command, arguments []string) error { return f.runBench(command, arguments[0]) }
 	command.AddCommand(newMergeCommand(), newBenchSecretsCommand(), newPeerCommand())

@@ -30,18 +30,19 @@ const serviceAddressesFlagName = "service-addresses"
 // selectServiceAddresses sets the flag's default. A supervisor and a namespace for each edge cost CPU time, so only a run that uses them has them.
 func (f *benchFlags) selectServiceAddresses(command *cobra.Command) {
 	plan := f.options.Scenario
-	failsEdge := slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
-		return (fault.StopsProcess() || fault.Action == scenario.ActionRollingRestart) && (fault.Role == scenario.RoleEdge || fault.Role == "")
+	failsMachine := slices.ContainsFunc(plan.Faults, func(fault scenario.Fault) bool {
+		return (fault.StopsProcess() || fault.Action == scenario.ActionRollingRestart) &&
+			slices.Contains([]scenario.Role{scenario.RoleEdge, scenario.RoleSteering, ""}, fault.Role)
 	})
 	// Another program may be an earlier version.
-	if command.Flags().Changed(serviceAddressesFlagName) || !failsEdge || plan.HLSPlatformShare == 0 || f.options.Cluster.Executable != "" {
+	if command.Flags().Changed(serviceAddressesFlagName) || !failsMachine || plan.HLSPlatformShare == 0 || f.options.Cluster.Executable != "" {
 		return
 	}
 	if err := cluster.CheckServiceAddresses(plan); err != nil {
 		f.options.Observer.HandleStep("the edges have no service addresses: " + err.Error())
 		return
 	}
-	f.options.Observer.HandleStep("each edge has a service address, a supervisor and a network namespace")
+	f.options.Observer.HandleStep("each edge and steering node has a service address, a supervisor and a network namespace")
 	f.options.Cluster.HasServiceAddresses = true
 }
 

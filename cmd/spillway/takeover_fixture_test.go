@@ -68,7 +68,7 @@ func initLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploym
 	if err != nil {
 		testutil.SkipOutsideCI(t, err.Error())
 	}
-	network := testutil.RequireValue(lan.NewNetwork(router, netip.MustParsePrefix("198.18.0.99/24"), netip.MustParsePrefix("2001:db8::99/64")))
+	network := testutil.RequireValue(lan.NewNetwork(router, lan.InterfaceName, netip.MustParsePrefix("198.18.0.99/24"), netip.MustParsePrefix("2001:db8::99/64")))
 	t.Cleanup(func() { network.Close() })
 	d := &linkDeployment{testDeployment: &testDeployment{workspace: newWorkspace(t)}, router: router, machines: []*lan.Machine{nil}, supervisors: make([]*process.Process, 1+machineCount)}
 	d.environment = []string{testResolverVariable + "=1"}

@@ -22,7 +22,7 @@ const reliefPeriod, reliefWindow = 30 * time.Second, 3 * time.Second
 
 const maxReturnedClientCount = 1 << 16
 
-var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` with the same ticket.keys on the region's other machines, and UDP on the port of each node's address; if those machines are gone for good, remove them from the configuration and restart `spillway cluster`")
+var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` with the same ticket.keys on the region's other machines, and UDP on the port of each node's address; if those machines are gone for good, see the log of `spillway cluster`")
 
 // SetHeadroomSource sets the function that returns how many further viewers the node can admit. The default is the same for all nodes.
 func (e *Environment) SetHeadroomSource(getHeadroom func() int) {

@@ -67,7 +67,7 @@ type Options struct {
 	BasePort uint16
 	// SharesEdgePort gives each edge its own loopback address for viewers and all the same port, as in a real deployment.
 	SharesEdgePort bool
-	// HasServiceAddresses runs each edge with a service address, in a network namespace of its own. Edges and steering nodes then have
+	// HasServiceAddresses runs each edge and steering node with a service address, in a network namespace of its own. They then have
 	// supervisors, which their faults strike too. This process must be alone in its network namespace.
 	HasServiceAddresses bool
 	// HasDefaultTCP omits the settings of `spillway tune` in the edges' namespaces.
@@ -93,8 +93,8 @@ type Cluster struct {
 	isDense     bool
 	hostClaim   io.Closer
 	// router and network are nil without service addresses.
-	router  *lan.Namespace
-	network *lan.Network
+	router   *lan.Namespace
+	networks []*lan.Network
 	// members is nil for the nodes of other machines.
 	members []*member
 	// crashed is closed by the first exit that the launcher did not cause.
@@ -234,8 +234,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	// Only a few nodes start at once. Hundreds would saturate the machine with TLS handshakes.
 	for _, role := range []scenario.Role{scenario.RoleShield, scenario.RoleSteering, scenario.RoleEdge} {
-		if role == scenario.RoleEdge && c.options.HasServiceAddresses {
-			return startTogether(ctx, c.listMembers(role))
+		if role == scenario.RoleSteering && c.options.HasServiceAddresses {
+			return c.startMachines(ctx)
 		}
 		if err := visitConcurrently(c.listMembers(role), func(m *member) error { return m.startAndWait(ctx) }); err != nil {
 			return err
@@ -325,8 +325,10 @@ func (c *Cluster) Close() error {
 	if c.AdminClient != nil {
 		c.AdminClient.CloseIdleConnections()
 	}
-	if c.network != nil {
-		c.network.Close()
+	for _, network := range c.networks {
+		network.Close()
+	}
+	if c.router != nil {
 		c.router.Close()
 	}
 	if c.hostClaim != nil {

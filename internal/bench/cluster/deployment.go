@@ -48,16 +48,19 @@ func (c *Cluster) assignAddresses() error {
 		if nextPorts[machine] += portsPerNode; nextPorts[machine] > 1<<16 {
 			return fmt.Errorf("the nodes of machine %d need ports above 65535 with base port %d", machine, c.options.BasePort)
 		}
-		host, viewerHost := c.selectHosts(index)
+		host := c.options.Hosts[machine]
 		c.Addresses[index] = netip.AddrPortFrom(host, uint16(port))
 		if node.Role == scenario.RoleEdge || node.Role == scenario.RoleSteering {
-			c.ViewerAddresses[index] = netip.AddrPortFrom(viewerHost, uint16(port+1))
+			c.ViewerAddresses[index] = netip.AddrPortFrom(host, uint16(port+1))
 		}
 		if node.Role == scenario.RoleEdge && c.options.SharesEdgePort {
 			address := c.options.Hosts[machine].As4()
 			address[2] += byte(1 + index)
 			c.ViewerAddresses[index] = netip.AddrPortFrom(netip.AddrFrom4(address), c.options.BasePort-1)
 		}
+	}
+	if c.options.HasServiceAddresses {
+		c.assignServiceAddresses()
 	}
 	return nil
 }
@@ -90,7 +93,9 @@ func (c *Cluster) buildConfig() (*config.Config, error) {
 		case scenario.RoleShield:
 			region.Shields = append(region.Shields, config.ShieldNode{Name: node.Name, Address: address})
 		case scenario.RoleSteering:
-			region.Steering = append(region.Steering, config.SteeringNode{Name: node.Name, Address: address, ViewerAddress: viewerAddress})
+			region.Steering = append(region.Steering, config.SteeringNode{
+				Name: node.Name, Address: address, ViewerAddress: viewerAddress, ServiceAddresses: c.listServiceAddresses(index),
+			})
 		case scenario.RoleEdge:
 			region.Edges = append(region.Edges, config.EdgeNode{
 				Name: node.Name, Address: address, ViewerAddress: viewerAddress, Capacity: node.Capacity, MaxViewers: node.MaxViewers,

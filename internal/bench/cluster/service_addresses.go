@@ -1,17 +1,21 @@
 package cluster
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
@@ -20,49 +24,66 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
-// The edge with index i has the address 198.18.1.i and the service address 198.18.2.i. RFC 2544 reserves them for benchmarks.
-const machineOctet, serviceOctet = 1, 2
+const (
+	// Each region has a subnet of 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
+	firstLinkAddress = 198<<24 | 18<<16
+	// reservedAddressCount is a subnet's own address and its gateway's. Each machine then has two: its own, and its service address.
+	reservedAddressCount = 2
+	// maxMachineCount leaves some of the host's 1,024 ARP entries to other programs.
+	maxMachineCount         = 800
+	maxStartingMachineCount = 48
+)
 
-var gateway = netip.MustParsePrefix("198.18.0.1/16")
-
-func getLinkAddress(thirdOctet byte, edge int) netip.Addr {
-	octets := gateway.Addr().As4()
-	octets[2], octets[3] = thirdOctet, byte(edge)
-	return netip.AddrFrom4(octets)
+func listMachineNodes(s *scenario.Scenario, region int) []int {
+	return slices.Concat(s.ListNodes(scenario.RoleEdge, region), s.ListNodes(scenario.RoleSteering, region))
 }
 
-// selectHosts returns the hosts of a node's mutual TLS and viewer address.
-func (c *Cluster) selectHosts(node int) (host, viewerHost netip.Addr) {
-	host = c.options.Hosts[c.Layout.NodeMachines[node]]
-	switch role := c.scenario.Nodes[node].Role; {
-	case c.options.HasServiceAddresses && role == scenario.RoleEdge:
-		return getLinkAddress(machineOctet, node), getLinkAddress(serviceOctet, node)
-	case c.options.HasServiceAddresses && role == scenario.RoleSteering:
-		// Each host has one vote.
-		octets := host.As4()
-		binary.BigEndian.PutUint16(octets[2:], binary.BigEndian.Uint16(octets[2:])+uint16(1+node))
-		return netip.AddrFrom4(octets), host
-	default:
-		return host, host
+// countHostBits returns the size of every region's subnet.
+func countHostBits(s *scenario.Scenario) (bitCount int) {
+	for region := range s.Regions {
+		bitCount = max(bitCount, bits.Len(uint(reservedAddressCount+2*len(listMachineNodes(s, region)))))
+	}
+	return bitCount
+}
+
+func getLinkPrefix(hostBitCount, region, offset int) netip.Prefix {
+	address, _ := netip.AddrFromSlice(binary.BigEndian.AppendUint32(nil, uint32(firstLinkAddress+region<<hostBitCount+offset)))
+	return netip.PrefixFrom(address, address.BitLen()-hostBitCount)
+}
+
+// assignServiceAddresses replaces the hosts of the edges and steering nodes.
+func (c *Cluster) assignServiceAddresses() {
+	hostBitCount := countHostBits(c.scenario)
+	for region := range c.scenario.Regions {
+		for index, node := range listMachineNodes(c.scenario, region) {
+			host := getLinkPrefix(hostBitCount, region, reservedAddressCount+2*index).Addr()
+			c.Addresses[node], c.ViewerAddresses[node] = netip.AddrPortFrom(host, c.Addresses[node].Port()), netip.AddrPortFrom(host.Next(), c.ViewerAddresses[node].Port())
+		}
 	}
 }
 
-func (c *Cluster) listServiceAddresses(edge int) []netip.Addr {
+func (c *Cluster) listServiceAddresses(node int) []netip.Addr {
 	if !c.options.HasServiceAddresses {
 		return nil
 	}
-	return []netip.Addr{c.ViewerAddresses[edge].Addr()}
+	return []netip.Addr{c.ViewerAddresses[node].Addr()}
 }
 
 // CheckServiceAddresses returns the reason for which s cannot run with Options.HasServiceAddresses, or nil.
 func CheckServiceAddresses(s *scenario.Scenario) error {
-	if s.EdgeCount > tcppath.MaxMarkedEdgeCount {
-		return fmt.Errorf("a run with service addresses can have at most %d edges, got %d", tcppath.MaxMarkedEdgeCount, s.EdgeCount)
+	for region := range s.Regions {
+		if count := len(s.ListNodes(scenario.RoleEdge, region)); count > tcppath.EdgeMarkCount {
+			return fmt.Errorf("a region with service addresses can have at most %d edges, got %d", tcppath.EdgeMarkCount, count)
+		}
+	}
+	if count := len(listMachineNodes(s, scenario.Any)); count > maxMachineCount {
+		return fmt.Errorf("a run with service addresses can have at most %d edges and steering nodes, got %d", maxMachineCount, count)
 	}
 	return dataplane.CheckKernel()
 }
 
-// createMachines gives each edge a network namespace. This process's namespace is their router, and keeps the other nodes and the viewers.
+// createMachines gives each edge and steering node a network namespace, and each region a link.
+// This process's namespace is their router, and keeps the other nodes and the viewers.
 func (c *Cluster) createMachines() (err error) {
 	if !c.options.HasServiceAddresses {
 		return nil
@@ -73,24 +94,38 @@ func (c *Cluster) createMachines() (err error) {
 	if c.router, err = lan.OpenOwnNamespace(); err != nil {
 		return err
 	}
-	if c.network, err = lan.NewNetwork(c.router, gateway); err != nil {
-		return err
-	}
-	settings := map[string]string{"ipv4/conf/all/route_localnet": "1", "ipv4/ip_forward_update_priority": "0"}
-	err = errors.Join(c.router.WriteSettings(settings), preventSecondDuplication())
-	for _, edge := range c.listMembers(scenario.RoleEdge) {
-		if err != nil {
-			break
-		}
-		if edge.machine, err = c.network.AddMachine(netip.PrefixFrom(c.Addresses[edge.index].Addr(), gateway.Bits())); err == nil {
-			settings["ipv4/ip_default_ttl"] = strconv.Itoa(tcppath.GetMarkingTTL(edge.index))
-			err = errors.Join(edge.machine.WriteSettings(settings), edge.machine.CallInside(c.configureMachine))
-		}
+	err = c.router.WriteSettings(map[string]string{
+		"ipv4/conf/all/route_localnet": "1", "ipv4/ip_forward_update_priority": "0", "ipv4/conf/all/send_redirects": "0", "ipv4/conf/default/send_redirects": "0",
+	})
+	for region, hostBitCount := 0, countHostBits(c.scenario); region < len(c.scenario.Regions) && err == nil; region++ {
+		err = c.createLink(region, getLinkPrefix(hostBitCount, region, 1))
 	}
 	return err
 }
 
-// configureMachine runs in an edge's namespace. The other nodes and the native viewers have loopback addresses of the router.
+func (c *Cluster) createLink(region int, gateway netip.Prefix) error {
+	bridgeName := fmt.Sprint("lan", region)
+	network, err := lan.NewNetwork(c.router, bridgeName, gateway)
+	if err != nil {
+		return err
+	}
+	c.networks = append(c.networks, network)
+	for _, m := range c.selectMembers(listMachineNodes(c.scenario, region)) {
+		address, settings := c.Addresses[m.index].Addr(), map[string]string{"ipv4/conf/all/route_localnet": "1"}
+		if m.Role == scenario.RoleEdge {
+			settings["ipv4/ip_default_ttl"] = strconv.Itoa(tcppath.GetMarkingTTL(m.index))
+		}
+		if m.machine, err = network.AddMachine(netip.PrefixFrom(address, gateway.Bits())); err != nil {
+			return err
+		}
+		if err := errors.Join(m.machine.WriteSettings(settings), m.machine.RouteThroughGateway(address), m.machine.CallInside(c.configureMachine)); err != nil {
+			return err
+		}
+	}
+	return preventSecondDuplication(bridgeName)
+}
+
+// configureMachine runs in a machine's namespace. The other nodes and the native viewers have loopback addresses of the router.
 func (c *Cluster) configureMachine() error {
 	loopback, loopbackErr := netlink.LinkByName("lo")
 	device, deviceErr := netlink.LinkByName(lan.InterfaceName)
@@ -105,10 +140,10 @@ func (c *Cluster) configureMachine() error {
 }
 
 // preventSecondDuplication marks the machines' packets as copies, because the router's tuning would send each SYN-ACK twice again.
-func preventSecondDuplication() error {
+func preventSecondDuplication(bridgeName string) error {
 	var batch nftables.Conn
 	chain := batch.AddChain(&nftables.Chain{
-		Name: "mark", Table: batch.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "spillway-bench"}), Device: lan.InterfaceName,
+		Name: bridgeName, Table: batch.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "spillway-bench"}), Device: bridgeName,
 		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
 	})
 	batch.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: []expr.Any{
@@ -116,6 +151,16 @@ func preventSecondDuplication() error {
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1},
 	}})
 	return batch.Flush()
+}
+
+// startMachines starts each region's machines together, because they vote on each other's addresses.
+func (c *Cluster) startMachines(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(max(1, maxStartingMachineCount/len(listMachineNodes(c.scenario, 0))))
+	for region := range c.scenario.Regions {
+		group.Go(func() error { return startTogether(ctx, c.selectMembers(listMachineNodes(c.scenario, region))) })
+	}
+	return group.Wait()
 }
 
 // isSupervised reports whether the member's child is `spillway cluster`, and the node a child of that.

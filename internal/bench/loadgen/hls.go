@@ -122,7 +122,12 @@ func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if s.config.HasMarkedEdges && train.MarkedEdge >= 0 {
-		v.senders[server] = &s.network.servers[train.MarkedEdge]
+		// A region's edges have consecutive indexes, and so different marks.
+		for edge := train.MarkedEdge; edge < s.config.Scenario.EdgeCount; edge += tcppath.EdgeMarkCount {
+			if sender := &s.network.servers[edge]; sender.region == server.region {
+				v.senders[server] = sender
+			}
+		}
 	}
 	server = cmp.Or(v.senders[server], server)
 	conditions := run.GetConditions(server.node, train.SentAt)

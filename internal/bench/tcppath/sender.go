@@ -3,14 +3,14 @@ package tcppath
 // After a takeover, several edges send from one address. Each then marks its packets with a TTL above Linux's default.
 const (
 	defaultTTL = 64
-	// MaxMarkedEdgeCount leaves one step for the router between the edges and the Forwarder.
-	MaxMarkedEdgeCount = 255 - defaultTTL - 1
-	ttlOffset          = ipOffset + 8
-	synFlag            = 0x02
+	// EdgeMarkCount leaves one step for the router between the edges and the Forwarder.
+	EdgeMarkCount = 255 - defaultTTL - 1
+	ttlOffset     = ipOffset + 8
+	synFlag       = 0x02
 )
 
-// GetMarkingTTL returns the TTL with which a machine one hop from the Forwarder sets Train.MarkedEdge to edge.
-func GetMarkingTTL(edge int) int { return defaultTTL + 2 + edge }
+// GetMarkingTTL returns the TTL with which a machine one hop from the Forwarder sets Train.MarkedEdge to edge, modulo EdgeMarkCount.
+func GetMarkingTTL(edge int) int { return defaultTTL + 2 + edge%EdgeMarkCount }
 
 // getMarkedEdge reads only a SYN-ACK, because the edges that probe a connection do not serve it.
 func (f frame) getMarkedEdge() int {

@@ -16,8 +16,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/process"
 )
 
-// InterfaceName is the name of the link's interface in the router and in each machine.
+// InterfaceName is the name of the link's interface in each machine, and of the first link's bridge in the router.
 const InterfaceName = "lan0"
+
+// bridgeHardwareAddress is fixed, because a bridge would otherwise change it with each port.
+var bridgeHardwareAddress = net.HardwareAddr{2, 0, 0, 0, 0, 1}
 
 // Namespace is a network namespace without a name, which ends with its last process and its last handle.
 type Namespace struct{ handle netns.NsHandle }
@@ -80,14 +83,13 @@ func newDevice(name string) netlink.Link {
 	return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: name}}
 }
 
-// configureInterface brings InterfaceName up in the namespace, with addresses and a default route through each of gateways.
-func (n *Namespace) configureInterface(addresses, gateways []netip.Prefix) error {
+// configureInterface brings a device up in the namespace, with addresses and a default route through each of gateways.
+func (n *Namespace) configureInterface(name string, addresses, gateways []netip.Prefix) error {
 	return n.CallInside(func() error {
-		device := newDevice(InterfaceName)
+		device := newDevice(name)
 		err := netlink.LinkSetUp(device)
 		for _, address := range addresses {
-			subnet := &net.IPNet{IP: address.Addr().AsSlice(), Mask: net.CIDRMask(address.Bits(), address.Addr().BitLen())}
-			err = errors.Join(err, netlink.AddrAdd(device, &netlink.Addr{IPNet: subnet, Flags: unix.IFA_F_NODAD}))
+			err = errors.Join(err, netlink.AddrAdd(device, &netlink.Addr{IPNet: convertPrefix(address), Flags: unix.IFA_F_NODAD}))
 		}
 		for _, gateway := range gateways {
 			err = errors.Join(err, netlink.RouteAdd(&netlink.Route{Gw: gateway.Addr().AsSlice()}))
@@ -98,22 +100,22 @@ func (n *Namespace) configureInterface(addresses, gateways []netip.Prefix) error
 
 // Network is a bridge in a router's namespace.
 type Network struct {
-	router   *Namespace
-	gateways []netip.Prefix
-	machines []*Machine
+	router     *Namespace
+	bridgeName string
+	gateways   []netip.Prefix
+	machines   []*Machine
 }
 
 // Machine is a namespace with a port of the bridge.
 type Machine struct {
 	*Namespace
-	router   *Namespace
+	network  *Network
 	portName string
 }
 
-// NewNetwork gives router the bridge, with the addresses of gateways. The caller must call Close.
-func NewNetwork(router *Namespace, gateways ...netip.Prefix) (*Network, error) {
-	// Without an address of its own, the bridge would change it with each port.
-	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: InterfaceName, HardwareAddr: net.HardwareAddr{2, 0, 0, 0, 0, 1}}}
+// NewNetwork gives router a bridge with bridgeName and the addresses of gateways. The caller must call Close.
+func NewNetwork(router *Namespace, bridgeName string, gateways ...netip.Prefix) (*Network, error) {
+	bridge := &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: bridgeName, HardwareAddr: bridgeHardwareAddress}}
 	if err := router.CallInside(func() error { return netlink.LinkAdd(bridge) }); err != nil {
 		return nil, fmt.Errorf("create a bridge: %w", err)
 	}
@@ -121,7 +123,8 @@ func NewNetwork(router *Namespace, gateways ...netip.Prefix) (*Network, error) {
 	if slices.ContainsFunc(gateways, func(gateway netip.Prefix) bool { return gateway.Addr().Is6() }) {
 		settings["ipv6/conf/all/forwarding"] = "1"
 	}
-	return &Network{router: router, gateways: gateways}, errors.Join(router.WriteSettings(settings), router.configureInterface(gateways, nil))
+	return &Network{router: router, bridgeName: bridgeName, gateways: gateways},
+		errors.Join(router.WriteSettings(settings), router.configureInterface(bridgeName, gateways, nil))
 }
 
 // AddMachine returns a new machine with addresses, which must be in the subnets of all gateways.
@@ -130,15 +133,15 @@ func (n *Network) AddMachine(addresses ...netip.Prefix) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{namespace, n.router, fmt.Sprint("port", len(n.machines))}
+	m := &Machine{namespace, n, fmt.Sprint(n.bridgeName, "p", len(n.machines))}
 	n.machines = append(n.machines, m)
 	if err := n.router.CallInside(func() error {
 		port := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: m.portName}, PeerName: InterfaceName, PeerNamespace: netlink.NsFd(namespace.handle)}
-		return errors.Join(netlink.LinkAdd(port), netlink.LinkSetMaster(port, newDevice(InterfaceName)), netlink.LinkSetUp(port))
+		return errors.Join(netlink.LinkAdd(port), netlink.LinkSetMaster(port, newDevice(n.bridgeName)), netlink.LinkSetUp(port))
 	}); err != nil {
 		return nil, fmt.Errorf("create a veth pair: %w", err)
 	}
-	return m, m.configureInterface(addresses, n.gateways)
+	return m, m.configureInterface(InterfaceName, addresses, n.gateways)
 }
 
 // Close releases the machines.
@@ -149,11 +152,39 @@ func (n *Network) Close() (err error) {
 	return err
 }
 
+// RouteThroughGateway makes the machine, whose IPv4 address is address, send everything to the router, and neither use ARP for the other.
+// By default, all namespaces of a host together can have only 1,024 entries from ARP.
+func (m *Machine) RouteThroughGateway(address netip.Addr) error {
+	var device netlink.Link
+	addNeighbor := func(name string, neighbor netip.Addr, hardwareAddress net.HardwareAddr) (err error) {
+		if device, err = netlink.LinkByName(name); err != nil {
+			return err
+		}
+		return netlink.NeighSet(&netlink.Neigh{LinkIndex: device.Attrs().Index, State: netlink.NUD_PERMANENT, IP: neighbor.AsSlice(), HardwareAddr: hardwareAddress})
+	}
+	gateway := m.network.gateways[0]
+	if err := m.CallInside(func() error {
+		if err := addNeighbor(InterfaceName, gateway.Addr(), bridgeHardwareAddress); err != nil {
+			return err
+		}
+		return netlink.RouteReplace(&netlink.Route{
+			LinkIndex: device.Attrs().Index, Dst: convertPrefix(gateway.Masked()), Gw: gateway.Addr().AsSlice(), Src: address.AsSlice(), Flags: int(netlink.FLAG_ONLINK),
+		})
+	}); err != nil {
+		return err
+	}
+	return m.network.router.CallInside(func() error { return addNeighbor(m.network.bridgeName, address, device.Attrs().HardwareAddr) })
+}
+
+func convertPrefix(prefix netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
+}
+
 // SetConnected adds the machine's port to the bridge, or removes it. The machine keeps its carrier, and so cannot tell.
 func (m *Machine) SetConnected(isConnected bool) error {
-	return m.router.CallInside(func() error {
+	return m.network.router.CallInside(func() error {
 		if isConnected {
-			return netlink.LinkSetMaster(newDevice(m.portName), newDevice(InterfaceName))
+			return netlink.LinkSetMaster(newDevice(m.portName), newDevice(m.network.bridgeName))
 		}
 		return netlink.LinkSetNoMaster(newDevice(m.portName))
 	})
