@@ -167,7 +167,9 @@ func (m *member) submitOrder(next *order) {
 	} else if isHolder && !wasHolder {
 		m.logger.Info("acquired service address", "owner", next.owner.Name, "address", m.address)
 	}
-	if previous.owner.Name != "" || next.owner.Name != "" {
+	// A serving machine's Expiry keeps changing, so it repeats a failed order too.
+	isUnchanged := next.IsServing && next.Duty == previous.Duty
+	if !isUnchanged && (previous.owner.Name != "" || next.owner.Name != "") {
 		select {
 		case m.hasNewOrder <- struct{}{}:
 		default: // The pending signal covers this order.

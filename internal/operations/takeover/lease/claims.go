@@ -14,6 +14,9 @@ func (p *Participant) Advance(now time.Duration) time.Duration {
 	}
 	p.surveyRegion(now)
 	p.updatePhase(now)
+	if p.isSettled(now) {
+		p.nextSendTime = p.lastRound + idleRenewalInterval
+	}
 	for p.phase != 0 && now >= p.nextSendTime {
 		p.nextSendTime = now + retryInterval
 		isUrgent := now >= p.voter.holder.expiry-RenewalInterval && now < max(p.firstRound, p.voter.holder.expiry)+fastRetryDuration
@@ -30,6 +33,12 @@ func (p *Participant) Advance(now time.Duration) time.Duration {
 	}
 	p.dueTime = p.computeDueTime(now)
 	return p.dueTime
+}
+
+// isSettled reports whether the owner serves its address alone, and every live voter of its configured group has granted its last renewal.
+func (p *Participant) isSettled(now time.Duration) bool {
+	return p.phase == KindRenew && p.lastRound > p.firstRound && p.claim.Membership.Current == p.ownership.Group && p.claim.Assignment == Assignment{} &&
+		!slices.ContainsFunc(p.ownership.Group.ListMembers(), func(id ID) bool { return p.hasAnswered(now, id) && p.getPeer(id).grantedRound < p.lastRound })
 }
 
 func (p *Participant) computeDueTime(now time.Duration) time.Duration {

@@ -273,7 +273,7 @@ func TestOwnerReturnsWithoutInterruption(t *testing.T) {
 
 func TestMessageRateIsIndependentOfTheFleet(t *testing.T) {
 	runScenario(t, []int{60, 180}, func(s *simulator) error {
-		if s.runFor(time.Second); s.messageCount > 2*MaxSuccessorCount*12 {
+		if s.runFor(time.Second); s.messageCount > 2*MaxSuccessorCount*5 {
 			return fmt.Errorf("%d messages in 1 s", s.messageCount)
 		}
 		return nil

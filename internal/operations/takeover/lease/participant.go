@@ -16,6 +16,8 @@ const (
 	// RenewalInterval is the time between a holder's claims, and retryInterval between those of any other claimant.
 	RenewalInterval = 100 * time.Millisecond
 	retryInterval   = 25 * time.Millisecond
+	// idleRenewalInterval replaces RenewalInterval while nothing changes and no message is lost. A pause of 500 ms still fences nobody.
+	idleRenewalInterval = 250 * time.Millisecond
 	// fastRetryDuration outlasts the first claims of all successors. Probes then slow to RenewalInterval.
 	fastRetryDuration = 3 * time.Second
 	// ownerPriorityDelay lets an owner's next probe precede a successor's acquisition after a fault of the whole link.
