@@ -147,9 +147,17 @@ def run_trial(arguments: argparse.Namespace) -> None:
     for player in [*playback.BROWSER_PLAYERS, *playback.PLAYER_COMMANDS]:
         token = run_command(f"{executable} token final --protocol hls --subject {player}").strip()
         playbacks[player] = playback.Playback(player, f"https://198.18.0.106:8301/hls/{token}/final/index.m3u8")
+    join_time = time.time()
+    if arguments.phase == "join":
+        threading.Thread(target=inject_fault, args=(arguments.fault, executable, supervisors["machine1"]), daemon=True).start()
+        time.sleep(0.2)
     playback.start_browser(playbacks, module_directory, "secrets/viewer.key")
     for player in playback.PLAYER_COMMANDS:
         playbacks[player].start_process()
+    if arguments.phase == "join":
+        time.sleep(FAULT_SECONDS - 1)
+        print(name, *(f"{player}={result.frames[0].time - join_time:.1f}" if result.frames else f"{player}=not-playing" for player, result in playbacks.items()))
+        return
     time.sleep(random.uniform(18, 20))
     if arguments.phase == "transfer":
         hold_transfers()
@@ -170,7 +178,8 @@ def main() -> None:
     parser.add_argument("--modules", type=Path, default="node_modules")
     parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang and restart strike the edge's process, and the others its machine")
     parser.add_argument("--container", choices=["mpegts", "fmp4"], default="mpegts")
-    parser.add_argument("--phase", choices=["idle", "transfer"], default="idle", help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze")
+    parser.add_argument("--phase", choices=["idle", "transfer", "join"], default="idle",
+                        help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze; join strikes their steering node too, and prints start times")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.
