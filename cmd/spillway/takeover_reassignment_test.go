@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -58,4 +60,14 @@ func TestTakeoverContinuesAfterTheRestartOfAVotingMachine(t *testing.T) {
 	testutil.WaitUntil(t, "the last machine has released the address", func() bool { return !d.isHolder(5-voter, address) })
 	d.startMachine(voter)
 	d.waitForReloads(viewers)
+}
+
+func TestDrainedEdgeHandsItsViewersOverWithoutARefusal(t *testing.T) {
+	d := startLinkDeployment(t, 3, 10)
+	viewers := d.startViewers(4, "edge-1")
+	if output, exitCode := d.runInside(d.router, "drain", "edge-1"); exitCode != exitSuccess {
+		d.requireUnlessStarved(errors.New(output))
+	}
+	d.requireUnlessStarved(errors.Join(slices.DeleteFunc(d.waitForReloads(viewers), func(err error) bool { return !strings.Contains(err.Error(), "draining") })...))
+	testutil.RequireSuccess(t, d.waitForViewerCount(len(viewers), "edge-2", "edge-3"))
 }

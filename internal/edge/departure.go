@@ -32,8 +32,9 @@ var readinessErrorsByCause = map[departure.Cause]error{
 
 // lockedPolicy shares the departure.Policy among the supervisor, the reporter and the drain handlers.
 type lockedPolicy struct {
-	mutex  sync.Mutex
-	policy departure.Policy
+	mutex    sync.Mutex
+	policy   departure.Policy
+	handover departure.Handover
 	// isExiting is set by the drain before the exit, whose deadline is final.
 	isExiting bool
 	// cutOffCount counts the sessions that the deadline of a drain has ended.
@@ -80,6 +81,9 @@ func (s *server) updateDeparture(now time.Time) {
 	isLeaving := decision.Cause != departure.CauseNone
 	s.env.SetReadinessCheck(func() error { return readinessErrorsByCause[decision.Cause] })
 	s.env.SetReady(!isLeaving && !confirmedTime.IsZero())
+	// In this order, no HLS viewer is asked to move at the start or the end of a handover.
+	s.shared.IsLeaving.CompareAndSwap(true, isLeaving)
+	s.updateHandover(now)
 	s.shared.IsLeaving.Store(isLeaving)
 	if decision.HasChanged && !confirmedTime.IsZero() {
 		s.env.Logger.Info("availability changed", "leaving", isLeaving, "cause", decision.Cause)
@@ -91,6 +95,20 @@ func (s *server) updateDeparture(now time.Time) {
 	if decision.ShouldEvict {
 		s.departure.cutOffCount.Add(int64(s.shared.Ledger.EvictMovable(wire.RefusalUnavailable)))
 		postCall(s.workers, (*delivery.Engine).EndEvictedSessions)
+	}
+}
+
+// updateHandover requires s.departure.mutex. In a routed network, one successor would get all viewers.
+func (s *server) updateHandover(now time.Time) {
+	status := s.env.GetAddressStatus()
+	if status == nil || s.env.GetConfig().Takeover.IsRouted {
+		return
+	}
+	hasMoved := status.Holder != "" && status.Holder != s.env.Name
+	isActive, releasesAddress := s.departure.handover.Update(now, s.departure.policy.IsDraining(), status.HasSuccessor || hasMoved)
+	s.https.isHandingOver.Store(isActive)
+	if s.env.SetAddressReleased(releasesAddress); releasesAddress && hasMoved {
+		s.https.handler.CompleteHandover()
 	}
 }
 

@@ -45,6 +45,8 @@ type httpsService struct {
 	tunnels  *tunnels.Router
 	meter    *viewerhttp.Meter
 	handler  *hls.Handler
+	// isHandingOver is a result of departure.Handover.
+	isHandingOver atomic.Bool
 	// hasDelayedRequest is cleared by the supervisor.
 	hasDelayedRequest atomic.Bool
 	peers             atomic.Pointer[peerNodes]
@@ -71,7 +73,8 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		RadioLinks: &s.shared.Networks.RadioLinks,
 		ID:         shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
-		IsAdopted: func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
+		IsHandingOver: s.isHandingOver.Load,
+		IsAdopted:     func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status := s.handler.GetStatus()
@@ -148,8 +151,10 @@ func (s *httpsService) ListCDNs() overflow.List             { return s.env.ListC
 func (s *httpsService) GetClientMap() *clientmap.Map        { return s.env.GetClientMap() }
 func (s *httpsService) GetAudience() *audience.Collector    { return &s.shared.Audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
-func (s *httpsService) ShouldViewersMove() bool             { return s.shared.IsLeaving.Load() }
-func (s *httpsService) RecordArrival()                      { s.shared.Counters.Arrivals.Add(1) }
+func (s *httpsService) ShouldViewersMove() bool {
+	return s.shared.IsLeaving.Load() && !s.isHandingOver.Load()
+}
+func (s *httpsService) RecordArrival() { s.shared.Counters.Arrivals.Add(1) }
 func (s *httpsService) RecordEgress(byteCount int) {
 	s.shared.Counters.SentBytes.Add(uint64(byteCount))
 }

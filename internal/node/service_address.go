@@ -29,6 +29,11 @@ func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
 	e.supervisor.headroomSource.Store(&getHeadroom)
 }
 
+// SetAddressReleased sets whether the node leaves its service addresses to its successors.
+func (e *Environment) SetAddressReleased(isReleased bool) {
+	e.supervisor.releasesAddress.Store(isReleased)
+}
+
 // CheckServiceAddress returns an error if the node has a service address that does not lead to it.
 func (e *Environment) CheckServiceAddress() error {
 	switch status := e.supervisor.addressStatus.Load(); {

@@ -27,6 +27,7 @@ type supervisorLink struct {
 	returnedClients    *expiring.Map[netip.Addr, struct{}]
 	addressCallback    atomic.Pointer[func()]
 	headroomSource     atomic.Pointer[func() int]
+	releasesAddress    atomic.Bool
 	reloadCount        atomic.Int64
 }
 
@@ -53,6 +54,7 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 func (e *Environment) sendHeartbeats(ctx context.Context) {
 	for err := ctx.Err(); err == nil; err = wait.Sleep(ctx, supervision.HeartbeatInterval) {
 		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
+		heartbeat.ReleasesAddress = e.supervisor.releasesAddress.Load()
 		if getHeadroom := e.supervisor.headroomSource.Load(); getHeadroom != nil {
 			heartbeat.Headroom = (*getHeadroom)()
 		}

@@ -21,3 +21,10 @@ func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket
 	s, load := h.sessions.getSession(newSessionKey(ticket)), h.options.Ledger.GetLoad()
 	return (s == nil || !s.hasSlot()) && max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= adoptionLoadFraction
 }
+
+func (h *Handler) isHandingOver() bool {
+	return h.options.IsHandingOver != nil && h.options.IsHandingOver()
+}
+
+// CompleteHandover ends the sessions, whose viewers now reach other edges.
+func (h *Handler) CompleteHandover() { h.sessions.closeAllSessions() }

@@ -21,6 +21,6 @@ func (h *Handler) AnnounceExit(deadline time.Time) {
 // takes another variant only after an error status, and never after a failed connection. Manifests get at least half of the drain to move the others.
 func (h *Handler) needsExitNotice(player hlsformat.Player, targetDuration time.Duration) bool {
 	drain := h.exitDrain.Load()
-	return drain != nil && !player.IsPinned() &&
+	return drain != nil && !player.IsPinned() && !h.isHandingOver() &&
 		time.Until(drain.deadline) <= min(exitNoticeSegmentCount*targetDuration, drain.deadline.Sub(drain.startTime)/2)
 }

@@ -98,6 +98,8 @@ type Options struct {
 	RadioLinks *congestion.RadioLinks
 	// IsAdopted, if not nil, reports whether a request has arrived at the service address of another edge.
 	IsAdopted func(*http.Request) bool
+	// IsHandingOver, if not nil, reports whether the edge drains by giving up its service address.
+	IsHandingOver func() bool
 }
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.
@@ -256,7 +258,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	r := &mediaRequest{Request: request, writer: writer, file: file, player: hlsformat.GetPlayer(&ticket, request.Header)}
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
 	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
-	if !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket)) && h.redirectRequest(writer, request, &file, r.player) {
+	if !mustStay && ((h.options.Edge.ShouldViewersMove() || h.isHandingOver()) && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket)) && h.redirectRequest(writer, request, &file, r.player) {
 		return nil
 	}
 	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)

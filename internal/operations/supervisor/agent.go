@@ -69,7 +69,7 @@ func (l *nodeLink) GetHealth() lease.Health {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return lease.Health{
-		IsRunning: l.current.hasBeenReady || time.Since(l.heartbeatTime) < restartTimeout,
+		IsRunning: !l.current.ReleasesAddress && (l.current.hasBeenReady || time.Since(l.heartbeatTime) < restartTimeout),
 		IsReady:   l.current.IsReady, Headroom: uint32(max(0, l.current.Headroom)),
 	}
 }

@@ -16,6 +16,8 @@ const HeartbeatInterval = 100 * time.Millisecond
 type Heartbeat struct {
 	// IsReady is set while the node can take viewers.
 	IsReady bool `json:"ready,omitempty"`
+	// ReleasesAddress asks the supervisor to leave the node's service addresses to its successors.
+	ReleasesAddress bool `json:"releases_address,omitempty"`
 	// Headroom is the number of further viewers that the node can admit.
 	Headroom int `json:"headroom,omitempty"`
 	// ReloadCount counts the process's attempts to reload its configuration and secrets.

@@ -1,0 +1,30 @@
+package departure
+
+import "time"
+
+const (
+	// handoverDelay lets native viewers move, and players that a reset could stop follow a redirect, while the address still works.
+	handoverDelay = 4 * time.Second
+	// handoverTimeout without a successor ends a handover. The edge then takes its address back, and moves its viewers as without one.
+	handoverTimeout = 2 * time.Second
+)
+
+// Handover decides whether a draining edge leaves its HLS viewers to the successors of its service address.
+// They then keep their URLs, which not every player can change without a defect.
+type Handover struct{ startTime, successorTime time.Time }
+
+// Update takes hasSuccessor if another machine holds the address, or could take it.
+func (h *Handover) Update(now time.Time, isDraining, hasSuccessor bool) (isActive, releasesAddress bool) {
+	if !isDraining {
+		*h = Handover{}
+		return false, false
+	}
+	if h.startTime.IsZero() {
+		h.startTime = now
+	}
+	if hasSuccessor {
+		h.successorTime = now
+	}
+	isActive = now.Sub(h.successorTime) < handoverTimeout
+	return isActive, isActive && now.Sub(h.startTime) >= handoverDelay
+}

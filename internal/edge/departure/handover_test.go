@@ -1,0 +1,28 @@
+package departure
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHandoverReleasesTheAddressOnlyToASuccessor(t *testing.T) {
+	var handover Handover
+	for _, step := range []struct {
+		second                                              int64
+		isDraining, hasSuccessor, isActive, releasesAddress bool
+	}{
+		{0, false, true, false, false},
+		{1, true, false, false, false},
+		{2, true, true, true, false},
+		{5, true, true, true, true},
+		{6, true, false, true, true},
+		{7, true, false, false, false},
+		{8, false, true, false, false},
+		{9, true, true, true, false},
+	} {
+		isActive, releasesAddress := handover.Update(time.Unix(step.second, 0), step.isDraining, step.hasSuccessor)
+		if isActive != step.isActive || releasesAddress != step.releasesAddress {
+			t.Errorf("%+v: got %t and %t", step, isActive, releasesAddress)
+		}
+	}
+}
