@@ -109,6 +109,16 @@ func (s *hlsShard) runViewers(ctx context.Context) error {
 	return wait.Sleep(ctx, s.network.getCloseDuration())
 }
 
+// findMarkedEdge returns nil if region has no edge with mark. Its edges have consecutive indexes, and so different marks.
+func (s *hlsShard) findMarkedEdge(mark, region int) *server {
+	for edge := mark; edge < s.config.Scenario.EdgeCount; edge += tcppath.EdgeMarkCount {
+		if sender := &s.network.servers[edge]; sender.region == region {
+			return sender
+		}
+	}
+	return nil
+}
+
 // scheduleTrain passes packets through an edge's egress queue, any fault on the path, and the viewer's link.
 func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 	server, run := s.network.findServer(train.Server), s.observer.run
@@ -122,12 +132,7 @@ func (s *hlsShard) scheduleTrain(train *tcppath.Train) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if s.config.HasMarkedEdges && train.MarkedEdge >= 0 {
-		// A region's edges have consecutive indexes, and so different marks.
-		for edge := train.MarkedEdge; edge < s.config.Scenario.EdgeCount; edge += tcppath.EdgeMarkCount {
-			if sender := &s.network.servers[edge]; sender.region == server.region {
-				v.senders[server] = sender
-			}
-		}
+		v.senders[server] = s.findMarkedEdge(train.MarkedEdge, server.region)
 	}
 	server = cmp.Or(v.senders[server], server)
 	conditions := run.GetConditions(server.node, train.SentAt)
