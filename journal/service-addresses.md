@@ -29,7 +29,8 @@ Killing a stopped process broke the tests that use SIGSTOP for a dead machine, s
 | A weighted majority, in which the owner needs a third of the others | Chosen. 9 must die, and a takeover still survives 3 further deaths. |
 
 A machine has one vote however many nodes it runs. A region with fewer than five edge machines adds its steering machines as witnesses, but never more than the owner can do without.
-Each address costs 240 datagrams per second, with 60 edges as with 180.
+At 10 renewals per second, a supervisor with 12 successors used 0.066 cores, mostly for wake-ups and system calls. An undisturbed owner now renews 4 times per second,
+which is 96 datagrams for each address, with 60 edges as with 180. The longest pause that fences nobody fell from 650 to 500 ms.
 
 The lease is 750 ms and the promise 850 ms, so that the first retransmission of a lost SYN, after 1 s, finds the successor.
 A claimant first probes without getting promises. Otherwise a machine that can only send would keep its voters promised for ever.
@@ -60,7 +61,9 @@ The disk is written only when the configuration changes, so a hung disk blocks n
 An owner without state first asks the whole region five times. That fails only if every machine that knows the address is unreachable; the ring is ordered by address, so those are normally its own voters.
 
 The simulation now restarts owners, loses unsaved writes, and reassigns the address while the former owner keeps an old configuration. Its first 3,000 seeds had no two holders, but 21 ended with the wrong one:
-a former owner outside the group never heard the new owner's request. Replies now name the holder. The checker finds each of seven broken rules.
+a former owner outside the group never heard the new owner's request. Replies now name the holder.
+10,000 seeds with 125,613 acquisitions then had no two holders. In 4, the new owner did not yet hold the address 18 s after the last fault; in the one that was traced, a former owner had taken a turn first.
+The checker finds each of seven broken rules.
 150 seeds also showed an older fault: after an outage of the whole link, a successor beat the owner in 7. A successor now waits one further probe, which adds 50 ms to a takeover.
 
 ## Fencing
@@ -98,6 +101,12 @@ Keeping every connection of an IP address on its successor would need no such si
 
 The former holder at first reset 30 to 59 of 60 connections, in the milliseconds between its release and the owner's announcement. Go's HTTP client hid that by retrying.
 A successor now drops the packets of others' buckets.
+
+## A drain
+
+A draining edge at first kept its address, and moved its viewers by Content Steering. The fault campaign found 7 players that kept their URLs and were refused for up to 7.5 s,
+and three scripts showed that video.js and hls.js met their bugs of a pathway change. The edge now serves them until it releases the address.
+It waits 4 s, because a reset in mid-segment stops some of the players that it can redirect.
 
 ## Resets
 
