@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
@@ -70,4 +71,16 @@ func TestDrainedEdgeHandsItsViewersOverWithoutARefusal(t *testing.T) {
 	}
 	d.requireUnlessStarved(errors.Join(slices.DeleteFunc(d.waitForReloads(viewers), func(err error) bool { return !strings.Contains(err.Error(), "draining") })...))
 	testutil.RequireSuccess(t, d.waitForViewerCount(len(viewers), "edge-2", "edge-3"))
+}
+
+func TestClusterStopsWhileItServesAnAddressThatAnotherHolds(t *testing.T) {
+	d := startLinkDeployment(t, 3, 10)
+	d.supervisors[1].Kill()
+	address := d.config.Regions[0].Steering[0].ServiceAddresses[0]
+	d.joinViewer(0, "steering-1")
+	server := 2
+	if d.isHolder(server, address) {
+		server = 3
+	}
+	testutil.RequireSuccess(t, d.supervisors[server].Stop(time.Minute))
 }

@@ -168,7 +168,7 @@ func (m *member) submitOrder(next *order) {
 		m.logger.Info("acquired service address", "owner", next.owner.Name, "address", m.address)
 	}
 	// A serving machine's Expiry keeps changing, so it repeats a failed order too.
-	isUnchanged := next.IsServing && next.Duty == previous.Duty
+	isUnchanged := next.IsServing && next.Duty == previous.Duty && next.owner == previous.owner
 	if !isUnchanged && (previous.owner.Name != "" || next.owner.Name != "") {
 		select {
 		case m.hasNewOrder <- struct{}{}:
