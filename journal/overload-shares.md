@@ -18,8 +18,10 @@ Cells are `useful_work`, and in brackets the share of the operator's calls that 
 | Before | invalid | 0.49 (13%) | invalid | 0.61 (0) | 0.37 (100%) | 0.43 (100%) |
 | Gates with shares, the attach queue, steering's shrinking socket buffer, and [upload queues](live-first.md) | invalid | 0.86 (0) | invalid | 0.52 (0) | 0.12 (0) | 1.01 |
 | Refused nodes back off; steering holds a connection for 0.7 s before it closes it | 0.82 (0) | 1.33 (0) | 0.22 (0) | 1.46 (0) | 0.24 (0) | |
+| **Refusals yield; 1% for a shield's handshakes; the edge and viewer changes below** | 0.72 (0) | 0.59 (0) | 0.44 (0) | 1.05 (0) | 0.33 (0) | 0.08 (100%) |
 
-The invalid runs had 10,000 clients in one process, which had 20,000 file descriptors. The last row has fewer viewers at higher bitrates, so its figures for edges and steering do not compare with those above.
+The invalid runs had 10,000 clients in one process, which had 20,000 file descriptors. The last two rows have fewer viewers at higher bitrates, so their figures for edges and steering do not compare with those above.
+The calibration of one workload varied by up to a factor of 4 between runs, so these rows do not rank the versions. In the last, native viewers' tunnel handshakes took half of steering's time.
 
 **A refusal is not free.** Accepting and closing a connection takes about 30 µs, which was 35% of steering's time with HLS players, and 77% with native viewers that had fallen back to the tunnel.
 Holding a connection lowers the rate of retries, and the loop now yields after eight refusals. A shorter listen backlog would let the kernel drop the excess, but with it the health checks. We did not build that.
@@ -53,5 +55,6 @@ The cost is that an overloaded edge notices the loss of a whole burst 0.7 s late
 | **Second budget: misses count once their silence has ended** | 0.4 | 1,093 | All pass. At 70% loss, it sends 57 joins instead of 183, and 8% less feedback. |
 | That, and one request a second after 3 s of search | 0.4 | | A lossy viewer leaves a healthy edge. |
 
-All recover by themselves within about 10 s, so this does not reproduce [the lasting collapse](cup-final-between-machines.md#the-large-runs).
-**The collapse while the link is full is open.** A viewer cannot tell it from an outage of its own link, after which it must return at once. A signal from the edge or steering could.
+The first three recover within about 10 s. With 800 viewers, 64% of them on HLS, and 25 s at 40%, the second budget leaves a stall ratio of 0.77 from 5 to 15 s afterwards, and the bit rate needs 30 s to reach 70%.
+That resembles [the lasting collapse](cup-final-between-machines.md#the-large-runs). We did not trace which packets sustain it.
+**The collapse on a full link is open.** A viewer cannot tell it from an outage of its own link, after which it must return at once. A signal from the edge or steering could.
