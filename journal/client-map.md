@@ -29,7 +29,7 @@ The other cores were busy, and single rounds varied by over 10%.
 |---|---|---|---|
 | In the heap; binary search within a /16 | 0.88 | 0.77, without a country rule | 26 and 100 |
 | Outside the heap on huge pages; the searches of a batch prefetched together | 0.85, on a saturated machine | 0.75 | 14 and 40 |
-| **Also slots within each /16, and one lookup for a region's own viewer** | 0.96 | 0.91 | 19 and 50 |
+| **Also slots within each /16, and one lookup for a region's own viewer** | 0.96 in 9 rounds; 1.08 in 15 | 0.91; 0.97 | 19 and 50 |
 
 **Wrong guess: the cost is cache misses alone.** After the prefetch, the profile still had 2.6 times as much in the lookups, which took 12 steps twice for each join.
 The prefetch was not measured by itself.

@@ -24,12 +24,13 @@ The load generator counts every IP byte that edges send. These are single runs o
 |---|---|
 | UDP | 1.0000 (420 bytes fewer in 2.39 GB) |
 | WebTransport | 1.0001 |
-| HLS | 0.9999 |
+| HLS | 0.9999, and 0.9994 on a later commit |
 | The scenario's mix | 0.9999 |
-| HLS with only the 400 kbit/s rendition | 0.9937. Steering manifests belong to no session. |
+| HLS with only the 400 kbit/s rendition | 0.9937, and 0.9876 on that commit. Steering manifests and their handshakes belong to no session. The change is not traced. |
 
 The benchmark has no tunnel. `TestRecordsHaveTheBytesOfEachDatagramTransport` compares that with what its client receives.
 
 - **Wrong guess: manifests explain a deficit of 0.95% over HLS.** With an interval of 2 s instead of 1 minute it was gone, so sessions had probably been open when the benchmark killed the edges. The HLS rows use 2 s.
 - That run had an excess of 0.24%. The meter counted a closing connection's unsent bytes, which the kernel discards after a reset.
+- The meter's discount for packets that the local queue refuses also took those in flight at a reset. HLS had 0.9981 with that.
 - With the audience still playing at the kill and an interval of 5 s, the records lacked 6 to 7% of a 50 s run: about half an interval.

@@ -22,8 +22,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/node"
-	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -255,20 +253,10 @@ func (d *deployment) addCDN(first *testCDN) (second *testCDN, setWeights func(fi
 	testutil.RequireSuccess(d.t, listener.Close())
 	second.startNginx(d.t, d.GetSecrets(), d.ViewerAddresses[0].String())
 	return second, func(firstWeight, secondWeight float64) {
-		for _, path := range append(testutil.RequireValue(filepath.Glob(d.GetDirectory()+"/regions/*.yaml")), d.GetConfigPath()) {
-			changed := testutil.RequireValue(config.Load(path))
+		d.reloadConfig(func(changed *config.Config) {
 			changed.Overflow.Address = ""
 			changed.Overflow.CDNs = []config.CDN{{Address: first.Address, Weight: firstWeight}, {Name: "second", Address: second.Address, Weight: secondWeight}}
-			testutil.RequireSuccess(d.t, config.Write(path, changed))
-		}
-		deployed := testutil.RequireValue(config.Load(d.GetConfigPath()))
-		admin := testutil.RequireValue(node.NewClient(deployed, pki.RoleAdmin, nil))
-		defer admin.CloseIdleConnections()
-		for _, entry := range deployed.ListNodes() {
-			if status, body := testutil.SendRequest(admin, testutil.RequireValue(http.NewRequest(http.MethodPost, "https://"+entry.Address+node.ReloadPath, nil))); status != http.StatusNoContent {
-				d.t.Fatalf("reload of %s: status %d: %s", entry.Name, status, body)
-			}
-		}
+		})
 	}
 }
 

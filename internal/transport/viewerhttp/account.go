@@ -68,7 +68,8 @@ func (a *account) reconcileCharges(info *unix.TCPInfo) correction {
 	packetCount := int(int32(info.Segs_out - a.packetCount))
 	wireLength := int(info.Bytes_sent-a.sentLength) + packetHeaderLength*packetCount
 	// The kernel counts a packet that the machine's own queue refuses, and again at each later attempt, but as no retransmission.
-	if payloadLength := int(info.Snd_mss); payloadLength > 0 {
+	// A reset clears Unacked, so the packets in flight would then pass for such ones.
+	if payloadLength := int(info.Snd_mss); payloadLength > 0 && info.State != unix.BPF_TCP_CLOSE {
 		refusedLength := max(int(info.Bytes_sent-info.Bytes_retrans)-int(info.Bytes_acked)-int(info.Unacked)*payloadLength, a.refusedLength)
 		wireLength -= (refusedLength - a.refusedLength) * (payloadLength + packetHeaderLength) / payloadLength
 		a.refusedLength = refusedLength
