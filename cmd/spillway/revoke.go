@@ -20,7 +20,7 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke [SUBJECT...]",
 		Short: "End the sessions of subjects, and refuse their tokens",
 		Long: "End the sessions of the subjects on every edge, and refuse their tokens and tickets. A subject is a token's \"sub\" claim,\n" +
-			"with its letter case. A whole token stands for its subject. The command succeeds once two origin replicas have saved the change.\n" +
+			"with its letter case. A token or join URL stands for its subject. The command succeeds once two origin replicas have saved the change.\n" +
 			"A URL on an overflow CDN stays valid until its session ends.",
 		Example: "  spillway revoke account-4711\n  spillway revoke --file stolen.txt --for 720h\n  spillway revoke --list\n  spillway revoke --undo account-4711",
 	}

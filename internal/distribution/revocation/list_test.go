@@ -142,6 +142,29 @@ func TestFileKeepsSyncedRecordsAfterATornWrite(t *testing.T) {
 	}
 }
 
+func TestPastedTokensGiveTheirSubjectOrAnError(t *testing.T) {
+	mintToken := func(subject string) string {
+		return testutil.RequireValue(auth.MintToken(make([]byte, auth.MinKeyLength), auth.Claims{Subject: subject, Channels: []string{"*"}}))
+	}
+	token := mintToken("thief")
+	for _, format := range []string{"Bearer %s", `"%s"`, "%s,", "https://example.com/hls/%s/final/index.m3u8", "https://example.com/#token=%s&udp_token=%s"} {
+		if subject, err := ParseSubject(strings.ReplaceAll(format, "%s", token)); subject != "thief" {
+			t.Errorf("%s: expected the token's subject, got %q and the error %v", format, subject, err)
+		}
+	}
+	for _, text := range []string{token[:len(token)-3], token + " " + mintToken("other"), "https://example.com/hls/" + strings.Repeat("A", 100) + "/0/live.m3u8"} {
+		if subject, err := ParseSubject(text); err == nil {
+			t.Errorf("%s: expected an error, got the subject %q", text, subject)
+		}
+	}
+	// An account's name can have the form of a token, here one for the subject "v".
+	for _, expected := range []string{"e30.eyJzdWIiOiJ2In0." + strings.Repeat("A", 43), "https://example.com/accounts/" + strings.Repeat("a", 100)} {
+		if subject, err := ParseSubject(FormatSubject(expected)); subject != auth.ShortenSubject(expected) {
+			t.Errorf("expected the subject %q, got %q and the error %v", expected, subject, err)
+		}
+	}
+}
+
 func TestSubjectFilesParseAsPeopleSaveThem(t *testing.T) {
 	token := testutil.RequireValue(auth.MintToken(make([]byte, auth.MinKeyLength), auth.Claims{Subject: "B c", Channels: []string{"*"}}))
 	for _, text := range []string{"a\nB c", "\ufeffa\r\n\r\n B c \r\n", "\xff\xfea\x00\r\x00\n\x00B\x00 \x00c\x00", "\"a\"\n" + FormatSubject("B c"), "a\n" + token} {

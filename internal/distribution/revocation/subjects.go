@@ -2,9 +2,11 @@ package revocation
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -15,6 +17,12 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+)
+
+var (
+	// tokenPattern also matches a truncated token. It begins with the base64url of "{" and a quotation mark or white space.
+	tokenPattern     = regexp.MustCompile(`e(yJ|y[AB]|wo[gJi]|w0K)[\w-]+\.e[\w-]+(\.[\w-]+)?`)
+	ticketURLPattern = regexp.MustCompile(`/hls/[\w-]{32,}/`)
 )
 
 // ReadSubjects reads one subject per line, in the form of ParseSubject. It ignores empty lines and surrounding white space.
@@ -41,11 +49,8 @@ func ReadSubjects(input io.Reader) (subjects []string, err error) {
 	return subjects, scanner.Err()
 }
 
-// ParseSubject accepts a "sub" claim, the same as a quoted string with escapes, or a whole token.
+// ParseSubject accepts a "sub" claim, the same as a quoted string with escapes, or a text that contains a token, such as a join URL.
 func ParseSubject(text string) (string, error) {
-	if credential, err := auth.ParseCredential(text); err == nil && credential.GetSubject() != "" {
-		return credential.GetSubject(), nil
-	}
 	if unquoted, err := strconv.Unquote(text); err == nil && text[0] == '"' {
 		text = unquoted
 	} else if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
@@ -54,7 +59,30 @@ func ParseSubject(text string) (string, error) {
 	if text == "" {
 		return "", errors.New("subject must not be empty")
 	}
-	return auth.ShortenSubject(text), nil
+	if len(text) <= auth.MaxSubjectLength { // Every valid token is longer.
+		return text, nil
+	}
+	return parseLongSubject(text)
+}
+
+// parseLongSubject refuses a damaged token or a ticket, whose hash would be revoked without any effect.
+func parseLongSubject(text string) (subject string, err error) {
+	for _, token := range tokenPattern.FindAllString(text, -1) {
+		credential, err := auth.ParseCredential(token)
+		switch {
+		case err != nil:
+			return "", err
+		case credential.GetSubject() == "":
+			return "", errors.New("token's payload must be JSON")
+		case subject != "" && subject != credential.GetSubject():
+			return "", fmt.Errorf("tokens in one line or argument must have one subject, got %q and %q", subject, credential.GetSubject())
+		}
+		subject = credential.GetSubject()
+	}
+	if subject == "" && ticketURLPattern.MatchString(text) {
+		return "", errors.New("URL must contain a token, got one with a ticket; find its subject in `spillway status` or the session records")
+	}
+	return cmp.Or(subject, auth.ShortenSubject(text)), nil
 }
 
 // FormatSubject is the inverse of ParseSubject. It quotes a subject that a terminal or a list could misrepresent.
