@@ -10,10 +10,12 @@ Linking a new session to its predecessor fails too, because a stock player's new
 So a record is the interval in which the viewer has *taken segments*, and only overlapping intervals count. A departed viewer's interval stops growing, however long its session lingers. Any subset of true records gives a lower bound,
 so loss, partitions, full queues and disagreement about the counting node can only spare a session.
 
-That leaves two ways to make an interval too long:
+That leaves three ways to make an interval too long:
 
 - **A late report.** Ages would make it seem recent, and wall clocks may differ by 30 s. Each hop instead converts times with the bounds from its last round trip, the start with the upper and the end with the lower. An interval shrinks by a round trip per hop, and never grows.
 - **A late request**, which waited in a paused edge while its viewer failed over. A pause of a segment duration plus the tolerated overlap begins a new interval. A first design only confirmed such activity later. It would have ended the second of two players between which a viewer alternates.
+  The new interval was not enough: with 4 s segments, a request that waited for 8.3 s still extended the old one, and ended the viewer's next session. A request now adds at most the tolerated overlap. With segments of over 5 s, the excess therefore ends one segment later.
+- **A pause between two edges.** A ticket's records were joined across any gap, so a player that resumed on another edge ended the one that had played meanwhile. They are now joined only across the tolerated overlap.
 
 The tolerated overlap was 3 s at first. The browser player keeps HLS until WebTransport has the segment on screen, which can take longer, so it is 5 s, and that player waits at most 3.5 s if its token has a limit.
 

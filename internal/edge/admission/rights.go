@@ -14,6 +14,9 @@ import (
 // endedSessionCount verdicts are remembered at least, and twice as many at most. A forgotten ticket plays until its next verdict.
 const endedSessionCount = 1 << 15
 
+// minRequestGap separates a request from those that may have waited together with it.
+const minRequestGap = time.Second
+
 // sessionKey includes the subject, because a native viewer chooses its session ID.
 type sessionKey struct {
 	subject string
@@ -33,7 +36,11 @@ func (e *endedSessions) addKey(key sessionKey) {
 }
 
 // activity is the interval in which a viewer has taken segments without a pause, on the edge's clock. The zero value is none.
-type activity struct{ startTime, latestTime time.Duration }
+type activity struct {
+	startTime, endTime time.Duration
+	// latestTime is when the edge last handled a request. It is after endTime if that request may have waited.
+	latestTime time.Duration
+}
 
 // CheckRights returns why the holder of ticket must not play from address, or 0.
 func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.Addr) wire.Denial {
@@ -53,15 +60,22 @@ func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.A
 	return 0
 }
 
-// RecordActivity notes that the viewer of s has taken a segment. A pause begins a new interval. So does a request
-// that a suspended edge or a partition has delayed, and whose viewer may have had another session meanwhile.
+// RecordActivity notes that the viewer of s has taken a segment. A pause begins a new interval.
+// A suspended edge or a partition may have delayed the request while its viewer began another session,
+// so it extends the interval to at most sessioncount.MinOverlap after the previous one.
 func (l *Ledger) RecordActivity(now time.Duration, s *Session, segmentDuration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if s.activity == (activity{}) || now-s.activity.latestTime > segmentDuration+sessioncount.MinOverlap {
-		s.activity.startTime = now
+	a := &s.activity
+	switch gap := now - a.latestTime; {
+	case *a == activity{} || gap > segmentDuration+sessioncount.MinOverlap:
+		a.startTime, a.endTime = now, now
+	case gap < minRequestGap:
+		a.endTime += gap
+	default:
+		a.endTime = a.latestTime + min(gap, sessioncount.MinOverlap)
 	}
-	s.activity.latestTime = now
+	a.latestTime = now
 }
 
 // AppendSessionRecords appends a record, without its Edge, of each session that can count at now.
@@ -69,9 +83,9 @@ func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Du
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
-		if a := s.activity; (s.maxSessions > 0 || includesUnlimited) && a.latestTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
+		if a := s.activity; (s.maxSessions > 0 || includesUnlimited) && a.endTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
 			records = append(records, sessioncount.Record{
-				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.latestTime,
+				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.endTime,
 			})
 		}
 	}

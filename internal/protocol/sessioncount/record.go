@@ -47,7 +47,7 @@ func (r *Record) NewVerdict(edge wire.EdgeID) Record {
 	return Record{Subject: r.Subject, Session: r.Session, Edge: edge}
 }
 
-// session is the union of the records of one ticket.
+// session is the union of the records of one ticket, up to a pause in which another session could have counted.
 type session struct {
 	Record
 	parts []Record
@@ -61,7 +61,7 @@ func listSessions(records []Record) []session {
 	sessions := make([]session, 0, len(records))
 	for len(records) > 0 {
 		union, count := records[0], 1
-		for ; count < min(len(records), edgesPerSession) && records[count].Session == union.Session; count++ {
+		for ; count < min(len(records), edgesPerSession) && records[count].Session == union.Session && records[count].StartTime <= union.ActivityTime+MinOverlap; count++ {
 			union.ActivityTime, union.Count = max(union.ActivityTime, records[count].ActivityTime), max(union.Count, records[count].Count)
 		}
 		if union.ActivityTime-union.StartTime > MinOverlap {

@@ -31,6 +31,9 @@ func TestOnlyTheNewestOfOverlappingSessionsAreExcess(t *testing.T) {
 		"overlapping move":     {[]Record{newRecord(1, 1, 1, 0, 55), newRecord(2, 2, 1, 50, 70)}, nil},
 		"one ticket":           {[]Record{newRecord(1, 1, 1, 0, 60), newRecord(1, 2, 1, 1, 60), newRecord(1, 3, 1, 2, 60)}, nil},
 		"shared ticket":        {[]Record{newRecord(1, 1, 1, 0, 60), newRecord(1, 2, 1, 1, 60), newRecord(1, 3, 1, 2, 60), newRecord(1, 4, 1, 3, 60)}, []int{1}},
+		"alternating players":  {[]Record{newRecord(1, 1, 1, 0, 50), newRecord(2, 1, 1, 51, 59), newRecord(1, 2, 1, 60, 66)}, nil},
+		"resumed is newest":    {[]Record{newRecord(1, 1, 1, 0, 50), newRecord(2, 1, 1, 51, 66), newRecord(1, 2, 1, 60, 66)}, []int{1}},
+		"moved stays oldest":   {[]Record{newRecord(1, 1, 1, 0, 50), newRecord(2, 1, 1, 51, 66), newRecord(1, 2, 1, 54, 66)}, []int{2}},
 		"token without limit":  {[]Record{newRecord(1, 1, 0, 0, 60), newRecord(2, 1, 0, 1, 60), newRecord(3, 1, 2, 2, 60)}, []int{3}},
 		"excess takes no slot": {[]Record{newRecord(1, 1, 1, 0, 30), newRecord(2, 1, 1, 10, 60), newRecord(3, 1, 1, 40, 60)}, []int{2}},
 	} {

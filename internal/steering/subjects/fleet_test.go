@@ -238,6 +238,23 @@ func TestRequestsThatWaitedInAPausedEdgeDoNotCount(t *testing.T) {
 	})
 }
 
+func TestRequestsThatWaitedForLessThanAViewersPauseDoNotCount(t *testing.T) {
+	runWithFleet(t, 3, 2, func(_ *testing.T, f *fleet) {
+		departed := f.joinEdge(0, f.newTicket(0, 1))
+		time.Sleep(deadline)
+		f.edges[0].takeSegment(departed)
+		departed.hasLeft.Store(true)
+		time.Sleep(100 * time.Millisecond)
+		resumed := f.joinEdge(1, f.newTicket(0, 1))
+		time.Sleep(*segmentFlag + sessioncount.MinOverlap - 200*time.Millisecond)
+		for range 3 {
+			f.edges[0].takeSegment(departed)
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.expectAfter(2*deadline, []*viewer{resumed}, nil)
+	})
+}
+
 func TestOtherNodesCountForDeadHungAndRestartedOnes(t *testing.T) {
 	runWithFleet(t, 20, 8, func(t *testing.T, f *fleet) {
 		honest := f.joinAccounts(200, 0)
