@@ -49,3 +49,8 @@ Records have the subject's text instead of a hash, which doubles them, because t
 | 3,000, with 4 s segments | 3,000 | 30,000 | 146 | 0.03 | 24 | 15 | 13.5 s |
 
 Counting a node's share of 6.5 million sessions took about 2.5% of one core in a real process.
+
+## Open: an abandoned gateway
+
+A gateway streams for 30 s after its player's last request. A player that changed to a second gateway was therefore stopped after 9 s. A timeout under the tolerated overlap was not tried:
+a player reloads a playlist of 4 s segments about that rarely, and a suspension would make it skip.
