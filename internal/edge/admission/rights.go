@@ -60,6 +60,15 @@ func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.A
 	return 0
 }
 
+// SetRenewalSubject makes a revocation of subject end s too.
+func (l *Ledger) SetRenewalSubject(s *Session, subject string) {
+	if subject != s.Subject {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		s.renewalSubject = subject
+	}
+}
+
 // RecordActivity notes that the viewer of s has taken a segment. A pause begins a new interval.
 // A suspended edge or a partition may have delayed the request while its viewer began another session,
 // so it extends the interval to at most sessioncount.MinOverlap after the previous one.

@@ -56,6 +56,8 @@ type Viewer struct {
 	// endTime is when the session ends.
 	endTime     time.Time
 	maxSessions int32
+	// renewalSubject is that of the latest token if it differs from Subject, as it does without a "sub" claim.
+	renewalSubject string
 	// pathways holds the edges to which an HLS player with maxSessions can take its ticket.
 	pathways []wire.EdgeID
 }
@@ -153,7 +155,7 @@ func (l *Ledger) EvictExpired(now time.Time) (hasEvicted bool) {
 		if !now.Before(s.endTime) {
 			l.evictSession(s, wire.RefusalExpired)
 			hasEvicted = true
-		} else if l.IsRevoked(s.Subject, now) {
+		} else if l.IsRevoked(s.Subject, now) || s.renewalSubject != "" && l.IsRevoked(s.renewalSubject, now) {
 			l.evictSession(s, wire.DenialRevoked.GetRefusalReason())
 			hasEvicted = true
 		}

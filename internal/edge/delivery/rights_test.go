@@ -59,3 +59,23 @@ func TestViewerThatLosesItsDenialDoesNotJoinAgain(t *testing.T) {
 	viewer.filterDownstream = nil
 	expectDenial(t, viewer, wire.DenialSessionLimit)
 }
+
+func TestRevokingARenewalWithoutSubjectEndsItsSession(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, 4e3)
+	mintToken := func(lifetime time.Duration) string {
+		return testutil.RequireValue(auth.MintToken(testKeys[0], auth.Claims{
+			Audience: auth.AudienceUDP, Channels: []string{testChannelName}, ExpiresAt: s.shared.Epoch.Add(simulationStart + lifetime),
+		}))
+	}
+	s.token = mintToken(time.Hour)
+	viewer, renewal := s.addViewer(0, newFixedLink(20e6, 0)), mintToken(2*time.Hour)
+	s.runUntil(5 * time.Second)
+	testutil.RequireSuccess(t, viewer.SetToken(s.now, renewal))
+	s.runUntil(10 * time.Second)
+	revokedSubject := testutil.RequireValue(auth.ParseCredential(renewal)).GetSubject()
+	s.shared.Ledger.IsRevoked = func(subject string, _ time.Time) bool { return subject == revokedSubject }
+	s.shared.Ledger.EvictExpired(s.shared.Epoch.Add(s.now))
+	s.engine.EndEvictedSessions(s.now)
+	expectDenial(t, viewer, wire.DenialRevoked)
+}
