@@ -16,12 +16,13 @@ Cells are `useful_work`, and in brackets the share of the operator's calls that 
 | Version | Edge, native | Edge, HLS | Steering, native | Steering, HLS | Shield | Origin |
 |---|---|---|---|---|---|---|
 | Before | invalid | 0.49 (13%) | invalid | 0.61 (0) | 0.37 (100%) | 0.43 (100%) |
-| Gates with shares, the attach queue, steering's shrinking socket buffer, and [upload queues](live-first.md) | invalid | 0.86 (0) | invalid | 0.52 (0) | 0.12 (0) | 1.01 |
+| Gates with shares, the attach queue, steering's shrinking socket buffer, and [upload queues](live-first.md) | invalid | 0.86 (0) | invalid | 0.52 (0) | 0.12 (0) | invalid |
 | Refused nodes back off; steering holds a connection for 0.7 s before it closes it | 0.82 (0) | 1.33 (0) | 0.22 (0) | 1.46 (0) | 0.24 (0) | |
-| **Refusals yield; 1% for a shield's handshakes; the edge and viewer changes below** | 0.72 (0) | 0.59 (0) | 0.44 (0) | 1.05 (0) | 0.33 (0) | 0.08 (100%) |
+| **Refusals yield; 1% for a shield's handshakes; the edge and viewer changes below** | 0.72 (0) | 0.59 (0) | 0.44 (0) | 1.05 (0) | 0.33 (0) | 0.18 (100%) |
 
-The invalid runs had 10,000 clients in one process, which had 20,000 file descriptors. The last two rows have fewer viewers at higher bitrates, so their figures for edges and steering do not compare with those above.
-The calibration of one workload varied by up to a factor of 4 between runs, so these rows do not rank the versions. In the last, native viewers' tunnel handshakes took half of steering's time. Its origin was on a busy disk instead of tmpfs, and failed its calibration.
+The invalid runs with viewers had 10,000 clients in one process, which had 20,000 file descriptors. The last two rows have fewer viewers at higher bitrates, so their figures for edges and steering do not compare with those above.
+The calibration of one workload varied by up to a factor of 4 between runs, so these rows do not rank the versions. In the last, native viewers' tunnel handshakes took half of steering's time.
+**The origin misses by far**, and was below the first row in its one valid run. Two others failed their calibration. The operator times out, so we have no profile.
 
 **A refusal is not free.** Accepting and closing a connection takes about 30 µs, which was 35% of steering's time with HLS players, and 77% with native viewers that had fallen back to the tunnel.
 Holding a connection lowers the rate of retries, and the loop now yields after eight refusals. A shorter listen backlog would let the kernel drop the excess, but with it the health checks. We did not build that.
