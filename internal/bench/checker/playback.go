@@ -60,10 +60,12 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	}
 	start := viewer.lastNoticeTime
 	viewer.lastNoticeTime, viewer.isUnanswered = event.Time, event.IsUnanswered
-	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, event.Time) {
+	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.waitsForRegion(step, start, start+silenceLimit) {
 		return
 	}
-	if findLongestTime(start, event.Time, func(now time.Duration) bool { return c.canReachSteering(step.Session, now) }) > silenceLimit {
+	if findLongestTime(start, event.Time, func(now time.Duration) bool {
+		return c.canReachSteering(step.Session, now) && !c.waitsForRegion(step, start, now)
+	}) > silenceLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
 	}
@@ -78,4 +80,9 @@ func (c *Checker) canReachSteering(session *history.Session, now time.Duration) 
 		}
 	}
 	return loss.Min < 1 && c.hasNodeWithout(scenario.RoleSteering, (*history.Fault).IsDeath, now, now)
+}
+
+// waitsForRegion reports whether a wait since start is excused at now. The part before the region's loss is not.
+func (c *Checker) waitsForRegion(step *history.Step, start, now time.Duration) bool {
+	return c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, now)
 }

@@ -205,3 +205,19 @@ func TestOnlyAnUnsteeredPlayerMayWaitForItsLostRegion(t *testing.T) {
 		{"part of the region", buildWait(scenario.PlatformUnsteered, false), violations},
 	})
 }
+
+func TestRegionLossDoesNotExcuseAnEarlierStall(t *testing.T) {
+	runCases(t, []checkCase{{"stall before the loss", func(s *historytest.Script) {
+		var nodes []int
+		for index, node := range s.Scenario.Nodes {
+			if node.Region == 0 {
+				nodes = append(nodes, index)
+			}
+		}
+		s.AddFault(killAt(20*second), nodes...)
+		viewer := s.Start(0, 5)
+		profile := &viewer.Events[0].Profile
+		profile.IsHLS, profile.IsPlatform, profile.PlatformKind = true, true, scenario.PlatformUnsteered
+		viewer.Leave(22 * second)
+	}, counts{checker.SilentStall: 1}}})
+}

@@ -27,10 +27,12 @@ func (c *Checker) checkStarvation(viewer *Viewer, step *history.Step) {
 	}
 	// The wait begins when the next segment is due.
 	starvationLimit := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration + history.FailoverLimit
-	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall || c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, event.Time) {
+	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall || c.waitsForRegion(step, start, start+starvationLimit) {
 		return
 	}
-	if findLongestTime(start, event.Time, func(now time.Duration) bool { return c.canBeServed(step, now) }) > starvationLimit {
+	if findLongestTime(start, event.Time, func(now time.Duration) bool {
+		return c.canBeServed(step, now) && !c.waitsForRegion(step, start, now)
+	}) > starvationLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got no segment and no refusal from %s until this %s, although an edge had the stream and room",
 			formatTime(start), event.Kind)
