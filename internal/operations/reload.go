@@ -28,7 +28,7 @@ func (c *Client) ReloadAtOnce(ctx context.Context, targets []config.Node) error 
 func (c *Client) ReloadInStages(ctx context.Context, deployment *config.Config, targets []config.Node) error {
 	edges := config.FilterNodes(deployment.ListNodes(), []string{string(pki.RoleEdge)})
 	others := slices.DeleteFunc(slices.Clone(targets), func(target config.Node) bool { return target.Role == pki.RoleEdge })
-	plan := newReloadPlan(c.CollectStatuses(ctx, append(others, edges...)))
+	plan := newReloadPlan(c.CollectStatuses(ctx, append(others, edges...)), deployment.Regions...)
 	if err := plan.checkLimits(c.fetchPreviews(ctx, plan.listPreviewTargets(targets))); err != nil {
 		return fmt.Errorf("no node was reloaded, because %w; correct the files, or evict them with --force", err)
 	}

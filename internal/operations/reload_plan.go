@@ -30,10 +30,19 @@ type reloadPlan struct {
 	floorLoad   int64
 	// evictionCounts holds the viewers that an edge's new limits send to other edges with room.
 	evictionCounts map[string]int
+	// restrictedRegions holds the region of each edge in a restricted one.
+	restrictedRegions map[string]string
 }
 
-func newReloadPlan(statuses []NodeStatus) *reloadPlan {
-	plan := &reloadPlan{statuses: map[string]NodeStatus{}, evictionCounts: map[string]int{}}
+func newReloadPlan(statuses []NodeStatus, regions ...config.Region) *reloadPlan {
+	plan := &reloadPlan{statuses: map[string]NodeStatus{}, evictionCounts: map[string]int{}, restrictedRegions: map[string]string{}}
+	for _, region := range regions {
+		for _, entry := range region.Edges {
+			if region.IsRestricted {
+				plan.restrictedRegions[entry.Name] = region.Name
+			}
+		}
+	}
 	for _, status := range statuses {
 		if plan.statuses[status.Name] = status; status.Edge != nil {
 			plan.viewerCount += status.Edge.ViewerCount
@@ -51,7 +60,9 @@ func (p *reloadPlan) listPreviewTargets(targets []config.Node) []config.Node {
 // checkLimits returns an error if the limits in previews would evict most viewers, or more than the other edges can take.
 func (p *reloadPlan) checkLimits(previews map[string]node.ReloadPreview) error {
 	meanFloor := max(p.floorLoad/int64(max(p.viewerCount, 1)), 1)
-	evictionCount, freeSlotCount, worstName := 0, 0, ""
+	evictionCount, worstName := 0, ""
+	// The key "" stands for all unrestricted regions.
+	freeSlotsByRegion, evictionsByRegion := map[string]int{}, map[string]int{}
 	for _, name := range slices.Sorted(maps.Keys(p.statuses)) {
 		current := p.statuses[name].Edge
 		if current == nil {
@@ -63,22 +74,35 @@ func (p *reloadPlan) checkLimits(previews map[string]node.ReloadPreview) error {
 		}
 		floorCapacity := float64(limits.Capacity) * float64(cmp.Or(current.FloorCapacity, current.Capacity)) / float64(current.Capacity)
 		if p.statuses[name].IsReady {
-			freeSlotCount += max(min(limits.MaxViewers-current.ViewerCount, int((int64(floorCapacity)-current.FloorLoad)/meanFloor)), 0)
+			freeSlotsByRegion[p.restrictedRegions[name]] += max(min(limits.MaxViewers-current.ViewerCount, int((int64(floorCapacity)-current.FloorLoad)/meanFloor)), 0)
 		}
 		if isTarget {
 			keptFraction := min(float64(limits.Capacity)/float64(max(current.FloorLoad, 1)), 1)
 			p.evictionCounts[name] = current.ViewerCount - min(limits.MaxViewers, int(keptFraction*float64(current.ViewerCount)))
 		}
+		evictionsByRegion[p.restrictedRegions[name]] += p.evictionCounts[name]
 		if evictionCount += p.evictionCounts[name]; p.evictionCounts[name] > p.evictionCounts[worstName] {
 			worstName = name
 		}
 	}
+	freeSlotCount := countUsableSlots(freeSlotsByRegion, evictionsByRegion)
 	if evictionCount <= freeSlotCount && !isMassLoss(evictionCount, p.viewerCount) {
 		return nil
 	}
 	worst := previews[worstName]
 	return fmt.Errorf("the new limits would evict %d of %d viewers, with room for %d elsewhere: %s has %d, and would get capacity %s and max_viewers %d",
 		evictionCount, p.viewerCount, freeSlotCount, worstName, p.statuses[worstName].Edge.ViewerCount, units.Rate(worst.Capacity), worst.MaxViewers)
+}
+
+// countUsableSlots counts the free slots of a restricted region only for the viewers that its own edges evict.
+func countUsableSlots(freeSlotsByRegion, evictionsByRegion map[string]int) (slotCount int) {
+	for region, freeSlotCount := range freeSlotsByRegion {
+		if region != "" {
+			freeSlotCount = min(freeSlotCount, evictionsByRegion[region])
+		}
+		slotCount += freeSlotCount
+	}
+	return slotCount
 }
 
 func isMassLoss(lostCount, totalCount int) bool {
@@ -118,14 +142,18 @@ func (p *reloadPlan) findHarm(before, after NodeStatus) error {
 		return fmt.Errorf("is no longer ready: %s", cmp.Or(after.Error, after.NotReadyReason))
 	case before.IsReady && !before.hasStaleTimeline() && after.hasStaleTimeline():
 		return errors.New("no longer receives the stream")
-	case before.IsReady && before.Edge != nil && after.Edge != nil && p.evictionCounts[after.Name] == 0:
-		playingCount := countPlayingViewers(before.Edge)
+	case before.IsReady && before.Edge != nil && after.Edge != nil:
+		playingCount := countPlayingViewers(before.Edge) - p.evictionCounts[after.Name]
 		if lostCount := playingCount - countPlayingViewers(after.Edge); isMassLoss(lostCount, playingCount) {
 			return fmt.Errorf("stopped serving %d of its %d viewers", lostCount, playingCount)
 		}
-	case before.Steering != nil && after.Steering != nil && qoe.SumGroups(before.Steering.Audience.Joins).RefusalCount == 0:
-		rejectionCount := int(after.Steering.RefusalCount + after.Steering.DenialCount - before.Steering.RefusalCount - before.Steering.DenialCount)
-		if joinCount := rejectionCount + int(after.Steering.PlacementCount-before.Steering.PlacementCount); isMassLoss(rejectionCount, joinCount) {
+	case before.Steering != nil && after.Steering != nil:
+		rejectionCount, refusalCount := int(after.Steering.DenialCount-before.Steering.DenialCount), int(after.Steering.RefusalCount-before.Steering.RefusalCount)
+		joinCount := rejectionCount + refusalCount + int(after.Steering.PlacementCount-before.Steering.PlacementCount)
+		if qoe.SumGroups(before.Steering.Audience.Joins).RefusalCount == 0 { // Otherwise the refusals began before the reload.
+			rejectionCount += refusalCount
+		}
+		if isMassLoss(rejectionCount, joinCount) {
 			return fmt.Errorf("refused or denied %d of %d joins", rejectionCount, joinCount)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // buildLoadedEdge returns an edge with 100 slots and 1 Gbps, whose viewers each reserve 1 Mbps.
@@ -76,6 +77,8 @@ func TestHarmOfAReload(t *testing.T) {
 		status.Audience.Joins = []qoe.Group{{Summary: qoe.Summary{Totals: qoe.Totals{RefusalCount: earlierRefusalCount}}}}
 		return NodeStatus{Steering: status}
 	}
+	refusing := buildSteering(102, 5, 50)
+	refusing.Steering.RefusalCount = 20
 	for name, test := range map[string]struct {
 		before, after NodeStatus
 		expected      string
@@ -88,8 +91,39 @@ func TestHarmOfAReload(t *testing.T) {
 		"isolated before":    {isolated, isolated, ""},
 		"denials":            {buildSteering(100, 5, 0), buildSteering(102, 25, 0), "20 of 22 joins"},
 		"some denials":       {buildSteering(100, 5, 0), buildSteering(200, 25, 0), ""},
-		"overloaded already": {buildSteering(100, 5, 50), buildSteering(102, 25, 50), ""},
+		"overloaded already": {buildSteering(100, 5, 50), refusing, ""},
+		"refusals":           {buildSteering(100, 5, 0), refusing, "20 of 22 joins"},
 	} {
 		expectErrorText(t, name, newReloadPlan(nil).findHarm(test.before, test.after), test.expected)
 	}
+}
+
+func TestRestrictedRegionHasRoomOnlyForItsOwnViewers(t *testing.T) {
+	site := config.Region{Name: "site", IsRestricted: true, Edges: []config.EdgeNode{{Name: "site-1"}, {Name: "site-2"}}}
+	for name, expected := range map[string]string{"public": "40 of 200 viewers, with room for 0", "site-1": ""} {
+		plan := newReloadPlan([]NodeStatus{buildLoadedEdge("public", 100), buildLoadedEdge("site-1", 100), buildLoadedEdge("site-2", 0)}, site)
+		expectErrorText(t, name, plan.checkLimits(map[string]node.ReloadPreview{name: {Capacity: 1e9, MaxViewers: 60}}), expected)
+	}
+}
+
+func TestPlannedEvictionsExcuseNoOtherLoss(t *testing.T) {
+	before := buildLoadedEdge("a", 100)
+	plan := newReloadPlan([]NodeStatus{before, buildLoadedEdge("b", 30)})
+	expectErrorText(t, "limits", plan.checkLimits(map[string]node.ReloadPreview{"a": {Capacity: 1e9, MaxViewers: 40}}), "")
+	expectErrorText(t, "planned", plan.findHarm(before, buildLoadedEdge("a", 40)), "")
+	expectErrorText(t, "all", plan.findHarm(before, buildLoadedEdge("a", 0)), "stopped serving 40")
+}
+
+func TestEarlierRefusalExcusesNoDenials(t *testing.T) {
+	before := &steering.Status{}
+	before.Audience.Joins = []qoe.Group{{Summary: qoe.Summary{Totals: qoe.Totals{RefusalCount: 1}}}}
+	err := newReloadPlan(nil).findHarm(NodeStatus{Steering: before}, NodeStatus{Steering: &steering.Status{DenialCount: 500}})
+	expectErrorText(t, "wrong token key", err, "500 of 500 joins")
+}
+
+func TestSteadyDenialsAreNoHarm(t *testing.T) {
+	testutil.ExpectFailure(t, "steady-denials-revert-reload", "30 of 33 joins", func() error {
+		before, after := &steering.Status{PlacementCount: 300, DenialCount: 3000}, &steering.Status{PlacementCount: 303, DenialCount: 3030}
+		return newReloadPlan(nil).findHarm(NodeStatus{Steering: before}, NodeStatus{Steering: after})
+	})
 }
