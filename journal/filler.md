@@ -63,7 +63,19 @@ The segment after a dropout keeps the encoder's bytes, and is not known when the
 
 **Wrong assumption:** that samples state the duration of a frame. ffmpeg's last audio file can be one shortened sample, and the silence then played twice as long as its timestamps.
 
-The continuity counters still step where the encoder's bytes follow filler. VLC loses up to 1 s more there.
+## Continuity counters
+
+They step where the encoder's bytes follow MPEG-TS filler. VLC loses up to 1 s more there, and `ffmpeg -xerror` exited, which failed two rolling upgrade campaigns:
+ffmpeg discards a keyframe while the publisher is down, so a restart across a segment's end leaves filler.
+
+| Option | Outcome |
+|---|---|
+| Counters that fit both neighbours | The next segment is not known when the filler is made. |
+| A `discontinuity_indicator`, or new counters, after the filler | Not built. Either changes the bytes of a stream's first encoder. |
+| **State the length of the filler's last video PES packet** | libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
+
+**Wrong guess:** that the upgrade leaves a gap, because 0.5.1 stores no keyframe for filler. The retried segment supplies one.
+`TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.
 
 ## Cost
 

@@ -159,6 +159,11 @@ func (t *Template) encodePackets(tracks []*track) ([]byte, error) {
 			body = append(body, packet...)
 		}
 	}
+	for _, source := range t.Tracks {
+		if source.Picture != nil {
+			body = terminateLastPES(body, uint16(source.ID))
+		}
+	}
 	// GStreamer does not recognize a segment of under 4 packets.
 	const minLength = 12 * astits.MpegTsPacketSize
 	return AppendPadding(body, t.Container, minLength-len(body)), err

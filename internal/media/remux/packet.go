@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/asticode/go-astits"
@@ -90,4 +91,35 @@ func findDecodeTime(packet []byte) (ticks int64, ok bool) {
 		return 0, false
 	}
 	return readTimestamp(fields[len(fields)-timestampLength:]), true
+}
+
+// terminateLastPES states the length of the last PES packet of pid in segment, and spreads it over at least two transport packets.
+// Only then does ffmpeg emit it before the next segment, whose continuity counter can step and would mark it as corrupt.
+func terminateLastPES(segment []byte, pid uint16) []byte {
+	const lengthOffset, prefixLength = 4, 6
+	var first []byte
+	var offset, firstOffset, length int
+	for packet := range listPackets(segment) {
+		if getPID(packet) == pid {
+			if packet[1]&unitStartFlag != 0 {
+				first, firstOffset, length = packet, offset, 0
+			}
+			length += len(getPayload(packet))
+		}
+		offset += len(packet)
+	}
+	if first == nil || length-prefixLength > math.MaxUint16 {
+		return segment
+	}
+	payload := getPayload(first)
+	if binary.BigEndian.PutUint16(payload[lengthOffset:], uint16(length-prefixLength)); length > len(payload) {
+		return segment
+	}
+	// The last byte moves to a new packet. The adaptation field, which newPacket always adds, gains a stuffing byte.
+	second := bytes.Repeat([]byte{0xff}, len(first))
+	copy(second, []byte{SyncByte, first[1] &^ unitStartFlag, first[2], adaptationFlag | payloadFlag | (first[3]+1)&counterMask, astits.MpegTsPacketSize - 6, 0})
+	second[len(second)-1] = payload[length-1]
+	copy(payload[1:], payload)
+	payload[0], first[4] = 0xff, first[4]+1
+	return slices.Insert(segment, firstOffset+len(first), second...)
 }

@@ -139,3 +139,13 @@ func TestMultiplexedSilenceMeetsShiftedAudio(t *testing.T) {
 	f.expectNoDiscontinuity()
 	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "a", "", f.listFiles(0)...), 50*time.Microsecond)
 }
+
+func TestFFmpegAcceptsTheEncodersCountersAfterFiller(t *testing.T) {
+	t.Parallel()
+	run := newRecording(mediatest.EncodeTrack(t, media.ContainerMPEGTS, "-f lavfi -i testsrc2=size=96x64:rate=30:duration=5.8 "+toneInput+videoOutput+audioOutput))
+	bodies := runFixture(t, func(f *fixture) { f.submitLive(1, run[0], withGaps(run[1], 0), run[2]) }).listFiles(0)
+	if (remux.Counters{}).Advance(slices.Concat(bodies...)) {
+		t.Fatal("the continuity counters do not step")
+	}
+	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "v", "-xerror", bodies...), 50*time.Microsecond)
+}
