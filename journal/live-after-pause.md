@@ -46,6 +46,12 @@ That leaves under 1 s for the first download, so the edge halves the rendition i
 
 Holding a joiner's first playlist was not built. A monitor or a viewer would see nothing in a long outage.
 
+## Recorders
+
+ffmpeg with its own `-user_agent` counted as an unknown player. It ignores `EXT-X-GAP`, so it lost no frame in a pause of 9 s, also if it joined in the pause. But the halved rendition index put
+smaller pictures into its MPEG-TS recording, with corrupt packets at the change. With an `Origin` header it counted as a script, whose playlist lacks the backlog.
+It is now recognized by `Icy-MetaData: 1`, which libavformat sends by default. Another recorder that obeys the tag must use a replay URL.
+
 ## What video.js loses
 
 A playlist that shares no segment with the previous one makes video.js place its first segment at the playhead (`calculateBaseTime_`). At the next change of rendition it

@@ -118,6 +118,23 @@ func TestPlayerAbilities(t *testing.T) {
 	}
 }
 
+func TestLibavformatIsRecognizedWithAnyUserAgent(t *testing.T) {
+	for _, test := range []struct {
+		header   http.Header
+		expected Player
+	}{
+		{http.Header{"User-Agent": {"Recorder/1"}}, PlayerLibavformat},
+		{http.Header{"User-Agent": {"Mozilla/5.0 Chrome/156.0"}, "Origin": {"https://example.com"}}, PlayerLibavformat},
+		{http.Header{"User-Agent": {"GStreamer souphttpsrc"}}, PlayerGStreamer},
+		{http.Header{"User-Agent": {"AppleCoreMedia/1.0.0"}}, PlayerApple},
+	} {
+		test.header.Set("Icy-MetaData", "1")
+		if actual := ClassifyPlayer(test.header); actual != test.expected || actual.GetProfile(false).SkipsBacklog() {
+			t.Errorf("header %v gives player %d, expected %d, which skips no backlog", test.header, actual, test.expected)
+		}
+	}
+}
+
 func TestLiveStartIsInsideLagLimit(t *testing.T) {
 	newest := &media.Entry{TargetDuration: 2 * time.Second}
 	for age := time.Duration(0); age <= newest.TargetDuration; age += 50 * time.Millisecond {

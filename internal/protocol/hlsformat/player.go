@@ -53,6 +53,9 @@ func ClassifyPlayer(header http.Header) Player {
 		return PlayerSafari
 	case isApple:
 		return PlayerApple
+	case header.Get("Icy-Metadata") == "1":
+		// libavformat sends this also if its caller has set a browser's headers, as recorders do.
+		return PlayerLibavformat
 	case isBrowser:
 		return PlayerScript
 	default:
