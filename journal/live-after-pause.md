@@ -46,6 +46,20 @@ That leaves under 1 s for the first download, so the edge halves the rendition i
 
 Holding a joiner's first playlist was not built. A monitor or a viewer would see nothing in a long outage.
 
+## Shaka Player needs an overlap
+
+If a playlist shares no segment with the previous one, Shaka Player records wrong start times for its sequence numbers (`createSegments_`). The dates hide that until a discontinuity.
+It then anchors new segments at one from before the tag, takes the difference for a step in the dates, and its timeline stops growing. That froze one in a rolling upgrade campaign.
+We repeated that upgrade of the publisher with ten players, each of which changed its rendition at another time: 3 s cut off from the origin, and then 1.5 s down.
+
+| Playlist after the pause | Still playing 20 s later |
+|---|---|
+| Begins after the backlog | 0 of 10, in two runs |
+| **Lists it once, and begins after it from the next reload on** | 10 of 10, in one run |
+
+The player then seeks by itself: after a pause of 7 s, three were 5.1 to 6.4 s behind the capture, and 5.1 to 5.9 s before it. hls.js must not be listed the backlog, so a held reload still skips at once.
+The early reload after a change of rendition does not count. The CDN's shared playlist, a join during the pause and a backlog of six entries still give no overlap (`shaka-freezes-after-skip-without-overlap`).
+
 ## Recorders
 
 ffmpeg with its own `-user_agent` counted as an unknown player. It ignores `EXT-X-GAP`, so it lost no frame in a pause of 9 s, also if it joined in the pause. But the halved rendition index put

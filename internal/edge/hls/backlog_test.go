@@ -59,6 +59,56 @@ func TestHeldReloadWaitsForTheWholeBacklog(t *testing.T) {
 	})
 }
 
+func TestShakaPlayerIsListedTheBacklogOnce(t *testing.T) {
+	// After a change of rendition, its next reload is early, and is held.
+	for _, directory := range []string{"0", "1"} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(6, media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket := edge.issueTicket()
+			edge.getText(ticket, "0/6.ts")
+			for range 3 {
+				time.Sleep(2 * time.Second)
+				edge.getText(ticket, "0/live.m3u8")
+			}
+			if time.Sleep(time.Second); directory != "0" {
+				edge.getText(ticket, directory+"/live.m3u8")
+			}
+			time.AfterFunc(map[string]time.Duration{"0": 900, "1": 1200}[directory]*time.Millisecond, func() {
+				for range 4 {
+					appendEntry(source, media.ContainerMPEGTS, 0)
+				}
+			})
+			time.Sleep(time.Second)
+			for _, expected := range []int{5, 9} {
+				if actual := parsePlaylist(edge.getText(ticket, directory+"/live.m3u8")).firstNumber; actual != expected {
+					t.Errorf("the playlist of rendition %s begins at %d, expected %d", directory, actual, expected)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		})
+	}
+}
+
+func TestPulledPlaylistOverlapsThePreviousOneAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(20, media.ContainerMPEGTS)
+		edge := startEdgeWithCDN(t, source)
+		pullPath := edge.findLivePullPath()
+		time.Sleep(4 * feedtest.SegmentDuration)
+		for range 4 {
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+		synctest.Wait()
+		testutil.ExpectFailure(t, "shaka-freezes-after-skip-without-overlap", `shares no segment`, func() error {
+			if parsePlaylist(edge.sendPull(pullPath).Body.String()).firstNumber > 20 {
+				return errors.New("the playlist shares no segment with the one before the pause")
+			}
+			return nil
+		})
+	})
+}
+
 var skippedFilePattern = regexp.MustCompile(`#EXT-X-SPILLWAY-SKIP:.*"late"\n#EXT-X-GAP\n(?:#.*\n)*(.*)`)
 
 func expectSkippedFiles(t *testing.T, text, expected string) {

@@ -100,6 +100,7 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.setAgeHeader(r)
+	r.session.reloads.recordHold(listed.Sequence, r.URL.Query().Has("_HLS_msn"))
 	r.session.heldReloadCount.Add(1)
 	defer r.session.heldReloadCount.Add(-1)
 	for part := playlistHeaderPart; ; part = keepAliveParts[r.file.Profile] {

@@ -77,7 +77,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
-	playlist.Kind = r.file.Playlist
+	if playlist.Kind = r.file.Playlist; playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileScript {
+		r.session.reloads.keepOverlap(&playlist)
+	}
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
 		if playlist.Kind == hlsformat.LivePlaylist {

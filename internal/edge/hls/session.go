@@ -66,6 +66,7 @@ type session struct {
 	requestedAudio atomic.Pointer[hlsformat.File]
 	// heldReloadCount requests are in holdLateReload.
 	heldReloadCount atomic.Int32
+	reloads         reloadHistory
 	replayClock     replayClock
 	// hasFailedOver is set by detectFailover.
 	hasFailedOver atomic.Bool

@@ -32,18 +32,27 @@ type MediaPlaylist struct {
 	DateRangeEntries []*media.Entry
 	// Backlog is that of a live playlist whose Profile skips one. Its NeedsEarlierEntry also covers the start of the window.
 	presentation.Backlog
+	// window is the Presentation of a live playlist before its backlog is clipped.
+	window presentation.Presentation
 }
 
 // NewLivePlaylist returns the live playlist of track. recent holds the channel's newest entries.
 func NewLivePlaylist(recent []*media.Entry, track presentation.Track, profile Profile) MediaPlaylist {
 	p := MediaPlaylist{Presentation: presentation.SelectLive(profile.ClipTimeline(recent, LivePlaylist)), Track: track, Kind: LivePlaylist, Options: Options{Profile: profile}}
-	if profile.SkipsBacklog() {
+	if p.window = p.Presentation; profile.SkipsBacklog() {
 		p.Backlog = p.FindBacklog()
 	}
 	if p.NeedsEarlierEntry = p.NeedsEarlierEntry || p.GetEntry(-1) == nil; profile == ProfileScript {
 		p.ClipBacklog(p.Backlog)
 	}
 	return p
+}
+
+// RestoreBacklog makes a result of NewLivePlaylist list its whole window, if that reaches back to the entry with sequence.
+func (p *MediaPlaylist) RestoreBacklog(sequence uint64) {
+	if p.window.Entries[0].Sequence <= sequence {
+		p.Presentation = p.window
+	}
 }
 
 // Render returns the playlist.
