@@ -47,13 +47,18 @@ func SplitLongCues(body []byte, maxDuration time.Duration) []byte {
 	return divided
 }
 
-// DelayFMP4Cues returns a copy of the fragments in body whose WebVTT cues are later by delay. TTML, whose documents state their own times, is unchanged.
+// DelayFMP4Cues returns a copy of the fragments in body whose cues are later by delay. TTML that shiftTTML rejects is unchanged.
 func DelayFMP4Cues(initSection, body []byte, delay time.Duration) ([]byte, error) {
 	first := ReadFirstTimestamp(media.ContainerFMP4, initSection, body)
-	if codecs, _ := readTextFormat(initSection); codecs != "wvtt" || first.TimeScale == 0 {
+	codecs, _ := readTextFormat(initSection)
+	if codecs == "" || first.TimeScale == 0 || delay == 0 {
 		return body, nil
 	}
-	return Shift{Offset: max(delay, -first.GetTime(media.ContainerFMP4, 0))}.shiftFragments(initSection, body)
+	delayed, err := Shift{Offset: max(delay, -first.GetTime(media.ContainerFMP4, 0))}.shiftFragments(initSection, body)
+	if err != nil && codecs == ttmlCodecs {
+		return body, nil // An error would end the recording of the video too.
+	}
+	return delayed, err
 }
 
 // ReplaceTimestampMap returns a WebVTT header whose cue time 0 is the media time origin.

@@ -3,6 +3,7 @@ package remux
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -140,4 +141,20 @@ func TestShiftMovesSplicesAndEvents(t *testing.T) {
 	if actual := testutil.RequireValue(shift.ShiftSegment(media.ContainerFMP4, nil, encodeEvent(before, 500))); !bytes.Equal(actual, encodeEvent(after, 1500)) {
 		t.Errorf("got the box %x", actual)
 	}
+}
+
+func TestRecordedTTMLIsDelayed(t *testing.T) {
+	const expected = `begin="00:01:00.500" end="00:01:01.500"`
+	source := packageSubtitles(t)[2]
+	if delayed := testutil.RequireValue(DelayFMP4Cues(source.InitSection, source.Bodies[0], time.Minute)); !bytes.Contains(delayed, []byte(expected)) {
+		t.Errorf("got %q, expected %q in it", delayed, expected)
+	}
+	inTicks := bytes.Replace(source.Bodies[0], []byte("00:00:00.500"), []byte("00000045000t"), 1)
+	delayed := testutil.RequireValue(DelayFMP4Cues(source.InitSection, inTicks, time.Minute))
+	testutil.ExpectFailure(t, "recorded-ttml-keeps-ticks", `is unchanged`, func() error {
+		if bytes.Equal(delayed, inTicks) {
+			return errors.New("a document with times in ticks is unchanged")
+		}
+		return nil
+	})
 }

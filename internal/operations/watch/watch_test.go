@@ -231,7 +231,20 @@ func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 	if actual := recordRestart(t, video, track); actual != initSection+expected {
 		t.Errorf("got the fMP4 subtitles %q, expected %q", actual, initSection+expected)
 	}
-	testutil.ExpectFailure(t, "recorded-cues-restart-with-aes-128", `01:00\.500 -->`, func() error { return checkTimes([]byte("ciphertext")) })
+}
+
+// Ciphertext that begins at 59 s looks like one that begins at 60 s, so only the encoder's times are exact (journal/bug-recorded-cues-beside-aes-128.md).
+func TestSubtitlesBesideEncryptedVideoContinueTheFirstEncodersTimes(t *testing.T) {
+	var output strings.Builder
+	recorder := newRecorder(&Settings{Subtitles: &output})
+	for index, timing := range []string{"00:01:00.500 --> 00:01:01.000", "00:00:00.500 --> 00:00:01.000"} {
+		segment := client.Segment{Sequence: uint64(index + 1), Data: []byte("ciphertext"), Container: client.ContainerMPEGTS, Discontinuity: uint32(index), Duration: 2 * time.Second}
+		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n" + timing + "\ngoal")}}
+		testutil.RequireSuccess(t, recorder.writeSegment(&segment))
+	}
+	if expected := "WEBVTT\n\n00:01:00.500 --> 00:01:01.000\ngoal\n\n00:01:02.500 --> 00:01:03.000\ngoal\n\n"; output.String() != expected {
+		t.Errorf("got %q, expected %q", &output, expected)
+	}
 }
 
 func TestTagsOfAPartlyDeliveredSegmentArePrintedOnce(t *testing.T) {
