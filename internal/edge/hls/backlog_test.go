@@ -74,7 +74,7 @@ func TestShakaPlayerIsListedTheBacklogOnce(t *testing.T) {
 			if time.Sleep(time.Second); directory != "0" {
 				edge.getText(ticket, directory+"/live.m3u8")
 			}
-			time.AfterFunc(map[string]time.Duration{"0": 900, "1": 1200}[directory]*time.Millisecond, func() {
+			time.AfterFunc(map[string]time.Duration{"0": 900 * time.Millisecond, "1": 1200 * time.Millisecond}[directory], func() {
 				for range 4 {
 					appendEntry(source, media.ContainerMPEGTS, 0)
 				}
