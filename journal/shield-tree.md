@@ -37,4 +37,5 @@ There are 40 roots, so the cup final's 40 regions are unchanged, and 10 of the 5
 
 A child does not request upcoming segments, because that response needs a length, and a parent forwards a segment while it arrives. It pays one round trip to its parent, which overlaps the parent's own fetch.
 
-A starting replica asked every shield and steering node at once where the channels end. It now asks 40 regions at a time, roots first, until 40 nodes know a timeline.
+A starting replica asks every shield and steering node at once where the channels end, which costs one handshake for each. We tried 40 regions at a time, roots first, until 40 nodes knew a timeline.
+That missed an entry which a root had forwarded before it failed with the origin, so a restored log could have used its number again.

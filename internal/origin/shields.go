@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/distribution/tree"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
@@ -29,32 +27,15 @@ func (s *server) QueryShields() {
 	})
 }
 
-// collectChannelEnds asks the shields and steering nodes of the tree's roots, through which every entry has passed.
-// It continues with further regions until tree.RootCount nodes know a timeline, because the roots may have restarted too.
+// collectChannelEnds returns the answers of all reachable shields and steering nodes. The roots of
+// the tree do not suffice: one can forward an entry to its children, and then fail with the origin.
 func (s *server) collectChannelEnds() (statuses []upload.ShieldStatus) {
-	witnessCount := 0
-	for regions := range slices.Chunk(tree.RankRegions(s.env.GetConfig()), tree.RootCount) {
-		var batch config.Config
-		for _, region := range regions {
-			batch.Regions = append(batch.Regions, config.Region{Shields: region.Shields, Steering: region.Steering})
-		}
-		for _, status := range s.queryNodes(batch.ListNodes()) {
-			if statuses = append(statuses, status); status.Position > 0 {
-				witnessCount++
-			}
-		}
-		if witnessCount >= tree.RootCount {
-			break
-		}
-	}
-	return statuses
-}
-
-// queryNodes returns the answers of the reachable targets.
-func (s *server) queryNodes(targets []config.Node) (statuses []upload.ShieldStatus) {
 	var queries sync.WaitGroup
 	var mutex sync.Mutex
-	for _, target := range targets {
+	for _, target := range s.env.GetConfig().ListNodes() {
+		if target.Role != pki.RoleShield && target.Role != pki.RoleSteering {
+			continue
+		}
 		queries.Go(func() {
 			status, err := s.fetchShieldStatus(target.Address)
 			if err != nil {

@@ -4,28 +4,40 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/bolero-sports/spillway/internal/distribution/tree"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// positionTransport answers every request as a node with this timeline position.
-type positionTransport int
+// positionTransport answers with the timeline position of each address. Other addresses are unreachable.
+type positionTransport map[string]int
 
-func (p positionTransport) RoundTrip(*http.Request) (*http.Response, error) {
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"position": %d}`, p)))}, nil
+func (p positionTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	position, isReachable := p[request.URL.Host]
+	if !isReachable {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(fmt.Sprintf(`{"position": %d}`, position)))}, nil
 }
 
-func TestStartingReplicaAsksBeyondTheRootsOnlyIfThoseHaveRestarted(t *testing.T) {
+// The first region has forwarded the last entry to its child, and then failed together with the origin.
+func TestStartingReplicaFindsAnEntryThatOnlyAChildRegionKnows(t *testing.T) {
 	t.Parallel()
-	const regionCount = 100
-	s := &server{lifetime: t.Context(), env: nodetest.NewDeployment(t, nodetest.Layout{RegionCount: regionCount, ShieldCount: 1}).NewEnvironment("origin-1")}
-	for position, expected := range map[positionTransport]int{0: regionCount, 7: tree.RootCount} {
-		s.env.HTTPClient = &http.Client{Transport: position}
-		if count := len(s.collectChannelEnds()); count != expected {
-			t.Errorf("the replica asked %d nodes at position %d, expected %d", count, position, expected)
+	const childIndex, lastPosition = 40, 8
+	s := &server{lifetime: t.Context(), env: nodetest.NewDeployment(t, nodetest.Layout{RegionCount: childIndex + 1, ShieldCount: 2}).NewEnvironment("origin-1")}
+	regions, positions := s.env.GetConfig().Regions, positionTransport{}
+	for _, region := range regions[1:] {
+		for _, shield := range region.Shields {
+			positions[shield.Address] = lastPosition - 1
 		}
+	}
+	positions[regions[childIndex].Shields[0].Address] = lastPosition
+	s.env.HTTPClient = &http.Client{Transport: positions}
+	statuses := s.collectChannelEnds()
+	if !slices.ContainsFunc(statuses, func(status upload.ShieldStatus) bool { return status.Position == lastPosition }) {
+		t.Errorf("none of %d answers has the expected position %d", len(statuses), lastPosition)
 	}
 }
