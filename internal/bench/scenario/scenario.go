@@ -41,7 +41,7 @@ type Scenario struct {
 	HLSPlatformKinds []PlatformKind `json:",omitzero"`
 	// Faults is in order of At.
 	Faults      []Fault
-	SharedLinks []SharedLink
+	SharedLinks []SharedLink `json:",omitzero"`
 	// Windows is in order of Start, and does not include the whole run.
 	Windows []Window
 	// Nodes lists every process. The first EdgeCount are the edges, so an edge
