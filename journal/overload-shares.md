@@ -59,3 +59,9 @@ The cost is that an overloaded edge notices the loss of a whole burst 0.7 s late
 The first three recover within about 10 s. With 800 viewers, 64% of them on HLS, and 25 s at 40%, the second budget leaves a stall ratio of 0.77 from 5 to 15 s afterwards, and the bit rate needs 30 s to reach 70%.
 That resembles [the lasting collapse](cup-final-between-machines.md#the-large-runs). We did not trace which packets sustain it.
 **The collapse on a full link is open.** A viewer cannot tell it from an outage of its own link, after which it must return at once. A signal from the edge or steering could.
+
+## The budget delayed a real failover
+
+After five outages of its own link, a viewer spaced all nine probes by up to 1.6 s, and left a dead edge after 7.8 s. Now nothing is delayed from 2 s to 5 s after the edge's last message.
+On a full link some packet arrives within 2 s, so the budget keeps its effect: 58 joins instead of 57 in the simulation above. The longest of those failovers takes 2.6 s.
+Exempting only the probes was not built, because a lost copy of the join or the attach request would still cost 1.6 s each.

@@ -12,6 +12,8 @@ const (
 	maxMissCount = 20
 	// One miss is forgotten in each missMemory.
 	missMemory = 2 * time.Second
+	// maxBackoffSilence leaves the rest of resumeTimeout for the probes, a ticket from another region and one segment.
+	maxBackoffSilence = 2 * time.Second
 )
 
 // retryBudget remembers the missed probes of silences that have ended. A first silence may be a
@@ -32,7 +34,16 @@ func (b *retryBudget) getMissCount(now time.Duration) float64 {
 	return max(b.missCount-float64(max(now-b.updateTime, 0))/float64(missMemory), 0)
 }
 
-// getMinInterval returns how long a message that is sent at sendTime waits for its answer at least.
-func (b *retryBudget) getMinInterval(sendTime time.Duration) time.Duration {
-	return time.Duration(max(b.getMissCount(sendTime)-freeMissCount, 0) * float64(backoffPerMiss))
+// getRepetitionTime returns the earliest time at which a message that is sent at sendTime may be repeated.
+// From maxBackoffSilence to resumeTimeout after the edge was last heard nothing is delayed, because it may have died.
+func (v *Viewer) getRepetitionTime(sendTime time.Duration) time.Duration {
+	repetitionTime := sendTime + time.Duration(max(v.retries.getMissCount(sendTime)-freeMissCount, 0)*float64(backoffPerMiss))
+	silenceStart := v.edgeLossTime
+	if v.session != nil {
+		silenceStart = v.session.lastReceiveTime
+	}
+	if sendTime < silenceStart+resumeTimeout {
+		return min(repetitionTime, max(sendTime, silenceStart+maxBackoffSilence))
+	}
+	return repetitionTime
 }

@@ -1,16 +1,14 @@
 package viewer
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // measureFailoverAfterOutages returns the longest time from an edge's death to the next segment, over all phases of a segment.
 // The edge dies 2 s after the last of five outages of the viewer's link.
-func measureFailoverAfterOutages(t *testing.T, resetsBudget bool) (longestDelay time.Duration) {
+func measureFailoverAfterOutages(t *testing.T, losesSteering bool) (longestDelay time.Duration) {
+	isExhausted := false
 	for phase := time.Duration(0); phase < segmentDuration; phase += 97 * millisecond {
 		s := newSimulation(t, uint64(phase))
 		s.start()
@@ -22,9 +20,8 @@ func measureFailoverAfterOutages(t *testing.T, resetsBudget bool) (longestDelay 
 			s.runFor(500 * millisecond)
 		}
 		s.runFor(1500 * millisecond)
-		if resetsBudget {
-			s.viewer.retries = retryBudget{}
-		}
+		isExhausted = isExhausted || s.viewer.retries.getMissCount(s.now) > freeMissCount
+		s.steering[0].isDead, s.steering[1].isDead = losesSteering, losesSteering
 		faultTime, deadPeer := s.now, s.getLastEvent(EventAttached).Edge
 		for _, edge := range s.edges {
 			edge.isDead = edge.peer == deadPeer
@@ -36,21 +33,20 @@ func measureFailoverAfterOutages(t *testing.T, resetsBudget bool) (longestDelay 
 				delay = min(delay, event.Time-faultTime)
 			}
 		}
-		t.Logf("resetsBudget %t, phase %s: resumed after %s", resetsBudget, phase, delay)
 		longestDelay = max(longestDelay, delay)
 	}
+	if !isExhausted {
+		t.Fatalf("in no phase did the outages leave over %d misses", freeMissCount)
+	}
+	t.Logf("with losesSteering %t, the longest failover took %s", losesSteering, longestDelay)
 	return longestDelay
 }
 
 func TestFailoverAfterRepeatedOutagesMeetsResumeTimeout(t *testing.T) {
 	t.Parallel()
-	if delay := measureFailoverAfterOutages(t, true); delay > resumeTimeout {
-		t.Errorf("with a reset retryBudget, the failover took %s, expected at most %s", delay, resumeTimeout)
-	}
-	testutil.ExpectFailure(t, "retry-budget-delays-failover", `the failover took`, func() error {
-		if delay := measureFailoverAfterOutages(t, false); delay > resumeTimeout {
-			return fmt.Errorf("the failover took %s, expected at most %s", delay, resumeTimeout)
+	for _, losesSteering := range []bool{false, true} {
+		if delay := measureFailoverAfterOutages(t, losesSteering); delay > resumeTimeout {
+			t.Errorf("with losesSteering %t, the failover took %s, expected at most %s", losesSteering, delay, resumeTimeout)
 		}
-		return nil
-	})
+	}
 }

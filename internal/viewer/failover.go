@@ -114,7 +114,7 @@ func (v *Viewer) getProbeTime() time.Duration {
 	} else if v.isStreamPath && !v.isEdgeAnswering() {
 		interval *= 2 // TCP doubles its retransmission timeout.
 	}
-	interval = max(interval, v.retries.getMinInterval(s.lastProbeTime))
+	interval = max(interval, v.getRepetitionTime(s.lastProbeTime)-s.lastProbeTime)
 	switch {
 	case v.hasEdgeFailed():
 		return s.lastProbeTime + max(interval, failedProbeInterval)

@@ -41,8 +41,8 @@ func (t *retransmitTimer) raiseMinInterval(doublingCount int) {
 func (v *Viewer) scheduleCopy(now time.Duration) {
 	timer := &v.attempt.timer
 	timer.advanceDeadline(now, &v.random)
-	timer.dueTime = max(timer.dueTime, now+v.retries.getMinInterval(now))
-	v.attempt.hedgeTime = max(v.attempt.hedgeTime, now+v.retries.getMinInterval(now))
+	timer.dueTime = max(timer.dueTime, v.getRepetitionTime(now))
+	v.attempt.hedgeTime = max(v.attempt.hedgeTime, v.getRepetitionTime(now))
 }
 
 // advanceDeadline schedules the copy after the one that is sent at now.
