@@ -7,8 +7,6 @@
 | `chromium_fails_to_start_on_cdn_in_encoder_outage` | At its start the player needs a reload with a new entry. | A CDN shares its playlist, and cannot hold one viewer's reload. |
 | `video_js_selects_unsupported_codec_after_move` | At a change of pathway the player enables every variant there, also HEVC in MPEG-TS. | No request identifies video.js, and all pathways must have the same variants. |
 | `hls_js_stays_behind_after_publisher_pause` | By default it jumps only once its playhead has left the playlist. | A live playlist must last three target durations, so a lag of up to one more segment causes no jump. |
-| `video_js_changes_language_when_edge_dies` | After one failed reload of a track, `onError` selects the default audio or disables the subtitles. | That request goes to the dead edge, so no server sees it. `onError` has no retry, and the selection is the player's own state. |
-| `hls_js_loses_subtitles_at_edge_move` | At a change of pathway it removes the cues, but counts them as buffered if the new track has the same attributes. | Its `subtitleOptionsIdentical` ignores `URI`, `GROUP-ID` and `PATHWAY-ID`, and Shaka Player's `getTagKey` takes a track that differs in another attribute for another track, without failover. Not tried: to repeat the buffered cues in the first subtitle file after a move, which would give a URL different bytes. |
 | `video_js_replay_freezes_at_gap` | It takes the empty body of a gap for an error. [On an edge that is fixed](bug-video-js-freezes-at-gap.md). | All players share the CDN's answer, and null packets stop GStreamer. |
 | `shaka_freezes_if_edges_share_a_host` | By its source, it bans a failed URL's host name without the port, and returns to its first pathway if all are banned. | Only a host name per edge avoids that. With one, the same playback passed. |
 | `shaka_loses_subtitles_after_encoder_outage` | Unknown. It omitted the request for a listed file, and showed no cues of others that it had fetched. | The playlist and the files were complete, and hls.js showed all cues. No fix was tried. |
@@ -25,6 +23,3 @@ segment from an edge. That did not recur, and its cause is unknown.
 But Shaka Player ignores such a tag, and stayed on a draining edge in 2 of 2 playbacks.
 
 Null packets in every gap that the CDN pulls let video.js pass (`video_js_replay_freezes_at_gap`), but stopped GStreamer in both containers, so that attempt failed.
-
-**Failed attempt for `hls_js_loses_subtitles_at_edge_move`:** a `STABLE-RENDITION-ID` of the subtitles for each pathway. hls.js then kept its subtitles through a drain (1 of 389 samples had none).
-But Shaka Player listed the track three times, and lost its subtitles and froze when its edge died, which it passes otherwise. No request header tells the two players apart.

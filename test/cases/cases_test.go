@@ -114,24 +114,27 @@ func TestFixedBugs(t *testing.T) {
 	}
 }
 
+func expectSymptom(t *testing.T, name, path string, environment []string, arguments ...string) {
+	symptom, isIntermittent := readSymptom(t, path)
+	testutil.ExpectFailure(t, name, symptom, func() (err error) {
+		for attempt := 0; attempt < maxAttemptCount && err == nil; attempt++ {
+			if err = reproduceBug(t, path, environment, arguments...); err == nil && isIntermittent {
+				t.Skip("the intermittent bug did not show")
+			}
+		}
+		return err
+	})
+}
+
 func TestKnownIssues(t *testing.T) {
 	environment := buildEnvironment(t)
 	for name, path := range listScripts(t) {
-		symptom, isIntermittent := readSymptom(t, path)
-		if symptom == "" {
-			continue
-		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			testutil.ExpectFailure(t, name, symptom, func() (err error) {
-				for attempt := 0; attempt < maxAttemptCount && err == nil; attempt++ {
-					if err = reproduceBug(t, path, environment); err == nil && isIntermittent {
-						t.Skip("the intermittent bug did not show")
-					}
-				}
-				return err
+		if symptom, _ := readSymptom(t, path); symptom != "" {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				expectSymptom(t, name, path, environment)
 			})
-		})
+		}
 	}
 }
 
@@ -158,6 +161,28 @@ func TestControlsWithServiceAddresses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			testutil.RequireSuccess(t, reproduceBug(t, paths[name], environment, "--service-addresses"))
+		})
+	}
+}
+
+// These bugs are the players' own: they show without Spillway in the path.
+func TestControlsOnPlainServer(t *testing.T) {
+	environment, paths := buildEnvironment(t), listScripts(t)
+	for _, name := range []string{"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectSymptom(t, name, paths[name], environment, "--plain-server")
+		})
+	}
+}
+
+func TestControlsWithGuideCode(t *testing.T) {
+	environment, paths := buildEnvironment(t), listScripts(t)
+	for _, name := range []string{"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testutil.RequireSuccess(t, reproduceBug(t, paths[name], environment, "--guide"))
+			testutil.RequireSuccess(t, reproduceBug(t, paths[name], environment, "--guide", "--plain-server"))
 		})
 	}
 }

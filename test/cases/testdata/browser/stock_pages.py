@@ -1,11 +1,14 @@
 """Stock players with default settings in the recorded page of browser_harness."""
 import json
 import os
+import re
+import sys
 from typing import Optional
 
 import browser_harness
 from browser_harness import Browser, Deployment, Page, wait_until
 
+IS_PLAIN_SERVER, USES_GUIDE = "--plain-server" in sys.argv, "--guide" in sys.argv
 # video.js keeps its text tracks outside the element.
 browser_harness.RECORDER_SCRIPT = "performance.setResourceTimingBufferSize(1e5);" + browser_harness.RECORDER_SCRIPT.replace(
     "Array.from(video.textTracks)", "Array.from(window.stock?.textTracks?.() ?? video.textTracks)")
@@ -32,6 +35,12 @@ def open_stock_page(browser: Browser, player_name: str, url: str, label: str = "
         f"document.head.append(Object.assign(document.createElement('script'), {{ src: '/library/{player_name}',"
         f"async onload() {{ const url = {json.dumps(url)}; {START_STATEMENTS[player_name]} }} }})); 0")
     return page
+
+
+def run_guide_code(page: Page, index: int) -> None:
+    """Gives the page's player the code block at index in the section "Keep the language and the subtitles" of docs/guides/hls.md."""
+    section = open(os.environ["BROWSER_CHECKOUT"] + "/docs/guides/hls.md").read().split("## Keep the language and the subtitles")[1]
+    page.run_action("const player = stock;" + re.findall(r"(?s)```js\n(.*?)```", section)[index])
 
 
 def start_gateway(deployment: Deployment, name: str, channel: str = "final") -> str:

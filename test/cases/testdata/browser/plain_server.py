@@ -1,0 +1,84 @@
+"""Plain web servers that serve the files of encode_media as a regular live stream, without Spillway in the path."""
+import http.server
+import json
+import re
+import threading
+import time
+from pathlib import Path
+from typing import Callable
+
+WINDOW_LENGTH = 6
+# Each element has the media directory, the start time, the window length, and a function from the elapsed seconds to the segment count and whether the stream has ended.
+streams: list[tuple[str, float, int, Callable[[float], tuple[int, bool]]]] = []
+# The ports of the servers that are pathways of Content Steering, in the order of their priority. Without any, a playlist has no pathways.
+pathway_ports: list[int] = []
+
+
+def add_stream(directory: str, get_state: Callable[[float], tuple[int, bool]], window_length: int = WINDOW_LENGTH) -> str:
+    streams.append((directory, time.time(), window_length, get_state))
+    return f"http://127.0.0.1:8001/{len(streams) - 1}/master.m3u8"
+
+
+def count_segments(seconds: float) -> int:
+    return 8 + int(max(0, seconds) / 2)
+
+
+def render_multivariant(text: str, index: str) -> str:
+    text = re.sub(r"#EXT-X-STREAM-INF(?!.*RESOLUTION).*\n.*\n", "", text)
+    if not pathway_ports:
+        return text
+    result = f'#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-CONTENT-STEERING:SERVER-URI="steering.json",PATHWAY-ID="{pathway_ports[0]}"\n'
+    for port in pathway_ports:
+        pathway = re.sub(r'\b((?:GROUP-ID|AUDIO|SUBTITLES)="[^"]*)', rf"\1-{port}", text[text.index("#EXT-X-MEDIA"):])
+        pathway = re.sub(r"\w+/index\.m3u8", rf"http://127.0.0.1:{port}/{index}/\g<0>", pathway)
+        result += re.sub(r"#EXT-X-STREAM-INF.*", rf'\g<0>,PATHWAY-ID="{port}"', pathway)
+    return result
+
+
+def render_media_playlist(text: str, count: int, window_length: int, has_ended: bool) -> str:
+    first_index = max(0, count - window_length)
+    return "".join([f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first_index}\n", *re.findall(r"#EXT-X-MAP.*\n", text),
+                    *re.findall(r"#EXTINF.*\n.*\n", text)[first_index:count], "#EXT-X-ENDLIST\n" * has_ended])
+
+
+class PlainHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self) -> None:
+        _, index, path = self.path.partition("?")[0].split("/", 2)
+        directory, start_time, window_length, get_state = streams[int(index)]
+        if path == "steering.json":
+            body = json.dumps({"VERSION": 1, "TTL": 2, "PATHWAY-PRIORITY": list(map(str, pathway_ports))}).encode()
+        elif path == "master.m3u8":
+            body = render_multivariant(Path(directory, path).read_text(), index).encode()
+        elif path.endswith(".m3u8"):
+            count, has_ended = get_state(time.time() - start_time)
+            body = render_media_playlist(Path(directory, path).read_text(), count, window_length, has_ended).encode()
+        else:
+            body = Path(directory, path).read_bytes()
+        self.send_response(200)
+        content_type = {".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".vtt": "text/vtt", ".json": "application/json"}.get(Path(path).suffix, "video/mp4")
+        for name, value in {"Content-Type": content_type, "Content-Length": str(len(body)), "Access-Control-Allow-Origin": "*", "Cache-Control": "no-store"}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_) -> None:
+        pass
+
+
+class PlainServer(http.server.ThreadingHTTPServer):
+    """Serves all streams. The URLs of add_stream name the default port."""
+
+    def __init__(self, port: int = 8001) -> None:
+        super().__init__(("127.0.0.1", port), PlainHandler)
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def close_listener(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+
+def start_pathways() -> PlainServer:
+    """Starts a server for the multivariant playlist and the steering manifest, and two pathways. Returns the preferred pathway."""
+    PlainServer()
+    pathway_ports.extend((8002, 8003))
+    return [PlainServer(port) for port in pathway_ports][0]
