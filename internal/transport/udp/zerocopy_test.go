@@ -117,7 +117,6 @@ func TestFailedMessageLeavesTheOthersIntact(t *testing.T) {
 		t.Run(string(method), func(t *testing.T) {
 			sender := newSharedSender(t, loopback, method)
 			closed := openSocket(t, loopback, Options{})
-			_ = closed.Close()
 			// The batch is larger than the pipe.
 			destinations, expected := make([]*Socket, 20), make([][][]byte, 20)
 			for index := range destinations {
@@ -128,6 +127,7 @@ func TestFailedMessageLeavesTheOthersIntact(t *testing.T) {
 					sender.addRuns(loopback, "", 30) // port 0 is invalid as a destination
 				}
 			}
+			_ = closed.Close() // only now, so that no destination gets its port
 			sender.Flush()
 			for index, destination := range destinations {
 				expectDatagrams(t, destination, expected[index])
