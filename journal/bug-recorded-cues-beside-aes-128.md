@@ -10,5 +10,5 @@
   An estimate would also replace the first encoder's exact timestamp map, which is written before any cue is known.
 - **Rejected:** to store the clock offset at the publisher. It computes that offset from the video's timestamps, and has no key either. The sum of a session's durations equals the cues' clock
   only if that starts at 0 and the publisher has seen the first segment, and nothing shows whether it does.
-- **TTML** is shifted as at the publisher. A document in frames or ticks, or with times outside its paragraphs, is still copied (`recorded-ttml-keeps-ticks`).
+- **TTML** is shifted as at the publisher. A first version rewrote only the clock times of paragraphs, and copied a document in frames or ticks. Now the outermost `begin` absorbs the shift, in any unit. Only a malformed document is copied.
 - **Tests.** `TestSubtitlesContinueAcrossDiscontinuitiesOfEncryptedVideo`, `TestFMP4SubtitlesContinueAcrossRestartsOfEncryptedVideo`, `TestSubtitlesBesideEncryptedVideoContinueTheFirstEncodersTimes` and `TestRecordedTTMLIsDelayed`.

@@ -3,7 +3,6 @@ package remux
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,11 +103,6 @@ func TestShiftMovesCues(t *testing.T) {
 			t.Errorf("offset %v: got %+v", offset, cue)
 		}
 	}
-	for _, document := range []string{`<div begin="1s"><p begin="1s">`, `<p begin="90000t">`, `<p end="2s">`} {
-		if shifted, err := shiftTTML([]byte(document), time.Second); err == nil {
-			t.Errorf("got %q, expected an error", shifted)
-		}
-	}
 }
 
 // newSplice returns an SCTE-35 section that needs two packets.
@@ -149,12 +143,8 @@ func TestRecordedTTMLIsDelayed(t *testing.T) {
 	if delayed := testutil.RequireValue(DelayFMP4Cues(source.InitSection, source.Bodies[0], time.Minute)); !bytes.Contains(delayed, []byte(expected)) {
 		t.Errorf("got %q, expected %q in it", delayed, expected)
 	}
-	inTicks := bytes.Replace(source.Bodies[0], []byte("00:00:00.500"), []byte("00000045000t"), 1)
-	delayed := testutil.RequireValue(DelayFMP4Cues(source.InitSection, inTicks, time.Minute))
-	testutil.ExpectFailure(t, "recorded-ttml-keeps-ticks", `is unchanged`, func() error {
-		if bytes.Equal(delayed, inTicks) {
-			return errors.New("a document with times in ticks is unchanged")
-		}
-		return nil
-	})
+	inFrames := bytes.Replace(source.Bodies[0], []byte("00:00:00.500"), []byte("00000000015f"), 1)
+	if delayed := testutil.RequireValue(DelayFMP4Cues(source.InitSection, inFrames, time.Minute)); !bytes.Contains(delayed, []byte(expected)) {
+		t.Errorf("got %q, expected %q in it", delayed, expected)
+	}
 }

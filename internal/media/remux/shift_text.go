@@ -1,7 +1,6 @@
 package remux
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
@@ -13,12 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 )
 
-var (
-	inlineTimestamp = regexp.MustCompile(`<` + webVTTTime + `>`)
-	ttmlStartTag    = regexp.MustCompile(`<(?:\w+:)?(\w+)\s[^>]*>`)
-	ttmlTime        = regexp.MustCompile(`(\s(?:begin|end)\s*=\s*["'])([^"']*)`)
-	ttmlClockTime   = regexp.MustCompile(`^\d{2,9}:\d\d:\d\d(\.\d+)?$`)
-)
+var inlineTimestamp = regexp.MustCompile(`<` + webVTTTime + `>`)
 
 // shiftWebVTT changes the times of the cues, because ffmpeg and VLC ignore a changed timestamp map. It changes the map if a time would become negative.
 func shiftWebVTT(body []byte, offset time.Duration) ([]byte, error) {
@@ -62,28 +56,4 @@ func shiftTTMLSamples(initSection, body []byte, offset time.Duration) (_ []byte,
 	var buffer seekablebuffer.Buffer
 	err = fragments.Marshal(&buffer)
 	return buffer.Bytes(), err
-}
-
-// shiftTTML changes the times of paragraphs. Those of their children are relative to them.
-func shiftTTML(document []byte, offset time.Duration) (_ []byte, err error) {
-	shifted := ttmlStartTag.ReplaceAllFunc(document, func(tag []byte) []byte {
-		switch name := string(ttmlStartTag.FindSubmatch(tag)[1]); {
-		case name == "span" || name == "set":
-			return tag
-		case name == "p" && !bytes.Contains(tag, []byte("begin")), name != "p" && ttmlTime.Match(tag):
-			err = fmt.Errorf("TTML must state its times in p elements, got %.64q", tag)
-		}
-		return ttmlTime.ReplaceAllFunc(tag, func(attribute []byte) []byte {
-			match := ttmlTime.FindSubmatch(attribute)
-			value, parseErr := time.ParseDuration(string(match[2]))
-			if ttmlClockTime.Match(match[2]) {
-				value, parseErr = parseWebVTTTime(string(match[2])), nil
-			}
-			if parseErr != nil {
-				err = fmt.Errorf("a TTML time must count neither frames nor ticks, got %.32q", match[2])
-			}
-			return append(slices.Clip(match[1]), formatWebVTTTime(value+offset)...)
-		})
-	})
-	return shifted, err
 }
