@@ -17,3 +17,6 @@ A player vacates its slot 0.5 s after it has closed the connection of its latest
 The session stays, and its next request takes a slot again if one is free. So the cap holds, and a wrong guess matters only on an edge that fills meanwhile, where the player gets a refusal.
 
 A player that opens a connection for each request would lose its slot between any two. A close therefore counts only for a connection that was reused, and neither sign counts for a player that has returned once.
+
+A close also counts only for a connection that one session has used. When 400 players shared one pool of connections, as behind a proxy, the pool's closes freed their slots:
+up to 410 were admitted to an edge of 400, and the returning ones were refused.

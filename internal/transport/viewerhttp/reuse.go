@@ -8,12 +8,22 @@ import (
 )
 
 // connectionUse can outlive its connection without keeping it in memory.
-type connectionUse struct{ isUsed, isClosed atomic.Bool }
+type connectionUse struct {
+	// firstUserID is 0 before the first call of WatchReusedConnection.
+	firstUserID        atomic.Uint64
+	isShared, isClosed atomic.Bool
+}
 
-// WatchReusedConnection returns nil in the first call for a connection, and for a request that Serve has not received.
-func WatchReusedConnection(request *http.Request) (isClosed func() bool) {
-	if connection, isServed := tlsbatch.GetConnection(request).(*viewerConnection); isServed && connection.use.isUsed.Swap(true) {
-		return connection.use.isClosed.Load
+// WatchReusedConnection returns a function that reports whether request's connection has closed after only userID, which must not be 0, has used it.
+// It returns nil in the first call for a connection, and for a request that Serve has not received.
+func WatchReusedConnection(request *http.Request, userID uint64) (isClosed func() bool) {
+	connection, isServed := tlsbatch.GetConnection(request).(*viewerConnection)
+	if !isServed || connection.use.firstUserID.CompareAndSwap(0, userID) {
+		return nil
 	}
-	return nil
+	use := connection.use
+	if use.firstUserID.Load() != userID {
+		use.isShared.Store(true)
+	}
+	return func() bool { return use.isClosed.Load() && !use.isShared.Load() }
 }

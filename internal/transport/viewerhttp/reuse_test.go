@@ -2,15 +2,17 @@ package viewerhttp
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 func TestOnlyAReusedConnectionReportsItsEnd(t *testing.T) {
 	results := make(chan func() bool, 2)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 10 }}, func(_ http.ResponseWriter, request *http.Request) {
-		results <- WatchReusedConnection(request)
+		results <- WatchReusedConnection(request, 1)
 	})
 	for range cap(results) {
 		sendRequest(t, client, address).Body.Close()
@@ -21,4 +23,22 @@ func TestOnlyAReusedConnectionReportsItsEnd(t *testing.T) {
 	}
 	client.CloseIdleConnections()
 	testutil.WaitUntil(t, "the connection is closed", isClosed)
+}
+
+func TestSharedConnectionReportsNoEnd(t *testing.T) {
+	var userID atomic.Uint64
+	results, uses := make(chan func() bool, 2), make(chan *connectionUse, 2)
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 10 }}, func(_ http.ResponseWriter, request *http.Request) {
+		results <- WatchReusedConnection(request, userID.Add(1))
+		uses <- tlsbatch.GetConnection(request).(*viewerConnection).use
+	})
+	for range cap(results) {
+		sendRequest(t, client, address).Body.Close()
+	}
+	client.CloseIdleConnections()
+	testutil.WaitUntil(t, "the connection is closed", (<-uses).isClosed.Load)
+	<-results
+	if isClosed := <-results; isClosed() {
+		t.Error("the end of a connection that two users shared counts for one of them")
+	}
 }
