@@ -19,4 +19,4 @@ The session stays, and its next request takes a slot again if one is free. So th
 A player that opens a connection for each request would lose its slot between any two. A close therefore counts only for a connection that was reused, and neither sign counts for a player that has returned once.
 
 A close also counts only for a connection that one session has used. When 400 players shared one pool of connections, as behind a proxy, the pool's closes freed their slots:
-up to 410 were admitted to an edge of 400, and the returning ones were refused.
+up to 410 were admitted to an edge of 400, and a returning one could be refused. That rule alone left connections that one player had opened for a playlist and its segment, so a connection must also have lasted a target duration.

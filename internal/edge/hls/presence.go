@@ -13,8 +13,8 @@ const reconnectTimeout = 500 * time.Millisecond
 // presence decides whether a player still needs its slot. HTTP has no end of session, so this is a guess: a wrong one
 // costs nothing unless the edge fills before the player's next request. journal/departed-players.md explains it.
 type presence struct {
-	// isConnectionClosed is for that of the latest response that ended. It is nil if that was its first, as with a player without keep-alive,
-	// and stays false if other sessions have used it, as behind a proxy.
+	// isConnectionClosed is for that of the latest response that ended. It is nil unless the player has kept that connection
+	// for a target duration, and stays false if other sessions have used it, as behind a proxy.
 	isConnectionClosed func() bool
 	isVacant           bool
 	// hasReturned is set after a wrong guess. The player then keeps its slot until the session's idleTimeout.
@@ -23,13 +23,15 @@ type presence struct {
 
 // beginResponse counts request as active until the caller calls endResponse.
 func (s *session) beginResponse(request *http.Request) (endResponse func()) {
-	countRequest := func(difference int, isConnectionClosed func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount+1, time.Now()
+	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.activeRequestCount, s.lastRequestTime, s.presence.isConnectionClosed = s.activeRequestCount+difference, time.Now(), isConnectionClosed
+		s.activeRequestCount, s.lastRequestTime = s.activeRequestCount-1, time.Now()
+		s.presence.isConnectionClosed = viewerhttp.WatchReusedConnection(request, uint64(s.ticket.Session), s.idleTimeout/idleSegmentCount)
 	}
-	countRequest(1, nil)
-	return func() { countRequest(-1, viewerhttp.WatchReusedConnection(request, uint64(s.ticket.Session))) }
 }
 
 // vacateIfDeparted requires s.mutex.

@@ -3,27 +3,40 @@ package viewerhttp
 import (
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 // connectionUse can outlive its connection without keeping it in memory.
 type connectionUse struct {
-	// firstUserID is 0 before the first call of WatchReusedConnection.
-	firstUserID        atomic.Uint64
+	first              atomic.Pointer[firstUse]
 	isShared, isClosed atomic.Bool
 }
 
-// WatchReusedConnection returns a function that reports whether request's connection has closed after only userID, which must not be 0, has used it.
-// It returns nil in the first call for a connection, and for a request that Serve has not received.
-func WatchReusedConnection(request *http.Request, userID uint64) (isClosed func() bool) {
+type firstUse struct {
+	userID uint64
+	time   time.Time
+}
+
+// WatchReusedConnection returns a function that reports whether request's connection has closed after only userID has used it.
+// It returns nil until minAge after the first call for a connection, and for a request that Serve has not received.
+func WatchReusedConnection(request *http.Request, userID uint64, minAge time.Duration) (isClosed func() bool) {
 	connection, isServed := tlsbatch.GetConnection(request).(*viewerConnection)
-	if !isServed || connection.use.firstUserID.CompareAndSwap(0, userID) {
+	if !isServed {
 		return nil
 	}
 	use := connection.use
-	if use.firstUserID.Load() != userID {
+	first := use.first.Load()
+	if first == nil {
+		use.first.Store(&firstUse{userID, time.Now()})
+		return nil
+	}
+	if first.userID != userID {
 		use.isShared.Store(true)
+	}
+	if time.Since(first.time) < minAge {
+		return nil
 	}
 	return func() bool { return use.isClosed.Load() && !use.isShared.Load() }
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
@@ -12,7 +13,10 @@ import (
 func TestOnlyAReusedConnectionReportsItsEnd(t *testing.T) {
 	results := make(chan func() bool, 2)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 10 }}, func(_ http.ResponseWriter, request *http.Request) {
-		results <- WatchReusedConnection(request, 1)
+		results <- WatchReusedConnection(request, 1, 0)
+		if WatchReusedConnection(request, 1, time.Hour) != nil {
+			t.Error("got a result for a connection younger than minAge")
+		}
 	})
 	for range cap(results) {
 		sendRequest(t, client, address).Body.Close()
@@ -29,7 +33,7 @@ func TestSharedConnectionReportsNoEnd(t *testing.T) {
 	var userID atomic.Uint64
 	results, uses := make(chan func() bool, 2), make(chan *connectionUse, 2)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 10 }}, func(_ http.ResponseWriter, request *http.Request) {
-		results <- WatchReusedConnection(request, userID.Add(1))
+		results <- WatchReusedConnection(request, userID.Add(1), 0)
 		uses <- tlsbatch.GetConnection(request).(*viewerConnection).use
 	})
 	for range cap(results) {
