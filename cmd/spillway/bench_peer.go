@@ -26,6 +26,7 @@ func newPeerCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(
+		newCorePeerCommand(),
 		newEgressPeerCommand(),
 		newHLSPeerCommand(),
 		newModelPeerCommand(),

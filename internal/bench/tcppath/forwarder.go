@@ -235,8 +235,13 @@ func (f *Forwarder) deliverDuePackets(ctx context.Context) {
 		if list == nil {
 			continue
 		}
-		for index := range list {
-			f.deliverPackets(ctx, &list[index])
+		// A slot's packets to the servers arrive together, as in one interrupt of a network card.
+		for _, isDownstream := range []bool{false, true} {
+			for index := range list {
+				if list[index].isDownstream == isDownstream {
+					f.deliverPackets(ctx, &list[index])
+				}
+			}
 		}
 		f.config.RecordLag(f.getTime() - time.Duration(f.nextSlot<<slotShift))
 		delete(f.deliveries, f.nextSlot)

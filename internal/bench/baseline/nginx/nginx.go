@@ -62,6 +62,8 @@ type Options struct {
 	// IsLive lets any page read the files, and lets them change.
 	IsLive      bool
 	OffersHTTP2 bool
+	// Directives are added to the server block.
+	Directives string
 	// PrepareCommand, if not nil, may change the command, as to pin it or run it in a namespace.
 	PrepareCommand func(*exec.Cmd)
 }
@@ -103,7 +105,7 @@ func (s *Server) startProcess(ctx context.Context, options Options) error {
 	if options.OffersHTTP2 {
 		protocol = " http2"
 	}
-	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, fileSettings, options.Address, protocol, plainListener), "server.pem": keyPair}
+	files := map[string][]byte{"nginx.conf": fmt.Appendf(nil, configFormat, fileSettings, options.Address, protocol, plainListener+options.Directives), "server.pem": keyPair}
 	for urlPath, content := range options.Files {
 		files[filepath.Join("files", urlPath)] = content
 	}
