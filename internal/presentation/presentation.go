@@ -57,6 +57,22 @@ func SelectLive(timeline []*media.Entry) Presentation {
 	return selectEntries(timeline, startIndex, len(timeline))
 }
 
+// SelectRewindable returns the live window of timeline, extended to the last duration of the newest stream.
+func SelectRewindable(timeline []*media.Entry, duration time.Duration) Presentation {
+	p := SelectStream(timeline, len(timeline)-1)
+	p.ClipStart(min(p.GetEnd()-duration, SelectLive(timeline).Entries[0].Start))
+	return p
+}
+
+// SelectClip returns the entries that cover the media time from start until end, exclusive, as far as the stream at start has them. The result has ended.
+func SelectClip(timeline []*media.Entry, start, end time.Duration) Presentation {
+	p := SelectStream(timeline, FindStart(timeline, start))
+	p.ClipStart(start)
+	count := FindPosition(p.Entries, end-1) + 1
+	p.Entries, p.following, p.isComplete = p.Entries[:count], p.Entries[count:min(len(p.Entries), count+maxFollowingCount)], true
+	return p
+}
+
 // FindPosition returns the index of the last entry of timeline that starts at or before position, or 0.
 func FindPosition(timeline []*media.Entry, position time.Duration) int {
 	return max(0, sort.Search(len(timeline), func(index int) bool { return timeline[index].Start > position })-1)

@@ -31,7 +31,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	playlist.OfferFirstManifest(request.Host, func(id wire.EdgeID) string { return (*s.configuredPeers.Load())[id].HTTPSHost })
 	// A player that its edges refuse before playback joins again, but one that has started fails.
 	switch startKind := request.URL.Query().Get("start"); {
-	case mustStartOnEdge || startKind == "edge" || playlist.ReplayOffset > 0:
+	case mustStartOnEdge || startKind == "edge" || playlist.ReplayOffset > 0 || playlist.RewindDuration > 0:
 	case startKind == "files":
 		if start.sendFirstFiles(writer, request, playlist) {
 			return
@@ -178,6 +178,10 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 	playlist := &hlsformat.Multivariant{
 		Renditions: newest.Renditions, MaxBitrate: join.Bitrate, ReplayOffset: replayOffset,
 		Recent: s.listUnexpired(join.Channel), Program: newest.Program, IsBlocking: request.URL.Query().Get("reload") == "blocking",
+	}
+	if err := s.resolveInterval(request, newest, playlist); err != nil {
+		writeReplayError(writer, err)
+		return nil
 	}
 	if replayOffset > 0 {
 		playlist.LiveEnd = newest.GetEnd()

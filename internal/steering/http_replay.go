@@ -1,15 +1,20 @@
 package steering
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/config/units"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -19,18 +24,78 @@ const replayPageAlignment = feed.MaxListCount / 4
 // maxReplayPageCount bounds the lookups in which one join searches for the end of its playlist.
 const maxReplayPageCount = 8
 
-var errStartTime = errors.New("from must be a time such as 2027-01-07T20:31:00Z")
+// parameterError describes an invalid parameter of a join.
+type parameterError string
+
+func (e parameterError) Error() string { return string(e) }
+
+var (
+	errClipUnfinished = errors.New("to is after the live point")
+	errEmptyClip      = errors.New("the channel has no media between from and to")
+)
+
+// parseTimeParameter reads the parameter of query with name.
+func parseTimeParameter(query url.Values, name string) (time.Time, error) {
+	// An unescaped '+' of a time zone arrives as a space.
+	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(query.Get(name), " ", "+")))
+	if err != nil {
+		return parsed, parameterError(name + " must be a time such as 2027-01-07T20:31:00Z")
+	}
+	return parsed, nil
+}
+
+// resolveInterval sets the RewindDuration or the ClipEnd of playlist from the query. A replay can be sought through its whole stream anyway.
+func (s *server) resolveInterval(request *http.Request, newest *media.Entry, playlist *hlsformat.Multivariant) error {
+	query := request.URL.Query()
+	if text := query.Get(hlsformat.RewindParameter); text != "" {
+		duration, err := units.ParseDuration(text)
+		if err != nil || duration < 0 {
+			return parameterError(fmt.Sprintf("%s must be a duration such as 30m, got %q", hlsformat.RewindParameter, text))
+		}
+		if playlist.ReplayOffset == 0 {
+			playlist.RewindDuration = hlsformat.RoundRewindDuration(min(duration, s.env.GetConfig().Origin.Retention))
+		}
+	}
+	if query.Get("to") == "" {
+		return nil
+	}
+	startTime, startErr := parseTimeParameter(query, "from")
+	endTime, endErr := parseTimeParameter(query, "to")
+	switch isPastEnd := endTime.After(newest.GetProgramTime().Add(newest.Duration)); {
+	case startErr != nil || endErr != nil:
+		return cmp.Or(endErr, startErr)
+	case !endTime.After(startTime):
+		return parameterError("to must be later than from")
+	case isPastEnd && !newest.IsEnd:
+		return errClipUnfinished
+	case isPastEnd:
+		playlist.ClipEnd = newest.GetEnd()
+	default:
+		ctx, cancel := context.WithTimeout(request.Context(), shieldTimeout)
+		defer cancel()
+		last, err := s.relay.FindEntryAt(ctx, newest.Channel, endTime.Add(-time.Millisecond))
+		if err != nil {
+			return err
+		}
+		if playlist.ClipEnd = last.GetEnd(); !last.GetProgramTime().Before(endTime) {
+			playlist.ClipEnd = last.Start
+		}
+	}
+	if playlist.ClipEnd <= newest.GetEnd()-playlist.ReplayOffset {
+		return errEmptyClip
+	}
+	return nil
+}
 
 // resolveReplayOffset returns the distance from the end of newest to the wall-clock time in the query's "from", or else offset.
 func (s *server) resolveReplayOffset(request *http.Request, newest *media.Entry, offset time.Duration) (time.Duration, error) {
-	text := request.URL.Query().Get("from")
-	if text == "" {
+	query := request.URL.Query()
+	if query.Get("from") == "" {
 		return offset, nil
 	}
-	// An unescaped '+' of a time zone arrives as a space.
-	startTime, err := time.Parse(time.RFC3339, strings.ToUpper(strings.ReplaceAll(text, " ", "+")))
+	startTime, err := parseTimeParameter(query, "from")
 	if err != nil {
-		return 0, errStartTime
+		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), shieldTimeout)
 	defer cancel()
@@ -66,9 +131,13 @@ func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, off
 }
 
 func writeReplayError(writer http.ResponseWriter, err error) {
-	switch {
-	case errors.Is(err, errStartTime):
+	switch _, isInvalid := errors.AsType[parameterError](err); {
+	case isInvalid:
 		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case errors.Is(err, errClipUnfinished):
+		viewerhttp.WriteRefusal(writer, http.StatusNotFound, unknownChannelRetryAfter, err.Error())
+	case errors.Is(err, errEmptyClip):
+		http.Error(writer, err.Error(), http.StatusNotFound)
 	case errors.Is(err, media.ErrExpired):
 		http.Error(writer, "from is before the replay window", http.StatusNotFound)
 	default:

@@ -44,9 +44,13 @@ func startHLSFixture(t *testing.T) *hlsFixture { return startHLSFixtureWithEdges
 
 // startHLSFixtureWithEdges configures edgeCount edges, and starts the first.
 func startHLSFixtureWithEdges(t *testing.T, edgeCount int) *hlsFixture {
-	t.Parallel()
 	source := feedtest.NewSource()
 	source.AppendRandom("final", 400e3)
+	return startHLSFixtureWithSource(t, edgeCount, source)
+}
+
+func startHLSFixtureWithSource(t *testing.T, edgeCount int, source *feedtest.Source) *hlsFixture {
+	t.Parallel()
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount})
 	deployment.Start("shield-1", relaytest.ServeSource(source))
 	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour), ""}

@@ -56,7 +56,8 @@ function listSteeringNodes() {
 function startPage() {
   const channel = link.get("channel")?.trim();
   const [replaySeconds, maxBitrate] = [parseReplay(link.get("replay") ?? ""), parseBitrate(link.get("max_bitrate") ?? "")];
-  if (!channel || !(link.get("token") || link.get("token_url")) || Number.isNaN(replaySeconds + maxBitrate)) {
+  const rewindSeconds = parseReplay(link.get("dvr") ?? "");
+  if (!channel || !(link.get("token") || link.get("token_url")) || Number.isNaN(replaySeconds + rewindSeconds + maxBitrate)) {
     setText("messageText", INCOMPLETE_LINK_TEXT);
     getElement("controls").hidden = true;
     return;
@@ -67,6 +68,7 @@ function startPage() {
     channel,
     getToken: createTokenSource(link),
     replaySeconds,
+    keepsPosition: rewindSeconds > 0,
     maxBitrate,
     audio: audio ?? link.get("audio") ?? "",
     subtitles: subtitles ?? link.get("subtitles") ?? undefined,

@@ -335,6 +335,9 @@ export class HLSSource {
       return reply;
     }
     const [text, isRendition] = [decodeText(reply.body), isRenditionPlaylist(url)];
+    if (text.includes("#EXT-X-SKIP:") && url.includes("_HLS_skip=") && this.#boundary?.needsWholePlaylist(text, this.#hasTrackChange())) {
+      return this.readFile(url.replace(/_HLS_skip=\w+&?/, ""), transfer, signal);
+    }
     if (isRendition) {
       // A playlist that ends at a change from fMP4 stays ended while the live point advances.
       const lastName = /(\d+)\.\w+.*\n#EXT-X-ENDLIST/.exec(text.slice(-200))?.[1];

@@ -447,7 +447,7 @@ export class Player extends EventTarget {
   }
 
   #handleTick() {
-    const { video, isLive, seeks } = this.#context;
+    const { video, isLive, seeks, options } = this.#context;
     this.#shown?.engine.handleTick?.();
     if (seeks.deferredSeconds !== undefined && (seeks.isDue() || video.ended)) {
       this.#startSeek(Math.max(Number.MIN_VALUE, (this.#getBehindLiveSeconds() ?? 0) + seeks.deferredSeconds));
@@ -465,6 +465,8 @@ export class Player extends EventTarget {
     }
     if (!isLive && !this.#request) {
       this.#preloadNextStream();
+    } else if (options.keepsPosition && !this.#request && this.#reportedState === "paused" && video.paused && video.played.length > 0) {
+      this.#handleRewind();
     }
     if (this.#isStarted && !this.#error) {
       this.#checkProgress();

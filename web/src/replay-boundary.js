@@ -21,6 +21,15 @@ export class ReplayBoundary {
   }
 
   /**
+   * Reports whether a delta update can lead to a clipped playlist. The discontinuity numbers of its segments are not known.
+   * @param {string} delta
+   * @param {boolean} hasTrackChange As for addPlaylist.
+   */
+  needsWholePlaylist(delta, hasTrackChange) {
+    return this.#isFinal || hasTrackChange || delta.includes("#EXT-X-DISCONTINUITY\n");
+  }
+
+  /**
    * @param {string} text The playlist of a rendition.
    * @param {boolean} hasTrackChange The newest segment has other tracks than the replay.
    */

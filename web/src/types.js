@@ -8,6 +8,7 @@
  * @property {(protocol: Protocol) => string | undefined | Promise<string | undefined>} getToken Returns a playback token from the
  *   application. It is called again when a token is about to expire or was denied. Without a token for "udp", the player uses only HLS.
  * @property {number} [replaySeconds] How far behind the live point playback starts; 0 plays live.
+ * @property {boolean} [keepsPosition] A pause starts a replay at its position. Otherwise live playback resumes at the live point.
  * @property {number} [maxBitrate] The limit of the rendition, in bit/s.
  * @property {string} [region] The viewer's home region.
  * @property {string} [network] The name of the viewer's access network.

@@ -43,6 +43,18 @@ for (const startsAgain of [true, false]) {
   });
 }
 
+test("with keepsPosition, a pause of a minute resumes at its position and behind the live point", async (t) => {
+  const { video, clock, startPlayer, waitForEngine, listJumps } = createLibraryEnvironment(t);
+  const player = startPlayer({ keepsPosition: true });
+  await waitForEngine();
+  await clock.tickAsync(200);
+  const { sequence } = player.getStatus();
+  video.paused = true;
+  assert.equal((await waitForEngine()).sequence, sequence);
+  await clock.tickAsync(60_000);
+  assert.deepEqual([player.getStatus().isLive, player.getStatus().sequence, video.autoplay, listJumps()], [false, sequence, false, []]);
+});
+
 test("a return to live ends the replay of an ended stream", async (t) => {
   const { deployment, video, clock, startPlayer, waitForEngine } = createLibraryEnvironment(t);
   Object.assign(deployment, { hasEnded: true, lastSequence: 100 });

@@ -79,11 +79,12 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	return viewer
 }
 
-// Session is one admitted viewer, on any transport. Viewer and IsReplay do not change.
+// Session is one admitted viewer, on any transport. Viewer does not change.
 // The Ledger owns its slot and its rates, and may take them from any goroutine. A transport owns all other state
 // of the viewer, and must not assume that a Load includes the session.
 type Session struct {
 	Viewer
+	// IsReplay changes only in SetReplay.
 	IsReplay bool
 	// IsLinkBusy is set by the transport while the viewer's rendition, or the next higher one, takes most of its link, or is the highest of a lossy link.
 	IsLinkBusy atomic.Bool
@@ -246,6 +247,13 @@ func (l *Ledger) EvictMovable(reason wire.RefusalReason) int {
 		l.evictSession(s, reason)
 	}
 	return len(sessions)
+}
+
+// SetReplay records whether s plays behind the live point, and so is evicted first.
+func (l *Ledger) SetReplay(s *Session, isReplay bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s.IsReplay = isReplay
 }
 
 // SetPaused records whether s holds its slot without taking media.

@@ -28,8 +28,9 @@ type listing struct {
 // returns the rendition of the viewer's fair share, and whether that is below its demand.
 func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex int, isLimited bool) {
 	ledger, wireRates := s.options.Ledger, make([]float64, 0, media.MaxRenditionCount)
+	extraRate := math.Ceil(8 * wireOverheadFactor * float64(s.playlistTraffic.countExtraBytes()) / entry.TargetDuration.Seconds())
 	for index := range presentation.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
-		wireRates = append(wireRates, getWireRate(entry, index))
+		wireRates = append(wireRates, getWireRate(entry, index)+extraRate)
 	}
 	shareIndex = ledger.Grant(s.admission, wireRates)
 	s.grantedIndex, s.path.goodput.assumedRate = shareIndex, hlsformat.GetSlowLinkRate(entry)
@@ -61,7 +62,7 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 	defer s.mutex.Unlock()
 	window, variantIndex := playlist.Entries, playlist.Track.RenditionIndex
 	s.playlistIndex, s.isPinned = variantIndex, player.IsPinned()
-	// A replay playlist lists everything at once, and could never change a substitute.
+	// A replay or rewind playlist is shared and lists everything at once. hls.js fails if a substitute changes later (journal/pause-and-rewind.md).
 	s.canSubstitute = playlist.Kind == hlsformat.LivePlaylist && player.CanSubstitute(window[len(window)-1].Container)
 	if !slices.ContainsFunc(window, func(entry *media.Entry) bool {
 		return entry.Sequence > s.requestedSequence && !entry.Renditions[presentation.ClampRenditionIndex(entry, variantIndex)].IsGap()
@@ -106,6 +107,7 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reportQuality()
+	s.followRewind(entry.Sequence, newestSequence)
 	s.recordPlay()
 	now := time.Now()
 	if now.Sub(s.lastSegmentTime) > s.idleTimeout {

@@ -267,6 +267,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	}
 	if isReplay || file.Playlist != "" {
 		r.session.isReplay.Store(isReplay)
+		r.session.canRewind.Store(file.Playlist == hlsformat.RewindPlaylist)
 	}
 	if mustStay {
 		r.session.markImmovable()

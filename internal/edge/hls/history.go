@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -24,6 +25,10 @@ const (
 // history is a channel's replay window. Only the origin knows where that begins: an entry's SavedAt
 // comes from a wall clock, and precedes the save by the length of an outage (journal/replay-window-start.md).
 type history struct {
+	// known is nil while the window is empty. It is read without mutex, which is held during lookups.
+	known        atomic.Pointer[knownHistory]
+	isRefreshing atomic.Bool
+
 	mutex sync.Mutex
 	// entries has elements that are never overwritten.
 	entries []*media.Entry
@@ -56,7 +61,11 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 		}
 	}
 	if h.entries = s.timeline.GetRevisions(channel).UpdateEntries(h.entries); len(h.entries) == 0 {
+		h.known.Store(nil)
 		return nil, media.ErrExpired
+	}
+	if known := h.known.Load(); known == nil || len(known.entries) != len(h.entries) || &known.entries[0] != &h.entries[0] {
+		h.known.Store(&knownHistory{h.entries, epoch})
 	}
 	return h.entries, nil
 }

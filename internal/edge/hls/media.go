@@ -56,7 +56,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	}
 	h.detectFailover(r)
 	h.holdEarlyReload(ctx, r)
-	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist == hlsformat.LivePlaylist}
+	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist != hlsformat.ReplayPlaylist}
 	if isLateReload {
 		if h.serveLateReload(writer, route, maxIndex) != nil {
 			panic(http.ErrAbortHandler) // Status 200 has been sent.
@@ -69,7 +69,11 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
-	h.sendBody(writer, text.Encode(writer.Header(), r.Request, hlsplaylist.Header+prefix))
+	body := text.Encode(writer.Header(), r.Request, hlsplaylist.Header+prefix)
+	if r.file.Playlist != hlsformat.LivePlaylist {
+		r.session.recordPlaylistLength(r.file.Track, len(body))
+	}
+	h.sendBody(writer, body)
 	return nil
 }
 
@@ -91,21 +95,28 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
+	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
+	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
 			return "", text, err
 		}
 		if r.player.IsPinned() && route.LiveEnd > 0 {
 			r.clipToPlayhead(&playlist, route)
+		} else {
+			playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
 		}
 	}
-	r.session.recordListing(&playlist)
+	if r.session.recordListing(&playlist); playlist.Kind == hlsformat.RewindPlaylist {
+		playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
+		text, err = h.getRewindPlaylist(ctx, r, &playlist)
+		return h.getStartTag(r, &playlist, route), text, err
+	}
 	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
 		return "", text, err
 	}
 	prefix = h.getStartTag(r, &playlist, route)
-	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
-	if route.ReplayOffset == 0 && (route.IsBlocking || h.needsBlockingReload(r)) {
+	if offersBlocking && !playlist.OffersDelta {
 		prefix += hlsplaylist.BlockingReloadTag
 	}
 	return prefix, text, nil

@@ -49,7 +49,7 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	}
 	r.session.options.Ledger.RecordDelivery(entry.Duration)
 	r.session.extendBuffer(entry.Duration)
-	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate, IsReplay: r.session.isReplay.Load()}
+	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate, IsReplay: r.session.isReplay.Load() || r.session.canRewind.Load()}
 	if r.session.player.NeedsFirstSegment() {
 		r.delivery.IsContinuation, r.delivery.NewestAge = r.hasStartedElsewhere(entry), time.Since(r.session.options.Timeline.GetSavedTime(r.getNewestEntry()))
 	}

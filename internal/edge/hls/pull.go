@@ -20,9 +20,6 @@ import (
 // keeps the track names of its join after the encoder has renamed them, and an edge cannot tell those from invented ones.
 const expiredTrackPullRate = media.MaxTrackCount
 
-// substituteLookbackCount entries before a live playlist of six are among those that the origin pushes.
-const substituteLookbackCount = feed.WindowLength - 6
-
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
 // Each segment has one path, with its own version or none, so that no viewer can make the CDN pull it more than twice.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -101,7 +98,7 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 	defer cancel()
 	for _, entry := range window {
 		entries, own := []*media.Entry{entry}, &entry.Renditions[presentation.ClampRenditionIndex(entry, renditionIndex)]
-		for (!own.HasMedia() || own.Late) && len(entries) <= substituteLookbackCount {
+		for (!own.HasMedia() || own.Late) && len(entries) <= hlsformat.SubstituteLookbackCount {
 			earlier := h.store.findPreviousEntry(ctx, entries[0])
 			if earlier == nil {
 				break
@@ -119,7 +116,13 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text 
 		if playlist, err = h.buildNamedReplayPlaylist(ctx, r); err != nil {
 			return text, err
 		}
-	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Profile == hlsformat.ProfileScript && r.file.TrackID == "" {
+		if r.file.Epoch == 0 {
+			playlist.Reload = hlsformat.NewReload(r.URL.Query(), false)
+		}
+	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Playlist == hlsformat.RewindPlaylist {
+		playlist.Reload, playlist.HasSegmentVersions = hlsformat.NewReload(r.URL.Query(), false), true
+		return h.getRewindPlaylist(ctx, r, &playlist)
+	} else if r.file.Profile == hlsformat.ProfileScript && r.file.TrackID == "" {
 		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
 	}
 	playlist.HasSegmentVersions = true

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
 // appendFiller saves an entry like the newest one, in which the renditions at fillerIndices are filler.
@@ -54,7 +55,7 @@ func TestCDNKeepsTheSubstitutesOfARenditionThatIsAlwaysLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(1, media.ContainerMPEGTS)
 		edge := startEdgeWithCDN(t, source)
-		for range 2 * substituteLookbackCount {
+		for range 2 * hlsformat.SubstituteLookbackCount {
 			expectUnchangedByLateMedia(t, source, appendFiller(source, 2), 2, func() string { return edge.sendPull(testChannel + "/2/live-script.m3u8").Body.String() })
 		}
 	})

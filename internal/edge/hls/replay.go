@@ -15,6 +15,9 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 	if r.file.Scope != hlsformat.ScopeNone {
 		return h.buildNamedReplayPlaylist(ctx, r)
 	}
+	if route.ClipEnd > 0 {
+		return h.buildClipPlaylist(ctx, r, route.LiveEnd-route.ReplayOffset, route.ClipEnd)
+	}
 	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return route.LiveEnd > 0 && end.GetEnd() >= route.LiveEnd })
 	if err != nil {
 		return playlist, err
@@ -33,6 +36,9 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 // buildNamedReplayPlaylist returns the playlist that the name of r's file selects.
 func (h *Handler) buildNamedReplayPlaylist(ctx context.Context, r *mediaRequest) (playlist hlsformat.MediaPlaylist, err error) {
 	file := &r.file
+	if file.Scope == hlsformat.ScopeClip {
+		return h.buildClipPlaylist(ctx, r, file.ClipStart, file.ClipEnd)
+	}
 	history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool {
 		return file.Scope == hlsformat.ScopeStream && end.Discontinuity >= file.LiveDiscontinuity
 	})
@@ -58,6 +64,20 @@ func (h *Handler) buildNamedReplayPlaylist(ctx context.Context, r *mediaRequest)
 		playlist.ClipEnd(playhead, media.MaxLiveLagSegments)
 	}
 	return playlist, nil
+}
+
+// buildClipPlaylist returns the playlist of the media time from start to end. The error is media.ErrExpired once all of it has expired.
+func (h *Handler) buildClipPlaylist(ctx context.Context, r *mediaRequest, start, end time.Duration) (playlist hlsformat.MediaPlaylist, err error) {
+	switch history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel); {
+	case err != nil:
+		return playlist, err
+	case history[0].Start >= end:
+		return playlist, media.ErrExpired
+	case history[len(history)-1].GetEnd() < end:
+		return playlist, errStreamLate // Steering is ahead of this edge.
+	default:
+		return hlsformat.NewClipPlaylist(history, start, end, &r.file), nil
+	}
 }
 
 // listReplayHistory returns the entries from which the replay playlist of r is selected. The error is media.ErrExpired

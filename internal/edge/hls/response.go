@@ -99,7 +99,7 @@ func (h *Handler) reservePull(writer *responseWriter, length int) bool {
 		return true
 	}
 	kind := admission.TransferReplayPull
-	if writer.hasPriority {
+	if writer.hasPriority || writer.request.file.Playlist == hlsformat.RewindPlaylist {
 		kind = admission.TransferLivePull
 	}
 	for deadline := time.Now().Add(maxPullDelay); time.Now().Before(deadline); time.Sleep(admission.ObservationInterval / 4) {

@@ -70,8 +70,8 @@ type session struct {
 	replayClock     replayClock
 	// hasFailedOver is set by detectFailover.
 	hasFailedOver atomic.Bool
-	// isReplay is set while the latest playlist is that of a replay.
-	isReplay atomic.Bool
+	// isReplay is set while the latest playlist is that of a replay, and canRewind while it is a rewind playlist.
+	isReplay, canRewind atomic.Bool
 	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.
 	startTag, trackStartTag atomic.Pointer[startTag]
 	// player is replaced when an idle session is admitted, and so never during a request.
@@ -114,6 +114,9 @@ type session struct {
 	canSubstitute bool
 	// isPinned is set for a player that tries no other variant after a refusal.
 	isPinned bool
+	// isRewound is set by followRewind.
+	isRewound       bool
+	playlistTraffic playlistTraffic
 	// isIdle is set while the admission is released for lack of requests.
 	isIdle bool
 	// segmentBitrate is 0 before the first segment.
@@ -204,6 +207,7 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.admission, s.lastRequestTime, s.lastPlayTime, s.lastSegmentTime, s.grantedIndex = opened, now, now, now, 0
+	s.isRewound = false
 	s.options.Ledger.ExtendSession(opened, s.endTime)
 	if s.isIdle {
 		s.isIdle = false
@@ -232,7 +236,7 @@ func (s *session) recordListing(playlist *hlsformat.MediaPlaylist) {
 		index = 1
 	} else {
 		s.listingTime, s.replayEndSequence = time.Now(), 0
-		if playlist.Kind == hlsformat.ReplayPlaylist && playlist.HasEnded() {
+		if playlist.Kind != hlsformat.LivePlaylist && playlist.HasEnded() {
 			s.replayEndSequence = playlist.GetLastEntry().Sequence
 		}
 	}

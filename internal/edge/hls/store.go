@@ -66,11 +66,13 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 
 // getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
 func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
-	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) {
-		s.renders.Inc()
-		playlist.DateRangeEntries = s.timeline.GetWindow().ListDateRangeEntries(newest.Channel)
-		return viewerhttp.NewText(playlist.Render()[len(hlsplaylist.Header):]), nil
-	})
+	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) { return s.renderText(playlist), nil })
+}
+
+func (s *store) renderText(playlist *hlsformat.MediaPlaylist) viewerhttp.Text {
+	s.renders.Inc()
+	playlist.DateRangeEntries = s.timeline.GetWindow().ListDateRangeEntries(playlist.Entries[0].Channel)
+	return viewerhttp.NewText(playlist.Render()[len(hlsplaylist.Header):])
 }
 
 // findPreviousEntry returns the entry before entry, or nil if it is not available within liveLookupTimeout.

@@ -50,16 +50,29 @@ type Playlist struct {
 	HasEnded          bool
 	// OmitsDates leaves out EXT-X-PROGRAM-DATE-TIME, and EXT-X-DATERANGE, which needs it.
 	OmitsDates bool
+	// IsClip states that the playlist has never changed.
+	IsClip bool
+	Reload
 }
 
 // Render returns the text of p.
 func (p *Playlist) Render() []byte {
-	text := fmt.Appendf(nil, "%s#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		Header, p.TargetDuration/time.Second, p.FirstNumber, p.FirstPeriod)
-	text = p.appendTags(text, p.HeadTags)
+	version, skippedCount := 6, p.countSkippedItems()
+	if skippedCount > 0 {
+		version = 9
+	}
+	text := fmt.Appendf(nil, "%s#EXT-X-VERSION:%d\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		Header, version, p.TargetDuration/time.Second, p.FirstNumber, p.FirstPeriod)
+	if p.IsClip {
+		text = append(text, "#EXT-X-PLAYLIST-TYPE:VOD\n"...)
+	}
+	text = p.appendTags(p.appendServerControl(text), p.HeadTags)
 	var keys hlstag.KeyState
 	period, initURI := p.FirstPeriod, ""
-	for _, item := range p.Items {
+	if skippedCount > 0 {
+		text, period = p.appendSkip(text, skippedCount), p.Items[skippedCount-1].Period
+	}
+	for _, item := range p.Items[skippedCount:] {
 		text = append(append(text, item.Notices...), strings.Repeat("#EXT-X-DISCONTINUITY\n", int(min(max(item.Period, period)-period, maxDiscontinuityCount)))...)
 		if period = item.Period; !item.HasData() {
 			text = p.appendSegment(append(keys.AppendUnencryptedFile(text), "#EXT-X-GAP\n"...), item)
@@ -97,13 +110,18 @@ func (p *Playlist) appendTags(text []byte, tags string) []byte {
 
 // RemoveDateRanges returns the lines of tags other than EXT-X-DATERANGE.
 func RemoveDateRanges(tags string) string {
-	var others strings.Builder
+	return filterTags(tags, false)
+}
+
+// filterTags returns the lines of tags that are an EXT-X-DATERANGE if isDateRange is set, and otherwise the others.
+func filterTags(tags string, isDateRange bool) string {
+	var selected strings.Builder
 	for line := range strings.Lines(tags) {
-		if !strings.HasPrefix(line, "#EXT-X-DATERANGE") {
-			others.WriteString(line)
+		if strings.HasPrefix(line, "#EXT-X-DATERANGE") == isDateRange {
+			selected.WriteString(line)
 		}
 	}
-	return others.String()
+	return selected.String()
 }
 
 // roundInterval rounds the start and the end of a segment to the milliseconds of a playlist, so that each date plus its duration is the next date.

@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"sync"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
@@ -18,7 +19,9 @@ type PlaylistVersion struct {
 	Options     Options
 	Substitutes string
 	Backlog     presentation.Backlog
-	// FirstEntry has the InlineSegment, if there is one.
+	// RewindDuration is that of a RewindPlaylist, whose Version is that of the live window.
+	RewindDuration time.Duration
+	// FirstEntry has the InlineSegment, if there is one. It is the first of a RewindPlaylist that no longer grows.
 	FirstEntry *media.Entry
 }
 

@@ -6,13 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
-const initPrefix, withInitPrefix, replayPrefix, channelPrefix = "init-", "with-init-", "replay-", "channel-"
+const initPrefix, withInitPrefix, replayPrefix, channelPrefix, clipPrefix = "init-", "with-init-", "replay-", "channel-", "clip-"
 
 // Scope is what the name of a replay playlist selects.
 type Scope uint8
@@ -24,6 +25,8 @@ const (
 	ScopeStream
 	// ScopeChannel is all streams that one playlist can list together with that one.
 	ScopeChannel
+	// ScopeClip is the media time from File.ClipStart to File.ClipEnd.
+	ScopeClip
 )
 
 // File is what a path of MediaPattern names.
@@ -44,6 +47,10 @@ type File struct {
 	Epoch int64
 	// JoinTime, unless 0, is the Unix time of the join of a player that needs that window only to start.
 	JoinTime int64
+	// ClipStart and ClipEnd are whole milliseconds.
+	ClipStart, ClipEnd time.Duration
+	// RewindDuration is that of a RewindPlaylist.
+	RewindDuration time.Duration
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -64,6 +71,16 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	if kind := PlaylistKind(name); kind == LivePlaylist || kind == ReplayPlaylist {
 		file.Playlist = kind
 		return file, true
+	}
+	if strings.HasPrefix(name, RewindParameter) {
+		file.Playlist, file.RewindDuration = RewindPlaylist, parseRewindName(name)
+		return file, file.RewindDuration > 0
+	}
+	if rest, hasPrefix := strings.CutPrefix(name, clipPrefix); hasPrefix {
+		var start, end int64
+		_, _ = fmt.Sscanf(rest, "%d-%d", &start, &end) // After an invalid number the names differ.
+		file.Playlist, file.Scope, file.ClipStart, file.ClipEnd = ReplayPlaylist, ScopeClip, time.Duration(start)*time.Millisecond, time.Duration(end)*time.Millisecond
+		return file, name == file.formatReplayName() && 0 <= file.ClipStart && file.ClipStart < file.ClipEnd
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, channelPrefix); hasPrefix {
 		file.Playlist, file.Scope = ReplayPlaylist, ScopeChannel
@@ -209,6 +226,8 @@ func FormatInitName(discontinuity uint32) string {
 
 func (f *File) formatReplayName() string {
 	switch {
+	case f.Scope == ScopeClip:
+		return fmt.Sprintf("%s%d-%d.m3u8", clipPrefix, f.ClipStart.Milliseconds(), f.ClipEnd.Milliseconds())
 	case f.Scope != ScopeStream:
 		return string(ReplayPlaylist)
 	case f.Epoch == 0:

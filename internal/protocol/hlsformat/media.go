@@ -16,6 +16,8 @@ type Options struct {
 	ListsEnds bool
 	// HasSegmentVersions adds SegmentVersionParameter to the URI of each segment.
 	HasSegmentVersions bool
+	IsClip             bool
+	hlsplaylist.Reload
 }
 
 // MediaPlaylist names the segments of one track of a presentation. Its text depends on nothing else.
@@ -58,11 +60,11 @@ func (p *MediaPlaylist) RestoreBacklog(sequence uint64) {
 // Render returns the playlist.
 func (p *MediaPlaylist) Render() []byte {
 	listed := *p
-	if p.Kind == LivePlaylist {
+	if p.Kind != ReplayPlaylist {
 		listed.Presentation = p.RestoreFiller()
 	}
 	playlist := listed.buildPlaylist()
-	if p.Profile == ProfileScript && p.Kind == ReplayPlaylist && playlist.HasEnded && p.Track.IsAudio() {
+	if p.Profile == ProfileScript && p.Kind != LivePlaylist && playlist.HasEnded && p.Track.IsAudio() {
 		listed.Track = presentation.Track{}
 		playlist.MatchDuration(listed.buildPlaylist())
 	}
@@ -73,7 +75,7 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 	firstNumber, segments := p.ListSegments(p.Track)
 	playlist := &hlsplaylist.Playlist{
 		TargetDuration: p.ComputeTargetDuration(segments), FirstNumber: firstNumber + p.CountLaterEnds(p.Track), FirstPeriod: p.Entries[0].Discontinuity,
-		HasEnded: p.HasEnded(), OmitsDates: p.Profile == ProfileChromium && !p.needsDates(),
+		HasEnded: p.HasEnded(), OmitsDates: p.Profile == ProfileChromium && !p.needsDates(), IsClip: p.IsClip, Reload: p.Reload,
 	}
 	items := make([]hlsplaylist.Item, 0, len(segments))
 	for index := range segments {
@@ -138,7 +140,7 @@ func (p *MediaPlaylist) isInBacklog(segment *presentation.Segment) bool {
 
 // listsData is false for a segment that has arrived after a live playlist had listed it as a gap, which must not change.
 func (p *MediaPlaylist) listsData(segment *presentation.Segment) bool {
-	return segment.HasData() && (!segment.Format.Late || p.Kind != LivePlaylist)
+	return segment.HasData() && (!segment.Format.Late || p.Kind == ReplayPlaylist)
 }
 
 // assignTags puts the encoder's tags of each entry before the first of items that does not precede it.

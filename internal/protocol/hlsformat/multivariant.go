@@ -47,8 +47,8 @@ type Multivariant struct {
 	Recent []*media.Entry
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
-	// LiveEnd is as in Route.
-	LiveEnd time.Duration
+	// LiveEnd, ClipEnd and RewindDuration are as in Route.
+	LiveEnd, ClipEnd, RewindDuration time.Duration
 	// StartRenditionCount, if not 0, adds StartPathwayID, on which a player with Content Steering begins. Steering serves the playlists of that many renditions.
 	StartRenditionCount int
 	// StartPosition, if not 0, is the media time at which that pathway starts. It excludes IsBlocking.
@@ -155,6 +155,9 @@ func (m *Multivariant) formatOverflowPath(directory string) string {
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.
 func (m *Multivariant) formatOverflowTarget() string {
 	profile := m.player.GetProfile(m.IsBlocking)
+	if m.RewindDuration > 0 {
+		return profile.formatName(formatRewindName(m.RewindDuration))
+	}
 	if m.ReplayOffset == 0 {
 		return profile.formatName(string(LivePlaylist))
 	}
@@ -171,7 +174,7 @@ func (m *Multivariant) getStartOffset() time.Duration { return m.ReplayOffset - 
 
 // newRoute counts a replay's position from the end of its own stream, so that its URLs name that stream.
 func (m *Multivariant) newRoute() *Route {
-	return &Route{Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, IsBlocking: m.IsBlocking}
+	return &Route{Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, ClipEnd: m.ClipEnd, RewindDuration: m.RewindDuration, IsBlocking: m.IsBlocking}
 }
 
 func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {

@@ -33,9 +33,11 @@ const MultivariantFileName = "index.m3u8"
 type PlaylistKind string
 
 // A live playlist has the newest entries, and a replay playlist the whole replay window.
+// A rewind playlist lists its File.RewindDuration as a live playlist has listed it, but without a viewer's own substitutes.
 const (
 	LivePlaylist   PlaylistKind = "live.m3u8"
 	ReplayPlaylist PlaylistKind = "replay.m3u8"
+	RewindPlaylist PlaylistKind = "dvr.m3u8"
 )
 
 // FormatJoinURL returns the URL that a player opens, on the steering node at hostPort.

@@ -36,7 +36,7 @@ func (m *Multivariant) IssueTicket(cipher *auth.TicketCipher, ticket *auth.Ticke
 
 // BuildPlacement follows IssueTicket. Its URLs carry all of m that an edge cannot read from the timeline.
 func (m *Multivariant) BuildPlacement() Placement {
-	query := (&Route{ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, IsBlocking: m.IsBlocking}).buildPlaybackQuery()
+	query := (&Route{ReplayOffset: m.ReplayOffset, LiveEnd: m.LiveEnd, ClipEnd: m.ClipEnd, RewindDuration: m.RewindDuration, IsBlocking: m.IsBlocking}).buildPlaybackQuery()
 	for _, edge := range m.Edges {
 		query.Add("host", edge.HTTPSHost)
 	}
@@ -57,6 +57,7 @@ func ParsePlacedURL(ticketText string, ticket *auth.Ticket, query url.Values) *M
 		return nil
 	}
 	m := &Multivariant{Ticket: ticketText, ReplayOffset: route.ReplayOffset, LiveEnd: route.LiveEnd, IsBlocking: route.IsBlocking, secret: ticket.Secret}
+	m.ClipEnd, m.RewindDuration = route.ClipEnd, route.RewindDuration
 	m.MaxBitrate, _ = strconv.ParseInt(query.Get("max_bitrate"), 10, 64) // 0 if it is absent
 	for index, host := range query["host"] {
 		m.Edges = append(m.Edges, wire.Candidate{ID: ticket.Candidates[index], HTTPSHost: host})

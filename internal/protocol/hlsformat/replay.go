@@ -21,6 +21,15 @@ func NewChannelPlaylist(history []*media.Entry, index int, file *File) MediaPlay
 	return MediaPlaylist{Presentation: presentation.SelectChannel(history, index), Track: file.Track, Kind: ReplayPlaylist, Options: Options{Profile: file.Profile, ListsEnds: true}}
 }
 
+// NewClipPlaylist returns the playlist of file for the media time from start to end.
+func NewClipPlaylist(history []*media.Entry, start, end time.Duration, file *File) MediaPlaylist {
+	clip := presentation.SelectClip(history, start, end)
+	if listed := file.Profile.ClipTimeline(clip.Entries, ReplayPlaylist); len(listed) < len(clip.Entries) {
+		clip = presentation.SelectClip(history, start, listed[len(listed)-1].GetEnd())
+	}
+	return MediaPlaylist{Presentation: clip, Track: file.Track, Kind: ReplayPlaylist, Options: Options{Profile: file.Profile, IsClip: true}}
+}
+
 // gapMargin exceeds the rounding of a playlist's durations, which could otherwise move a start into the gap before it.
 const gapMargin = 10 * time.Millisecond
 
@@ -29,13 +38,16 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	stream := presentation.SelectStream(entries[presentation.FindStart(entries, m.LiveEnd-m.ReplayOffset):], 0)
 	// hls.js never starts inside a gap.
 	first := stream.Entries[max(0, slices.IndexFunc(stream.Entries, presentation.HasPicture))]
+	if m.ClipEnd > 0 && first.Start >= m.ClipEnd {
+		first = stream.Entries[0]
+	}
 	if first != stream.Entries[0] {
 		m.ReplayOffset = m.LiveEnd - first.Start - min(gapMargin, first.Duration/2)
 	}
 	// A stream can gain tracks, so its entry with the most segments counts.
 	described := stream.Entries[0]
 	for _, entry := range stream.Entries {
-		if entry.CountSegments() >= described.CountSegments() && !entry.IsEnd {
+		if entry.CountSegments() >= described.CountSegments() && !entry.IsEnd && (m.ClipEnd == 0 || entry.Start < m.ClipEnd) {
 			described = entry
 		}
 	}
@@ -47,5 +59,10 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 	m.replayPosition = first.Start + first.Duration/2
 	if stream.HasEnded() {
 		m.unlistedDuration = m.LiveEnd - stream.GetEnd()
+	}
+	if m.ClipEnd > 0 {
+		m.unlistedDuration = max(m.unlistedDuration, m.LiveEnd-m.ClipEnd)
+		m.ClipEnd = m.LiveEnd - m.unlistedDuration
+		m.replayFile = File{Scope: ScopeClip, ClipStart: m.replayPosition, ClipEnd: m.ClipEnd}
 	}
 }

@@ -1,6 +1,7 @@
 package hlsformat
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -26,8 +27,12 @@ type Route struct {
 	Ticket       string
 	ReplayOffset time.Duration
 	// LiveEnd is the media time from which ReplayOffset counts back. The replay ends with the stream that reaches it. 0 stands for the present live point.
-	LiveEnd    time.Duration
-	IsBlocking bool
+	LiveEnd time.Duration
+	// ClipEnd, unless 0, is the media time at which the replay ends.
+	ClipEnd time.Duration
+	// RewindDuration, unless 0, is how far a live viewer can seek back. It is a result of RoundRewindDuration, and excludes ReplayOffset.
+	RewindDuration time.Duration
+	IsBlocking     bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
 	// Pathway is the one that the player reports in its request.
@@ -56,17 +61,19 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 			route.TrackDirectories = append(route.TrackDirectories, directory)
 		}
 	}
-	if text := query.Get("replay"); text != "" {
-		if route.ReplayOffset, err = time.ParseDuration(text); err != nil || route.ReplayOffset < 0 {
-			return Route{}, fmt.Errorf("replay must be a duration such as 10m, got %q", text)
+	readDuration := func(name string) time.Duration {
+		duration, parseErr := time.ParseDuration(cmp.Or(query.Get(name), "0"))
+		if parseErr != nil || duration < 0 {
+			err = fmt.Errorf("%s must be a duration such as 10m, got %q", name, query.Get(name))
 		}
-		if text := query.Get("live_end"); text != "" {
-			if route.LiveEnd, err = time.ParseDuration(text); err != nil || route.LiveEnd < 0 {
-				return Route{}, fmt.Errorf("live_end must be a duration such as 10m, got %q", text)
-			}
-		}
+		return duration
 	}
-	return route, nil
+	if query.Get("replay") == "" {
+		route.RewindDuration = RoundRewindDuration(readDuration(RewindParameter))
+	} else {
+		route.ReplayOffset, route.LiveEnd, route.ClipEnd = readDuration("replay"), readDuration("live_end"), readDuration("clip_end")
+	}
+	return route, err
 }
 
 // ReadPrimary sets r.Primary from the query of a steering manifest's URL, and returns false if no edge has put it there.
@@ -98,10 +105,13 @@ func (r *Route) formatPlaylistPath(directory string) string {
 	switch {
 	case r.ReplayOffset > 0:
 		path += string(ReplayPlaylist) + "?" + r.buildReplayQuery().Encode()
-	case r.IsBlocking:
-		path += string(LivePlaylist) + "?reload=blocking"
+	case r.RewindDuration > 0:
+		path += formatRewindName(r.RewindDuration)
 	default:
 		path += string(LivePlaylist)
+	}
+	if r.IsBlocking && r.ReplayOffset == 0 {
+		path += "?reload=blocking"
 	}
 	if language == "" {
 		return path
@@ -125,11 +135,14 @@ func (r *Route) formatPlaylistURL(hostPort, directory string) string {
 	return "https://" + hostPort + r.formatPlaylistPath(directory)
 }
 
-// buildPlaybackQuery returns the parameters from which ParseRoute reads ReplayOffset, LiveEnd and IsBlocking.
+// buildPlaybackQuery returns the parameters from which ParseRoute reads what the viewer plays, and IsBlocking.
 func (r *Route) buildPlaybackQuery() url.Values {
 	query := r.buildReplayQuery()
 	if r.IsBlocking {
 		query.Set("reload", "blocking")
+	}
+	if r.RewindDuration > 0 {
+		query.Set(RewindParameter, r.RewindDuration.String())
 	}
 	return query
 }
@@ -139,6 +152,9 @@ func (r *Route) buildReplayQuery() url.Values {
 	if r.ReplayOffset > 0 {
 		if query.Set("replay", r.ReplayOffset.String()); r.LiveEnd > 0 {
 			query.Set("live_end", r.LiveEnd.String())
+		}
+		if r.ClipEnd > 0 {
+			query.Set("clip_end", r.ClipEnd.String())
 		}
 	}
 	return query

@@ -26,7 +26,7 @@ func clipTrailingGaps(entries []*media.Entry, kind PlaylistKind) []*media.Entry 
 			break
 		}
 		if slices.ContainsFunc(entry.RestoreFiller().Renditions, func(rendition media.Rendition) bool {
-			return !rendition.IsGap() && (!rendition.Late || kind != LivePlaylist)
+			return !rendition.IsGap() && (!rendition.Late || kind == ReplayPlaylist)
 		}) {
 			return entries[:index+1]
 		}
@@ -55,7 +55,7 @@ func (p *MediaPlaylist) removeTrailingGaps(items []hlsplaylist.Item) []hlsplayli
 		}
 	}
 	// A player still learns of a longer outage of its track.
-	if p.Kind == LivePlaylist && gapIndex > 0 && len(items) == gapIndex+1 {
+	if p.Kind != ReplayPlaylist && gapIndex > 0 && len(items) == gapIndex+1 {
 		return items[:gapIndex]
 	}
 	return items

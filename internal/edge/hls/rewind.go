@@ -1,0 +1,97 @@
+package hls
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+// historyRefreshTimeout bounds a refresh for which no request waits.
+const historyRefreshTimeout = 10 * time.Second
+
+// getRewindPlaylist returns the text of the rewind playlist of r, whose live window is that of live.
+// Only the first request after each change of that window takes time in proportion to the playlist's length.
+func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+	version := hlsformat.PlaylistVersion{
+		Version: live.Presentation.ComputeVersion(), Track: live.Track, Kind: hlsformat.RewindPlaylist, Options: live.Options, RewindDuration: r.file.RewindDuration,
+	}
+	if newest := r.getNewestEntry(); newest.IsEnd || h.isStreamLate(r) { // Entries expire although the live window stays.
+		if history, err := h.store.listLiveHistory(ctx, r.recent); err == nil {
+			version.FirstEntry = history[presentation.FindPosition(history, newest.GetEnd()-r.file.RewindDuration)]
+		}
+	}
+	return h.store.playlists.GetValue(r.getNewestEntry(), version, func() (viewerhttp.Text, error) {
+		history, err := h.store.listLiveHistory(ctx, r.recent)
+		if err != nil {
+			return viewerhttp.Text{}, err
+		}
+		playlist := hlsformat.NewRewindPlaylist(history, &r.file)
+		playlist.Options = live.Options
+		return h.store.renderText(&playlist), nil
+	})
+}
+
+// knownHistory is a result of listHistory.
+type knownHistory struct {
+	entries []*media.Entry
+	epoch   uint64
+}
+
+// listLiveHistory is listHistory up to the last of recent. It waits for the origin only if the
+// previous result does not reach recent. Otherwise an entry that has expired stays until the next call.
+func (s *store) listLiveHistory(ctx context.Context, recent []*media.Entry) (entries []*media.Entry, err error) {
+	channel := recent[0].Channel
+	h := s.getHistory(channel)
+	if known := h.known.Load(); known != nil && known.epoch == s.timeline.GetRevisions(channel).Epoch && known.entries[len(known.entries)-1].Sequence >= recent[0].Sequence {
+		if entries = known.entries; h.isRefreshing.CompareAndSwap(false, true) {
+			go s.refreshHistory(context.WithoutCancel(ctx), h, channel)
+		}
+	} else if entries, err = s.listHistory(ctx, channel); err != nil {
+		return nil, err
+	}
+	if recent = feed.ClipEntries(recent, entries[0].Sequence, math.MaxInt32); len(recent) == 0 {
+		return entries, nil
+	}
+	return slices.Concat(feed.ClipEntries(entries, 0, int(recent[0].Sequence)), recent), nil
+}
+
+func (s *store) refreshHistory(ctx context.Context, h *history, channel string) {
+	defer h.isRefreshing.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, historyRefreshTimeout)
+	defer cancel()
+	_, _ = s.listHistory(ctx, channel) // After an error, the next call repeats it.
+}
+
+// followRewind gives a viewer of a rewind playlist the priority of a replay while its segments precede the pushed entries. The caller holds s.mutex.
+func (s *session) followRewind(sequence, newestSequence uint64) {
+	if isRewound := s.canRewind.Load() && sequence+feed.WindowLength <= newestSequence; isRewound != s.isRewound {
+		s.isRewound = isRewound
+		s.options.Ledger.SetReplay(s.admission, isRewound)
+	}
+}
+
+// playlistTraffic holds the lengths of the last two responses for the playlists of a rendition, of audio and of subtitles.
+type playlistTraffic [3][2]int
+
+// recordPlaylistLength adds a response of length bytes with the playlist of track to the viewer's demand.
+func (s *session) recordPlaylistLength(track presentation.Track, length int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lengths := &s.playlistTraffic[slices.Index([]bool{track.TrackID == "", track.IsAudio(), true}, true)]
+	*lengths = [2]int{length, lengths[0]}
+}
+
+// countExtraBytes returns what one reload of each playlist takes beyond controlBytesPerSegment. The whole playlist before a delta update does not recur.
+func (t *playlistTraffic) countExtraBytes() (count int) {
+	for _, lengths := range t {
+		count += max(0, min(lengths[0], lengths[1])-controlBytesPerSegment)
+	}
+	return count
+}

@@ -1,0 +1,55 @@
+package hlsplaylist
+
+import (
+	"fmt"
+	"time"
+)
+
+// skipTargetCount target durations are the shortest skip boundary that HLS allows.
+const skipTargetCount = 6
+
+// Reload describes the delta updates of a long playlist (draft-pantos-hls-rfc8216bis, section 6.2.5.1).
+type Reload struct {
+	// OffersDelta adds EXT-X-SERVER-CONTROL. A playlist has only one, so OffersBlocking replaces BlockingReloadTag there.
+	OffersDelta, OffersBlocking bool
+	// IsDelta replaces the segments before the skip boundary by EXT-X-SKIP, unless the playlist has ended.
+	IsDelta bool
+}
+
+func (p *Playlist) appendServerControl(text []byte) []byte {
+	if !p.OffersDelta || p.IsClip {
+		return text
+	}
+	if text = fmt.Appendf(text, "#EXT-X-SERVER-CONTROL:CAN-SKIP-UNTIL=%d", skipTargetCount*p.TargetDuration/time.Second); p.OffersBlocking {
+		text = append(text, ",CAN-BLOCK-RELOAD=YES"...)
+	}
+	return append(text, '\n')
+}
+
+func (p *Playlist) countSkippedItems() int {
+	if !p.OffersDelta || !p.IsDelta || p.HasEnded {
+		return 0
+	}
+	count := len(p.Items)
+	for listed := time.Duration(0); count > 0 && listed <= skipTargetCount*p.TargetDuration; count-- {
+		listed += p.Items[count-1].Duration
+	}
+	return count
+}
+
+// appendSkip appends what stands for the first count of p.Items. The next item repeats its
+// EXT-X-MAP and its keys, because Shaka Player does not take them from the skipped segments.
+func (p *Playlist) appendSkip(text []byte, count int) []byte {
+	lastKeys := ""
+	for _, item := range p.Items[:count] {
+		if text = p.appendTags(text, filterTags(item.Tags, true)); item.HasData() {
+			lastKeys = item.Keys
+		}
+	}
+	text = fmt.Appendf(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", count)
+	// Media3 does continue with the keys of the skipped segments.
+	if next := p.Items[count]; lastKeys != "" && (!next.HasData() || next.Keys == "") {
+		text = append(text, "#EXT-X-KEY:METHOD=NONE\n"...)
+	}
+	return text
+}

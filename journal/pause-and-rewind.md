@@ -1,0 +1,25 @@
+# Pause and rewind
+
+## Problem
+
+A live playlist had 6 segments. After a pause of 60 s, Shaka Player, Chromium and the page were back at the live point. The workaround, a replay that starts
+near the live point, has the priority of a replay, and with a window of 2 hours it reloaded 266 kB every 2 s: 1,062 kbit/s, or 82 with gzip. No grant counted that.
+
+## Decision
+
+`dvr=` selects the playlist `dvr-MINUTES.m3u8`: the newest stream's last minutes, as live viewers have got them. It is the same text for all viewers of a
+profile, on every edge and on the CDN. A delta update is rendered from the same list of segments as the whole playlist, so the two cannot disagree.
+
+- **The window is in the URL, not in the ticket.** The CDN needs it in a name anyway, and running tickets keep their format. Whole minutes bound the names that it caches.
+- **The cache key is the live window's version.** A replay's key sums the revisions of all its entries, which would be 3,600 reads for each reload.
+- **A reload never waits for the origin.** A replay asks it for the oldest entry once per segment, under a lock. Here that lookup runs in the background, so an
+  expired entry is listed for one more reload. The origin keeps its files for 10 s.
+- **Priority follows the requested segment,** by the rule that already gives a fetch its priority: the 16 pushed entries are live.
+- **The grant counts the shorter of the last two responses** of each playlist, so the one whole playlist after a change of rendition lowers nobody.
+
+## Rejected: substitutes for each viewer
+
+A live playlist lowers a viewer by listing another rendition's segments. The first design kept that for the newest entries, and let older ones return to their own
+rendition. hls.js compares the path of every segment that two playlists share (`mapFragmentIntersection`), and rejects the playlist at a difference. It ignores a query,
+but keeps the old initialization section, so a substitute in the query would decode wrongly. A session would thus have to remember all its substitutes, and get its
+own rendering of 3,600 entries at each change of rendition, which happens most on a full edge. A rewind viewer is lowered like a replay's instead: by its floor, and then by a refusal.
