@@ -50,7 +50,8 @@ Records have the subject's text instead of a hash, which doubles them, because t
 
 Counting a node's share of 6.5 million sessions took about 2.5% of one core in a real process.
 
-## Open: an abandoned gateway
+## An abandoned gateway
 
-A gateway streams for 30 s after its player's last request. A player that changed to a second gateway was therefore stopped after 9 s. A timeout under the tolerated overlap was not tried:
-a player reloads a playlist of 4 s segments about that rarely, and a suspension would make it skip.
+A gateway streamed for 30 s after its player's last request. A player that changed to a second gateway was therefore stopped after 9 s.
+A timeout under the tolerated overlap had seemed impossible, because the gateway holds a reload for up to 7 s. It now counts from the end of the last request, and is 4.5 s if the token has a limit:
+a player reloads a playlist of 4 s segments within 4 s of that. Longer segments lengthen it. Other tokens keep 30 s, in which a short pause of the player costs no join.

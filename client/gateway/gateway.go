@@ -27,6 +27,8 @@ const (
 	acceptTimeout      = time.Second
 	// idleTimeout releases the edge's session when the player has made no request for this long.
 	idleTimeout = 30 * time.Second
+	// A player reloads its playlist within a segment's duration plus reloadMargin.
+	reloadMargin = 500 * time.Millisecond
 )
 
 // Options configures a Gateway.
@@ -68,6 +70,8 @@ type Gateway struct {
 	playback *playback
 	// refusal answers every request while the gateway is suspended or closed, and is nil otherwise.
 	refusal *httpError
+	// requestCount is the number of the player's requests in progress.
+	requestCount int
 }
 
 // Start listens, and joins nothing until a player asks. The caller must call Close.

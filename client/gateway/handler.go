@@ -68,7 +68,9 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 		connlimit.SetOwner(request.Context(), "player")
 		ctx, cancel := context.WithTimeout(request.Context(), holdTimeout)
 		defer cancel()
+		defer g.finishRequest()
 		g.mutex.Lock()
+		g.requestCount++
 		body, failure := []byte(nil), g.refusal
 		if failure == nil {
 			body, failure = readFile(request.WithContext(ctx))
@@ -90,6 +92,15 @@ func (g *Gateway) newFileHandler(readFile func(*http.Request) ([]byte, *httpErro
 		}
 		http.Error(writer, failure.message, failure.status)
 	})
+}
+
+// finishRequest starts the idle timeout after the player's last request.
+func (g *Gateway) finishRequest() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.requestCount--; g.requestCount == 0 && g.playback != nil && g.playback.stream != nil {
+		g.playback.idleTimer.Reset(g.playback.getIdleTimeout())
+	}
 }
 
 func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {

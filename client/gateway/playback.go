@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/sessioncount"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/viewer"
 	"github.com/bolero-sports/spillway/internal/viewer/localhls"
@@ -76,6 +77,7 @@ type playback struct {
 	err        error
 	// isStale lasts from the suspension of a live stream until its next segment, and hasMissedSegments from a SkipMissed until then.
 	isStale, hasMissedSegments bool
+	maxSegmentDuration         time.Duration
 
 	// stream is nil while it opens, and after stopStream.
 	stream      eventStream
@@ -132,6 +134,17 @@ func (p *playback) keepStreaming() {
 	}
 	p.isSuspended = false
 	p.idleTimer.Reset(idleTimeout)
+}
+
+// getIdleTimeout is short if the token limits sessions. A player that changes to another gateway
+// does not notify this one, whose older session would end the new one after sessioncount.MinOverlap.
+func (p *playback) getIdleTimeout() time.Duration {
+	if credential, err := auth.ParseCredential(p.gateway.options.Stream.Token); err == nil {
+		if limits, _ := credential.GetLimits(); limits.MaxSessions > 0 { // The stream reports a malformed claim.
+			return max(p.maxSegmentDuration+reloadMargin, sessioncount.MinOverlap-reloadMargin)
+		}
+	}
+	return idleTimeout
 }
 
 func (p *playback) suspendStream() {
@@ -259,7 +272,7 @@ func chooseListingDelay(lead, interval time.Duration) (delay time.Duration, isSh
 func (p *playback) applyEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.Segment:
-		p.retryAfter = client.RetryAfter{}
+		p.retryAfter, p.maxSegmentDuration = client.RetryAfter{}, max(p.maxSegmentDuration, event.Duration)
 		segments := p.aligner.addSegment(event)
 		if len(segments) == 0 {
 			return

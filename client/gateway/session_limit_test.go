@@ -2,7 +2,8 @@ package gateway
 
 import (
 	"context"
-	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,23 +14,30 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-// A player that changes to another channel's gateway does not notify this one, whose older session then ends the new one.
+// A player that changes to another channel's gateway does not notify this one, whose older session must not end the new one.
 func TestGatewayWithoutPlayerDoesNotCountTowardTheSessionLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		token := testutil.RequireValue(auth.MintToken(make([]byte, auth.MinKeyLength), auth.Claims{Subject: "account", Channels: []string{"*"}, Limits: auth.Limits{MaxSessions: 1}}))
-		stream := &scriptedStream{events: make(chan any, 1)}
-		stream.events <- newSegment(7)
-		g := &Gateway{
-			options:    Options{Stream: client.Options{Token: token}, HandleEvent: func(client.Event) {}},
-			openStream: func(context.Context, client.Options) (eventStream, error) { return stream, nil },
-		}
-		p := startPlayback(g, selection{})
-		defer p.updateState(t.Context(), p.stopStream)
-		testutil.ExpectFailure(t, "abandoned-gateway-counts-as-session", "still streams", func() error {
-			if time.Sleep(sessioncount.MinOverlap); !stream.isSuspended.Load() {
-				return fmt.Errorf("the gateway still streams %v after the player's last request", sessioncount.MinOverlap)
+	for _, maxSessions := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			claims := auth.Claims{Subject: "account", Channels: []string{"*"}, Limits: auth.Limits{MaxSessions: maxSessions}}
+			stream := &scriptedStream{events: make(chan any, 1)}
+			stream.events <- newSegment(7)
+			g := &Gateway{
+				options:    Options{Stream: client.Options{Token: testutil.RequireValue(auth.MintToken(make([]byte, auth.MinKeyLength), claims))}, HandleEvent: func(client.Event) {}},
+				openStream: func(context.Context, client.Options) (eventStream, error) { return stream, nil },
+				secret:     "secret",
 			}
-			return nil
+			// The second playlist is held for holdTimeout, which exceeds the idle timeout.
+			for _, name := range []string{multivariantName, "0/media.m3u8", "0/media.m3u8?_HLS_msn=1", "0/media.m3u8"} {
+				time.Sleep(4 * time.Second)
+				wasSuspended := stream.isSuspended.Load()
+				if g.newHandler().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/secret/"+name, nil)); wasSuspended || stream.isSuspended.Load() {
+					t.Errorf("with max_sessions %d, the stream was suspended before %s was answered", maxSessions, name)
+				}
+			}
+			defer g.playback.updateState(t.Context(), g.playback.stopStream)
+			if time.Sleep(sessioncount.MinOverlap - time.Millisecond); stream.isSuspended.Load() != (maxSessions > 0) {
+				t.Errorf("with max_sessions %d, isSuspended is %t within %v of the last request", maxSessions, stream.isSuspended.Load(), sessioncount.MinOverlap)
+			}
 		})
-	})
+	}
 }
