@@ -25,6 +25,9 @@ Two mistakes were found while designing:
 - A node that copies the log from its beginning would enforce an undone revocation until it reached the undo, and evict an honest viewer. Pages therefore omit replaced records.
 - Sending the newest page first does not keep a single revocation ahead of a backlog, because a shield appends the rest of the backlog after it. Small merges are therefore also in the answer to every long poll.
 
+A command without `--for` first asks two replicas for its subjects' records, and keeps a later expiry. Before, it cut a revocation of 30 days to one day.
+Fetching the whole list would delay it by seconds. Letting each replica extend its own record would revive an undone revocation from one that is behind.
+
 ## The table
 
 | Option | A million subjects of 36 bytes |

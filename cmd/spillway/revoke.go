@@ -58,8 +58,17 @@ func newRevokeCommand() *cobra.Command {
 		if *isUndo {
 			*duration, result = 0, fmt.Sprintf("Ended any revocation of %s.", describeSubjects(subjects))
 		}
-		if err := client.SetRevoked(command.Context(), subjects, now, *duration); err != nil {
+		longerCount := 0
+		if *isUndo || command.Flags().Changed("for") {
+			err = client.SetRevoked(command.Context(), subjects, now, *duration)
+		} else {
+			longerCount, err = client.ExtendRevoked(command.Context(), subjects, now, *duration)
+		}
+		if err != nil {
 			return err
+		}
+		if longerCount > 0 {
+			result += fmt.Sprintf(" Longer revocations keep their expiry: %d.", longerCount)
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), result)
 		return err

@@ -217,7 +217,13 @@ func TestRevocationEndsOnlyItsSubjectAndSurvivesRestarts(t *testing.T) {
 	if output := d.requireCommand("revoke", "--list"); !regexp.MustCompile(`^thief\t\S+Z$`).MatchString(output) {
 		t.Errorf("expected only thief in the list, got %q", output)
 	}
-	version := d.getStatus("origin-1").Revocations.Version
+	d.requireCommand("revoke", "thief", "--for", "720h")
+	longRevocation := d.requireCommand("revoke", "--list")
+	if output := d.requireCommand("revoke", "thief"); !strings.Contains(output, "keep their expiry: 1") || d.requireCommand("revoke", "--list") != longRevocation {
+		t.Errorf("a command without --for must keep %q, and printed %q", longRevocation, output)
+	}
+	// Any two replicas include one with the newest version.
+	version := max(d.getStatus("origin-1").Revocations.Version, d.getStatus("origin-2").Revocations.Version)
 	d.requireCommand("revoke", "--undo", "thief")
 	for name := range d.nodes {
 		testutil.WaitUntil(t, name+" has the undo", func() bool { return d.getStatus(name).Revocations.Version > version })

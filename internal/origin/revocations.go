@@ -21,7 +21,7 @@ func (s *server) startRevocations(ctx context.Context) error {
 	handler := revocation.NewHandler(&follower.List)
 	var hasCaughtUp atomic.Bool
 	s.env.Handle("POST "+revocation.RecordsPath, file, pki.RoleAdmin)
-	s.env.Handle("GET "+revocation.PathPrefix, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	serveList := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !hasCaughtUp.Load() && follower.HasCaughtUp(s.listPeerURLs()) {
 			hasCaughtUp.Store(true)
 		}
@@ -31,7 +31,9 @@ func (s *server) startRevocations(ctx context.Context) error {
 			return
 		}
 		handler.ServeHTTP(writer, request)
-	}), pki.RoleOrigin, pki.RoleShield, pki.RoleAdmin)
+	})
+	s.env.Handle("GET "+revocation.PathPrefix, serveList, pki.RoleOrigin, pki.RoleShield, pki.RoleAdmin)
+	s.env.Handle("POST "+revocation.LookupPath, serveList, pki.RoleAdmin)
 	s.tasks.Go(func() { follower.Run(ctx) })
 	s.tasks.Go(func() { file.Run(ctx) })
 	return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -35,6 +36,28 @@ type Client struct {
 // SetRevoked revokes subjects for duration, or ends their revocations if that is 0. It replaces the effect of every
 // earlier call that has succeeded, whatever the callers' clocks, because it reads the highest version from a majority.
 func (c *Client) SetRevoked(ctx context.Context, subjects []string, now time.Time, duration time.Duration) error {
+	return c.writeRecords(ctx, subjects, now, duration, c.uploadRecords)
+}
+
+// ExtendRevoked is SetRevoked, except that a revocation that ends later keeps its expiry. It returns the number of those.
+func (c *Client) ExtendRevoked(ctx context.Context, subjects []string, now time.Time, duration time.Duration) (longerCount int, err error) {
+	err = c.writeRecords(ctx, subjects, now, duration, func(ctx context.Context, records []byte) error {
+		answers, err := c.postRecords(ctx, LookupPath, records)
+		if err != nil {
+			return err
+		}
+		known := &List{}
+		if err := known.Merge(slices.Concat(answers...), now); err != nil {
+			return err
+		}
+		longerCount += known.raiseExpiryTimes(records)
+		return c.uploadRecords(ctx, records)
+	})
+	return longerCount, err
+}
+
+// writeRecords calls upload with each batch of the records of subjects.
+func (c *Client) writeRecords(ctx context.Context, subjects []string, now time.Time, duration time.Duration, upload func(context.Context, []byte) error) error {
 	states, err := callQuorum(ctx, c.Replicas, func(ctx context.Context, baseURL string) (state State, err error) {
 		err = retryWhileOverloaded(ctx, func(ctx context.Context) error {
 			return new(List).fetchRecords(ctx, c.HTTPClient, baseURL+recentPath, &state)
@@ -59,7 +82,7 @@ func (c *Client) SetRevoked(ctx context.Context, subjects []string, now time.Tim
 			record.Subject = auth.ShortenSubject(subjects[count])
 			records = record.Append(records)
 		}
-		if err := c.uploadRecords(ctx, records); err != nil {
+		if err := upload(ctx, records); err != nil {
 			return fmt.Errorf("%d of %d subjects are saved, and more may take effect; repeat the command: %w", savedCount, len(subjects), err)
 		}
 		savedCount = count
@@ -68,17 +91,24 @@ func (c *Client) SetRevoked(ctx context.Context, subjects []string, now time.Tim
 }
 
 func (c *Client) uploadRecords(ctx context.Context, records []byte) error {
-	_, err := callQuorum(ctx, c.Replicas, func(ctx context.Context, baseURL string) (struct{}, error) {
-		return struct{}{}, retryWhileOverloaded(ctx, func(ctx context.Context) error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+RecordsPath, bytes.NewReader(records))
+	_, err := c.postRecords(ctx, RecordsPath, records)
+	return err
+}
+
+// postRecords returns the answers of a majority.
+func (c *Client) postRecords(ctx context.Context, path string, records []byte) ([][]byte, error) {
+	body := bytes.Clone(records) // The request to the last replica can outlast this call.
+	return callQuorum(ctx, c.Replicas, func(ctx context.Context, baseURL string) (answer []byte, err error) {
+		err = retryWhileOverloaded(ctx, func(ctx context.Context) error {
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+path, bytes.NewReader(body))
 			if err == nil {
 				request.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-				_, err = httpcall.FetchBody(c.HTTPClient, request, pageLength)
+				answer, err = httpcall.FetchBody(c.HTTPClient, request, maxUploadLength)
 			}
 			return err
 		})
+		return answer, err
 	})
-	return err
 }
 
 // FetchList returns the merged lists of a majority, which has every saved record.

@@ -143,3 +143,23 @@ func TestCommandFailsUnlessTwoReplicasSave(t *testing.T) {
 		}
 	})
 }
+
+func TestExtensionKeepsALongerRevocation(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, f *fleet) {
+		edge := f.startNode("edge", "origin-1")
+		f.setRevoked(720*time.Hour, "long", "undone")
+		f.setRevoked(time.Second, "short")
+		f.setRevoked(0, "undone")
+		f.SetHandler("origin-0", nil)
+		subjects := append(listSubjects(50_000), "long", "new", "short", "undone")
+		if longerCount := testutil.RequireValue(f.ExtendRevoked(t.Context(), subjects, time.Now(), 2*time.Minute)); longerCount != 1 {
+			t.Errorf("expected 1 longer revocation, got %d", longerCount)
+		}
+		time.Sleep(time.Minute)
+		for _, subject := range subjects {
+			if !edge.IsRevoked(subject, time.Now()) || edge.IsRevoked(subject, time.Now().Add(719*time.Hour)) != (subject == "long") {
+				t.Fatalf("%s must be revoked now, and after 719 hours only if it is long", subject)
+			}
+		}
+	})
+}

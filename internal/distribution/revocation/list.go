@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -177,6 +178,29 @@ func (l *List) readRecent() (records []byte) {
 		records = append(records, l.table.Load().findRecord(subject)...)
 	}
 	return records
+}
+
+// readCurrent returns the current records of the subjects of records, as far as l has any.
+func (l *List) readCurrent(records []byte) (current []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for t, record := l.table.Load(), cutRecord(records); t != nil && record != nil; record = cutRecord(records) {
+		current, records = append(current, t.findRecord(record.getSubject())...), records[len(record):]
+	}
+	return current
+}
+
+// raiseExpiryTimes gives each of records the expiry of its subject in l if that is later, and returns their number.
+func (l *List) raiseExpiryTimes(records []byte) (raisedCount int) {
+	for t, record := l.table.Load(), cutRecord(records); t != nil && record != nil; record = cutRecord(records) {
+		if expiryTime := t.getExpiryTime(string(record.getSubject())); expiryTime > record.getExpiryTime() {
+			binary.BigEndian.PutUint32(record[expiryOffset:], expiryTime)
+			binary.BigEndian.PutUint32(record[retentionOffset:], expiryTime)
+			raisedCount++
+		}
+		records = records[len(record):]
+	}
+	return raisedCount
 }
 
 // ListRevoked returns the records that are in force at now, in no particular order.

@@ -22,6 +22,8 @@ const (
 	recentPath = PathPrefix + "recent"
 	// RecordsPath has a page from the query's "log" and "offset", and the next Cursor. A replica also takes a POST of records.
 	RecordsPath = PathPrefix + "records"
+	// LookupPath answers a POST of records with the current ones of their subjects.
+	LookupPath = PathPrefix + "lookup"
 	// stateHeader holds that State or Cursor as JSON.
 	stateHeader = "Spillway-Revocations"
 
@@ -61,6 +63,14 @@ func NewHandler(list *List) http.Handler {
 			return
 		}
 		writeRecords(writer, next, page)
+	})
+	mux.HandleFunc("POST "+LookupPath, func(writer http.ResponseWriter, request *http.Request) {
+		records, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxUploadLength))
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
+		writeRecords(writer, State{}, list.readCurrent(records))
 	})
 	return mux
 }
