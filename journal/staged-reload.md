@@ -28,6 +28,9 @@ Twelve edges, two shields, two steering nodes and 300 native viewers, as process
 Readiness alone missed wrong addresses of all replicas. A shield stays ready for 3 s without the origin. Worse, it kept its stream from an upstream that the
 reload had removed, while its fetches failed, so the fault stayed hidden until all shields had the change. A stream now ends with its upstream's entry, and a stale timeline counts as harm.
 
+A revoked token's retries made a harmless reload look harmful, because most joins were denied after it. If a steering node has denied any, the command now first measures their share for 3 s,
+and harm is the loss of half of the joins that this share predicts to succeed. The counts since the node's start were rejected as the baseline: they miss a recent flood, and an ended one would excuse a wrong key.
+
 ## Limits
 
 - A fault that needs over 3 s to show, such as replaced ticket keys, passes.

@@ -47,6 +47,8 @@ type Status struct {
 	// ConfigDigest identifies the configuration in effect, and EntryDigest is the part of it for an edge's own entry.
 	ConfigDigest config.Digest `json:"config_digest,omitempty"`
 	EntryDigest  config.Digest `json:"entry_digest,omitempty"`
+	// ClientMapDigest identifies the prefix files and databases in effect, on a node that reads them.
+	ClientMapDigest config.Digest `json:"client_map_digest,omitempty"`
 	// ServiceAddress is nil for a node without one.
 	ServiceAddress *loadreport.AddressStatus `json:"service_address,omitempty"`
 	Revocations    RevocationStatus          `json:"revocations,omitzero"`
@@ -129,6 +131,7 @@ func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(), Warning: e.state.Load().getWarning(),
 	}
 	current := e.state.Load()
+	status.ClientMapDigest = current.clients.GetDigest()
 	if status.ConfigDigest = current.config.Digest; e.Role == pki.RoleEdge {
 		status.EntryDigest = current.config.FindRegion(e.Region).Edges[current.node.Index].ComputeDigest(e.Region)
 	}

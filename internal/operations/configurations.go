@@ -8,18 +8,34 @@ import (
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 )
 
 // CompareConfigurations sets IsUnlisted and HasOtherConfig in statuses, against the operator's deployment.
 func CompareConfigurations(deployment *config.Config, statuses []NodeStatus) {
-	isListed := collectNodeNames(deployment)
+	isListed, clientMapDigest := collectNodeNames(deployment), findExpectedClientMap(deployment, statuses)
 	for index := range statuses {
 		status := &statuses[index]
 		status.IsUnlisted = !isListed[status.Name]
 		// Another version can have other settings, and so another digest for the same file.
-		status.HasOtherConfig = status.ConfigDigest != 0 && status.Version == telemetry.GetVersion() && status.getSharedDigest() != deployment.Digest
+		status.HasOtherConfig = status.ConfigDigest != 0 && status.Version == telemetry.GetVersion() &&
+			(status.getSharedDigest() != deployment.Digest || status.ClientMapDigest != 0 && status.ClientMapDigest != clientMapDigest)
 	}
+}
+
+// findExpectedClientMap returns the digest of the operator's prefix files and databases or, if this machine lacks one, that of most nodes.
+func findExpectedClientMap(deployment *config.Config, statuses []NodeStatus) config.Digest {
+	expected, err := clientmap.ComputeDigest(deployment)
+	nodeCounts := map[config.Digest]int{}
+	for index := range statuses {
+		if digest := statuses[index].ClientMapDigest; err != nil && digest != 0 {
+			if nodeCounts[digest]++; nodeCounts[digest] > nodeCounts[expected] {
+				expected = digest
+			}
+		}
+	}
+	return expected
 }
 
 func collectNodeNames(deployment *config.Config) map[string]bool {

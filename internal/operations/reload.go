@@ -32,6 +32,11 @@ func (c *Client) ReloadInStages(ctx context.Context, deployment *config.Config, 
 	if err := plan.checkLimits(c.fetchPreviews(ctx, plan.listPreviewTargets(targets))); err != nil {
 		return fmt.Errorf("no node was reloaded, because %w; correct the files, or evict them with --force", err)
 	}
+	if plan.needsBaseline() {
+		if err := wait.Sleep(ctx, trialDuration); err != nil {
+			return err
+		}
+	}
 	var reloaded []config.Node
 	var refusals []error
 	for _, stage := range plan.divideIntoStages(targets) {
@@ -81,7 +86,9 @@ func (c *Client) reloadStage(ctx context.Context, plan *reloadPlan, stage []conf
 
 // observeStage returns what the reload has harmed on nodes, or nil.
 func (c *Client) observeStage(ctx context.Context, plan *reloadPlan, nodes []config.Node, before []NodeStatus) error {
-	isUnchanged := slices.EqualFunc(before, c.CollectStatuses(ctx, nodes), func(a, b NodeStatus) bool { return a.ConfigDigest == b.ConfigDigest })
+	isUnchanged := slices.EqualFunc(before, c.CollectStatuses(ctx, nodes), func(a, b NodeStatus) bool {
+		return a.ConfigDigest == b.ConfigDigest && a.ClientMapDigest == b.ClientMapDigest
+	})
 	if len(nodes) == 0 || isUnchanged && plan.viewerCount < minHarmedCount {
 		return ctx.Err()
 	}

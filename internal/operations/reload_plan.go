@@ -13,11 +13,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
+	"github.com/bolero-sports/spillway/internal/steering"
 )
 
 const (
 	// minHarmedCount viewers do not leave one edge together by chance.
 	minHarmedCount = 10
+	// Fewer than minSteadyDenialCount denials before a reload do not predict minHarmedCount after it.
+	minSteadyDenialCount = minHarmedCount / 3
 	// The second stage of a reload has one in secondStageInterval nodes of each role.
 	secondStageInterval = 10
 )
@@ -148,16 +151,39 @@ func (p *reloadPlan) findHarm(before, after NodeStatus) error {
 			return fmt.Errorf("stopped serving %d of its %d viewers", lostCount, playingCount)
 		}
 	case before.Steering != nil && after.Steering != nil:
-		rejectionCount, refusalCount := int(after.Steering.DenialCount-before.Steering.DenialCount), int(after.Steering.RefusalCount-before.Steering.RefusalCount)
-		joinCount := rejectionCount + refusalCount + int(after.Steering.PlacementCount-before.Steering.PlacementCount)
-		if qoe.SumGroups(before.Steering.Audience.Joins).RefusalCount == 0 { // Otherwise the refusals began before the reload.
-			rejectionCount += refusalCount
+		// Recent refusals began before the reload.
+		countsRefusals := qoe.SumGroups(before.Steering.Audience.Joins).RefusalCount == 0
+		rejectionCount, joinCount := countRejections(before.Steering, after.Steering, countsRefusals)
+		expectedCount := float64(joinCount)
+		if first := p.statuses[after.Name].Steering; first != nil {
+			if earlierRejectionCount, earlierJoinCount := countRejections(first, before.Steering, countsRefusals); earlierRejectionCount >= minSteadyDenialCount {
+				expectedCount *= 1 - float64(earlierRejectionCount)/float64(earlierJoinCount)
+			}
 		}
-		if isMassLoss(rejectionCount, joinCount) {
+		if isMassLoss(int(expectedCount)-(joinCount-rejectionCount), int(expectedCount)) {
 			return fmt.Errorf("refused or denied %d of %d joins", rejectionCount, joinCount)
 		}
 	}
 	return nil
+}
+
+// countRejections returns the denied joins between two statuses, with the refused ones if countsRefusals, and all joins.
+func countRejections(start, end *steering.Status, countsRefusals bool) (rejectionCount, joinCount int) {
+	denialCount, refusalCount := int(end.DenialCount-start.DenialCount), int(end.RefusalCount-start.RefusalCount)
+	if joinCount = denialCount + refusalCount + int(end.PlacementCount-start.PlacementCount); countsRefusals {
+		return denialCount + refusalCount, joinCount
+	}
+	return denialCount, joinCount
+}
+
+// needsBaseline reports whether a steering node has denied joins, so that findHarm needs their share over trialDuration before the reload.
+func (p *reloadPlan) needsBaseline() bool {
+	for _, status := range p.statuses {
+		if status.Steering != nil && status.Steering.DenialCount >= minSteadyDenialCount {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *NodeStatus) hasStaleTimeline() bool {

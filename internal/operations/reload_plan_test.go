@@ -13,7 +13,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering"
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // buildLoadedEdge returns an edge with 100 slots and 1 Gbps, whose viewers each reserve 1 Mbps.
@@ -121,9 +120,22 @@ func TestEarlierRefusalExcusesNoDenials(t *testing.T) {
 	expectErrorText(t, "wrong token key", err, "500 of 500 joins")
 }
 
-func TestSteadyDenialsAreNoHarm(t *testing.T) {
-	testutil.ExpectFailure(t, "steady-denials-revert-reload", "30 of 33 joins", func() error {
-		before, after := &steering.Status{PlacementCount: 300, DenialCount: 3000}, &steering.Status{PlacementCount: 303, DenialCount: 3030}
-		return newReloadPlan(nil).findHarm(NodeStatus{Steering: before}, NodeStatus{Steering: after})
-	})
+func TestOnlyNewDenialsAreHarm(t *testing.T) {
+	// Each status has the placements and denials since the node's start: at the command's start, before the reload, and after it.
+	for name, test := range map[string]struct {
+		counts   [3][2]uint64
+		expected string
+	}{
+		"steady denials":                  {[3][2]uint64{{297, 2970}, {300, 3000}, {303, 3030}}, ""},
+		"only denials":                    {[3][2]uint64{{9000, 0}, {9000, 3000}, {9000, 6500}}, ""},
+		"wrong key beside steady ones":    {[3][2]uint64{{0, 0}, {300, 3000}, {300, 6300}}, "3300 of 3300 joins"},
+		"wrong key after ended denials":   {[3][2]uint64{{297, 3000}, {300, 3000}, {300, 3030}}, "30 of 30 joins"},
+		"wrong key after a single denial": {[3][2]uint64{{0, 0}, {0, 1}, {0, 31}}, "30 of 30 joins"},
+	} {
+		var statuses [3]NodeStatus
+		for index, counts := range test.counts {
+			statuses[index].Steering = &steering.Status{PlacementCount: counts[0], DenialCount: counts[1]}
+		}
+		expectErrorText(t, name, newReloadPlan(statuses[:1]).findHarm(statuses[1], statuses[2]), test.expected)
+	}
 }

@@ -24,7 +24,7 @@ const (
 // database holds the countries and ASNs of one MaxMind DB file. It has no reference to the file, which may therefore be overwritten.
 type database struct {
 	// digest covers the file and the subdivisions that were kept.
-	digest uint64
+	digest, fileDigest uint64
 	// The values of countries are one more than the indexes of codes.
 	countries, asns prefixTable
 	codes           []config.Country
@@ -47,16 +47,21 @@ type record struct {
 // recordValues is a record as values of the two tables.
 type recordValues struct{ country, asn uint32 }
 
-// loadDatabase returns the one of loaded that has the same content, if any. Of the file's subdivisions it keeps only the listed ones.
-func loadDatabase(path string, subdivisions []config.Country, loaded []*database) (*database, error) {
+func readDatabaseFile(path string) ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > int64(maxDatabaseSize)) {
 		return nil, fmt.Errorf("%s must be a regular file of at most %v", path, maxDatabaseSize)
 	}
-	data, err := os.ReadFile(path)
+	return os.ReadFile(path)
+}
+
+// loadDatabase returns the one of loaded that has the same content, if any. Of the file's subdivisions it keeps only the listed ones.
+func loadDatabase(path string, subdivisions []config.Country, loaded []*database) (*database, error) {
+	data, err := readDatabaseFile(path)
 	if err != nil {
 		return nil, err
 	}
-	result := &database{digest: xxhash.Sum64(data) ^ xxhash.Sum64String(fmt.Sprint(subdivisions))}
+	result := &database{fileDigest: xxhash.Sum64(data)}
+	result.digest = result.fileDigest ^ xxhash.Sum64String(fmt.Sprint(subdivisions))
 	if index := slices.IndexFunc(loaded, func(other *database) bool { return other.digest == result.digest }); index >= 0 {
 		return loaded[index], nil
 	}

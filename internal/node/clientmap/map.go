@@ -16,9 +16,10 @@ import (
 
 // Map is immutable. MayUseRegion, MayUseEdge and MayWatchChannel accept a nil Map, which has no rules.
 type Map struct {
-	deployment *config.Config
-	prefixes   *prefixTable
-	databases  []*database
+	deployment   *config.Config
+	prefixes     *prefixTable
+	databases    []*database
+	prefixDigest uint64
 
 	// The keys of regionNames and channelCountries are in lower case.
 	regionNames  map[string]string
@@ -39,7 +40,7 @@ func Load(deployment *config.Config, previous *Map) (*Map, error) {
 	}
 	m := &Map{
 		deployment: deployment, prefixes: prefixes, regionNames: map[string]string{}, isRestricted: map[string]bool{}, channelCountries: map[string][]config.Country{},
-		restrictedEdges: map[wire.EdgeID]string{}, regionsByASN: map[config.ASN]string{}, regionsByCountry: map[config.Country]string{},
+		prefixDigest: prefixes.computeDigest(), restrictedEdges: map[wire.EdgeID]string{}, regionsByASN: map[config.ASN]string{}, regionsByCountry: map[config.Country]string{},
 	}
 	for _, region := range deployment.Regions {
 		if m.regionNames[strings.ToLower(region.Name)] = region.Name; region.IsRestricted {

@@ -182,3 +182,29 @@ func TestOverwrittenDatabaseLeavesTheLoadedMapIntact(t *testing.T) {
 		t.Error("no corrupt database was rejected")
 	}
 }
+
+func TestDigestCoversPrefixFilesAndDatabases(t *testing.T) {
+	digests := map[string]config.Digest{}
+	for name, change := range map[string]func(*config.Config){
+		"original": func(*config.Config) {},
+		"layout": func(c *config.Config) {
+			c.Regions[2].ClientPrefixFile = writeFile(t, "# sites\r\n2001:db8:0:9::/64\r\n10.9.0.0/16\r\n")
+		},
+		"prefix": func(c *config.Config) {
+			c.Regions[2].ClientPrefixFile = writeFile(t, "10.9.0.0/17\n2001:db8:0:9::/64\n")
+		},
+		"database": func(c *config.Config) {
+			c.GeoIP.Databases[1] = writeFile(t, encodeDatabase(network{Prefix: "192.0.2.128/25", ASN: 64501}))
+		},
+	} {
+		deployment := newDeployment(t)
+		change(deployment)
+		digests[name] = testutil.RequireValue(clientmap.Load(deployment, nil)).GetDigest()
+		if computed := testutil.RequireValue(clientmap.ComputeDigest(deployment)); computed != digests[name] {
+			t.Errorf("%s: ComputeDigest returns %s, expected %s", name, computed, digests[name])
+		}
+	}
+	if original := digests["original"]; digests["layout"] != original || digests["prefix"] == original || digests["database"] == original {
+		t.Errorf("expected only the digest of layout to equal the original, got %v", digests)
+	}
+}
