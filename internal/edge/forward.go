@@ -13,8 +13,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -39,11 +39,11 @@ func (s forwardingSource) OpenSegment(ctx context.Context, request feed.SegmentR
 func paceResponses(handler http.Handler, pacer *pacing.Pacer, epoch time.Time) http.Handler {
 	meter := viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: pacer, Epoch: epoch, RecordRetransmission: func(int) {}})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// A context without the connection keeps tlsbatch from joining the paced chunks into one burst.
+		// A context without the connection keeps httpsconn from joining the paced chunks into one burst.
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		defer context.AfterFunc(request.Context(), cancel)()
-		connection := tlsbatch.GetConnection(request).(*connlimit.Conn)
+		connection := httpsconn.GetConnection(request).(*connlimit.Conn)
 		paced := pacedWriter{ResponseWriter: writer, pacer: pacer, epoch: epoch, socket: connection.GetSocket()}
 		if paced.socket != nil {
 			pacing.LimitUnsentLength(paced.socket, max(1, pacer.GetMaxBurstSize()))

@@ -24,8 +24,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 // startForwardingEdge returns an edge that holds the segment of request, and the client of another edge.
@@ -84,7 +84,7 @@ func TestPausedPeerLeavesLittleUnsentInTheKernel(t *testing.T) {
 			paceResponses(http.HandlerFunc(func(paced http.ResponseWriter, _ *http.Request) {
 				for err := error(nil); err == nil; _, err = paced.Write(make([]byte, pacer.GetMaxBurstSize())) {
 					_ = http.NewResponseController(paced).SetWriteDeadline(time.Now().Add(time.Second))
-					socket := testutil.RequireValue(tlsbatch.GetConnection(request).(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn())
+					socket := testutil.RequireValue(httpsconn.GetConnection(request).(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn())
 					_ = socket.Control(func(descriptor uintptr) {
 						maxLength = max(maxLength, testutil.RequireValue(unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQNSD)))
 					})

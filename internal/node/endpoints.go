@@ -18,7 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // Paths that every node serves.
@@ -102,7 +102,7 @@ func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
 
 // routeRequest keeps a starting node from answering 404, which a caller would take as proof of absence.
 func (e *Environment) routeRequest(writer http.ResponseWriter, request *http.Request) {
-	if connection, ok := tlsbatch.GetConnection(request).(*connlimit.Conn); ok {
+	if connection, ok := httpsconn.GetConnection(request).(*connlimit.Conn); ok {
 		host, _, _ := net.SplitHostPort(request.RemoteAddr) // A TCP address always has a port.
 		connection.SetOwner(string(GetPeerRole(request)) + " " + host)
 	}

@@ -20,8 +20,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 const (
@@ -99,7 +99,10 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	go func() {
 		defer cancelRun()
 		limited := connlimit.NewFairListener(overload.NewClassifyingListener(observedListener{listener, e}, e.selectNodeGate), func() int { return e.FileBudget.NodeConnections })
-		serveResult <- server.Serve(tlsbatch.NewListener(limited, e.newServerTLSConfig()))
+		secure := httpsconn.NewServer(httpsconn.Options{TLSConfig: e.newServerTLSConfig(), ReportFailure: func(client net.Addr, err error) {
+			server.ErrorLog.Printf("TLS handshake error from %s: %v", client, err)
+		}})
+		serveResult <- server.Serve(secure.NewListener(limited, StallTimeout))
 	}()
 
 	runErr := run(runCtx, e)
@@ -119,7 +122,6 @@ func (e *Environment) newServer(requestCtx context.Context) *http.Server {
 	server := &http.Server{
 		Handler:           http.HandlerFunc(e.routeRequest),
 		BaseContext:       func(net.Listener) context.Context { return requestCtx },
-		ConnContext:       tlsbatch.AttachConnection,
 		ReadHeaderTimeout: StallTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		ErrorLog:          log.New(errorLog, "", 0),
@@ -127,6 +129,7 @@ func (e *Environment) newServer(requestCtx context.Context) *http.Server {
 	httplimit.LimitHeaderLength(server, maxHeaderBytes)
 	httplimit.LimitBodySilence(server, StallTimeout)
 	httplimit.LimitFinalWrite(server, StallTimeout)
+	httpsconn.ConfigureServer(server)
 	return server
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -230,7 +230,7 @@ func writeBody(writer http.ResponseWriter, request *http.Request, body []byte) {
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	// An error means that the viewer has disconnected.
 	if request.ProtoMajor == 1 {
-		_ = tlsbatch.Write(writer, request, body)
+		_ = httpsconn.Write(writer, request, body)
 	} else {
 		_, _ = writer.Write(body)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 )
 
 // copyBuffers lets a segment that is read from a file fill whole batches.
-var copyBuffers = sync.Pool{New: func() any { return new([tlsbatch.MaxLength]byte) }}
+var copyBuffers = sync.Pool{New: func() any { return new([httpsconn.MaxLength]byte) }}
 
 type handler struct {
 	source        Source
@@ -182,7 +182,7 @@ func (h *handler) sendSegment(writer http.ResponseWriter, request *http.Request,
 		writer.Header().Set("Content-Length", strconv.Itoa(segmentRequest.End-segmentRequest.Start))
 	}
 	extendWriteDeadline(writer)
-	buffer := copyBuffers.Get().(*[tlsbatch.MaxLength]byte)
+	buffer := copyBuffers.Get().(*[httpsconn.MaxLength]byte)
 	defer copyBuffers.Put(buffer)
 	byteCount, err := io.CopyBuffer(batchWriter{writer, request}, content, buffer[:])
 	priority := segmentRequest.Priority.String()
@@ -223,15 +223,15 @@ func (h *handler) startProgress(writer http.ResponseWriter, request SegmentReque
 	}
 }
 
-// batchWriter sends a body with one system call per tlsbatch.MaxLength bytes (journal/shield-fetch.md).
+// batchWriter sends a body with one system call per httpsconn.MaxLength bytes (journal/shield-fetch.md).
 type batchWriter struct {
 	writer  http.ResponseWriter
 	request *http.Request
 }
 
 func (w batchWriter) Write(data []byte) (writtenLength int, err error) {
-	for chunk := range slices.Chunk(data, tlsbatch.MaxLength) {
-		if err := tlsbatch.Write(w.writer, w.request, chunk); err != nil {
+	for chunk := range slices.Chunk(data, httpsconn.MaxLength) {
+		if err := httpsconn.Write(w.writer, w.request, chunk); err != nil {
 			return writtenLength, err
 		}
 		writtenLength += len(chunk)

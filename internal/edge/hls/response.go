@@ -11,7 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -147,7 +147,7 @@ func (h *Handler) chargePacers(now time.Duration, viewer *admission.Session, wir
 
 // getChunkLength follows the capacity, which can fall during a response. A chunk of the former length would then hold a pacer for other viewers' whole segments.
 func (w *responseWriter) getChunkLength() int {
-	length := min(w.handler.options.Meter.GetMaxWriteLength(), tlsbatch.MaxLength)
+	length := min(w.handler.options.Meter.GetMaxWriteLength(), httpsconn.MaxLength)
 	if session := w.request.session; session != nil {
 		if pacer := session.getAdmission().GetLinkPacer(); pacer != nil {
 			length = min(length, pacer.GetMaxBurstSize())
@@ -180,7 +180,7 @@ func (w *responseWriter) writeChunk(chunk []byte) error {
 	if r.session != nil && !r.session.hasSlot() && r.getDenial() == 0 {
 		return errFull
 	}
-	if err := tlsbatch.Write(w.ResponseWriter, r.Request, chunk); err != nil {
+	if err := httpsconn.Write(w.ResponseWriter, r.Request, chunk); err != nil {
 		return err
 	}
 	h.metrics.sentBytes.Add(float64(wireLength))

@@ -22,12 +22,9 @@ type Conn struct {
 	handshake     sync.Once
 }
 
-// GetTLSConn returns the wrapped connection.
-func (c *Conn) GetTLSConn() *tls.Conn { return c.Conn.(*tls.Conn) }
-
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.handshake.Do(func() {
-		if err := c.GetTLSConn().Handshake(); err != nil {
+		if err := c.Conn.(*tls.Conn).Handshake(); err != nil {
 			c.handleFailure(err) // The read returns err again.
 		}
 	})
@@ -36,6 +33,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 func (c *Conn) handleFailure(err error) {
 	c.reportFailure(c.RemoteAddr(), err)
+	AnswerPlainHTTP(err)
+}
+
+// AnswerPlainHTTP sends status 400 if err is that of a handshake with a client that has sent an HTTP request.
+func AnswerPlainHTTP(err error) {
 	// No TLS record begins with a capital letter, and every HTTP method does.
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil && header.RecordHeader[0] >= 'A' && header.RecordHeader[0] <= 'Z' {
 		_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port requires HTTPS.\n") // The client may have left.

@@ -8,29 +8,32 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // getConnection returns the connection of a request that Serve received.
 func getConnection(request *http.Request) *viewerConnection {
-	return tlsbatch.GetConnection(request).(*viewerConnection)
+	return httpsconn.GetConnection(request).(*viewerConnection)
 }
 
 // SetOwner counts the connection of an authenticated request for subject instead of for its address.
 func SetOwner(request *http.Request, subject string) {
-	if connection, ok := tlsbatch.GetConnection(request).(*viewerConnection); ok {
+	if connection, ok := httpsconn.GetConnection(request).(*viewerConnection); ok {
 		connection.Conn.(*connlimit.Conn).SetOwner(subject)
 	}
 }
 
-// viewerListener wraps the result of connlimit.NewFairListener.
+// viewerListener adds TLS to the result of connlimit.NewFairListener.
 type viewerListener struct {
 	net.Listener
-	options Options
-	tuning  *tuningMetrics
+	options       Options
+	secure        *httpsconn.Server
+	tuning        *tuningMetrics
+	continuations *prometheus.CounterVec
 }
 
 func (l *viewerListener) Accept() (net.Conn, error) {
@@ -39,6 +42,9 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter, use: &connectionUse{}}
+	if continued, isContinued := accepted.(*connlimit.Conn).Conn.(*continuedConn); isContinued {
+		return l.continueConnection(connection, continued), nil
+	}
 	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
@@ -46,7 +52,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	if connection.meter != nil {
 		connection.meter.limitUnsentLength(connection, 0)
 	}
-	return connection, nil
+	return l.secure.NewConn(connection), nil
 }
 
 // viewerConnection lies below TLS.
@@ -129,6 +135,9 @@ func (c *viewerConnection) Close() error {
 	}
 	return c.Conn.Close()
 }
+
+// SyscallConn implements syscall.Conn.
+func (c *viewerConnection) SyscallConn() (syscall.RawConn, error) { return c.socket, nil }
 
 // getTCPInfo returns the zero value for a closed connection.
 func (c *viewerConnection) getTCPInfo() (info unix.TCPInfo) {

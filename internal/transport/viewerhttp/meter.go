@@ -78,7 +78,10 @@ func (m *Meter) WaitUntilWritable(request *http.Request) error {
 // fit the budget. chargeTime is when the sender of those bytes charged them itself, or zero.
 // It fails if the connection is closed or its write deadline passes.
 func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error {
-	connection := getConnection(request)
+	return m.waitToWrite(getConnection(request), wireLength, chargeTime)
+}
+
+func (m *Meter) waitToWrite(connection *viewerConnection, wireLength int, chargeTime time.Time) error {
 	if err := pacing.WaitUntilWritable(connection.socket); err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
 )
 
 const testCapacity = 20e6
@@ -72,7 +72,7 @@ func stallViewer(t *testing.T, meter *Meter) (body io.Reader, connection *viewer
 				break
 			}
 			prepaidLength += writeLength
-			if tlsbatch.Write(writer, request, make([]byte, writeLength)) != nil {
+			if httpsconn.Write(writer, request, make([]byte, writeLength)) != nil {
 				break
 			}
 		}
@@ -111,10 +111,10 @@ func TestKernelTakesAWholeResponseWithinTheUnsentLimit(t *testing.T) {
 	meter := NewMeter(MeterOptions{Pacer: pacing.NewPacer(10e9), Epoch: time.Now(), RecordRetransmission: func(int) {}})
 	results := make(chan error, 1)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(writer http.ResponseWriter, request *http.Request) {
-		meter.SetUnsentLimit(request, writeCount*tlsbatch.MaxLength)
+		meter.SetUnsentLimit(request, writeCount*httpsconn.MaxLength)
 		var err error
 		for range writeCount {
-			err = errors.Join(err, meter.WaitToWrite(request, tlsbatch.MaxLength, time.Time{}), tlsbatch.Write(writer, request, make([]byte, tlsbatch.MaxLength)))
+			err = errors.Join(err, meter.WaitToWrite(request, httpsconn.MaxLength, time.Time{}), httpsconn.Write(writer, request, make([]byte, httpsconn.MaxLength)))
 		}
 		results <- err
 	})

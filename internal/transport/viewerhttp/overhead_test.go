@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 func TestNewViewerDoesNotQueueBehindLongAnonymousResponses(t *testing.T) {
@@ -24,7 +24,7 @@ func TestNewViewerDoesNotQueueBehindLongAnonymousResponses(t *testing.T) {
 		if request.URL.Path == "/long" {
 			defer finished.Done()
 			started.Done()
-			if started.Wait(); tlsbatch.Write(writer, request, make([]byte, responseLength)) == nil {
+			if started.Wait(); httpsconn.Write(writer, request, make([]byte, responseLength)) == nil {
 				sentCount.Add(1)
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // connectionUse can outlive its connection without keeping it in memory.
@@ -22,7 +22,7 @@ type firstUse struct {
 // WatchReusedConnection returns a function that reports whether request's connection has closed after only userID has used it.
 // It returns nil until minAge after the first call for a connection, and for a request that Serve has not received.
 func WatchReusedConnection(request *http.Request, userID uint64, minAge time.Duration) (isClosed func() bool) {
-	connection, isServed := tlsbatch.GetConnection(request).(*viewerConnection)
+	connection, isServed := httpsconn.GetConnection(request).(*viewerConnection)
 	if !isServed {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 func TestOnlyAReusedConnectionReportsItsEnd(t *testing.T) {
@@ -34,7 +34,7 @@ func TestSharedConnectionReportsNoEnd(t *testing.T) {
 	results, uses := make(chan func() bool, 2), make(chan *connectionUse, 2)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 10 }}, func(_ http.ResponseWriter, request *http.Request) {
 		results <- WatchReusedConnection(request, userID.Add(1), 0)
-		uses <- tlsbatch.GetConnection(request).(*viewerConnection).use
+		uses <- httpsconn.GetConnection(request).(*viewerConnection).use
 	})
 	for range cap(results) {
 		sendRequest(t, client, address).Body.Close()

@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // CountSentBytes makes the Meter add to counter the IP bytes that the kernel sends on the request's connection, with
 // retransmissions, until a call names another counter. The first counter also gets the earlier bytes, such as the handshake.
 func CountSentBytes(request *http.Request, counter *atomic.Int64) {
-	connection, ok := tlsbatch.GetConnection(request).(*viewerConnection)
+	connection, ok := httpsconn.GetConnection(request).(*viewerConnection)
 	if !ok || connection.meter == nil || connection.account.sentBytes.counter.Load() == counter {
 		return
 	}

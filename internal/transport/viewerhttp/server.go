@@ -21,7 +21,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
@@ -55,8 +55,10 @@ type Options struct {
 	// Metrics is optional.
 	Metrics prometheus.Registerer
 	// Meter is optional. It counts every byte that the connections send.
-	Meter  *Meter
-	Logger *slog.Logger
+	Meter *Meter
+	// Checkpoints is optional. It requires a Meter, and excludes ReceivesJoins.
+	Checkpoints CheckpointOptions
+	Logger      *slog.Logger
 }
 
 // NewListenConfig describes a TCP listener whose connections use BBR if the kernel offers it.
@@ -98,7 +100,7 @@ func tuneSocket(descriptor int, logger *slog.Logger) {
 	}
 }
 
-// Serve answers requests on listener until ctx is done, and then closes all connections.
+// Serve answers requests on listener until ctx is done, and then closes all connections. Those with checkpoints stay open in their stores.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, options Options) error {
 	tlsConfig := options.TLSConfig.Clone()
 	tlsConfig.NextProtos = []string{"http/1.1"}
@@ -111,7 +113,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		IdleTimeout:  idleTimeout,
 		ErrorLog:     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		BaseContext:  func(net.Listener) context.Context { return ctx },
-		ConnContext:  tlsbatch.AttachConnection,
 	}
 	if options.ReceivesJoins {
 		offerHTTP2(server, tlsConfig)
@@ -119,9 +120,17 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	httplimit.LimitHeaderLength(server, maxHeaderLength)
 	httplimit.LimitFinalWrite(server, writeTimeout)
 	server.Handler = httpcall.AllowCrossOrigin(server.Handler)
+	httpsconn.ConfigureServer(server)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	listener = &viewerListener{Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, tuning: newTuningMetrics(options.Metrics)}
-	if err := server.Serve(tlsbatch.NewFullRecordListener(listener, tlsConfig, newFailureReporter(options))); !errors.Is(err, http.ErrServerClosed) {
+	secure := httpsconn.NewServer(httpsconn.Options{TLSConfig: tlsConfig, ReportFailure: newFailureReporter(options), Stores: options.Checkpoints.Stores, Lifetime: ctx})
+	if options.Checkpoints.Continuations != nil {
+		listener = dualstack.MergeListeners(listener, newContinuationListener(options.Checkpoints.Continuations))
+	}
+	listener = &viewerListener{
+		Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, secure: secure,
+		tuning: newTuningMetrics(options.Metrics), continuations: newContinuationCounter(options),
+	}
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil
@@ -139,7 +148,7 @@ func newFailureReporter(options Options) tlsserver.FailureFunc {
 	}
 }
 
-// offerHTTP2 selects the protocol by its preface, because net/http does not see the TLS inside tlsbatch's connections.
+// offerHTTP2 selects the protocol by its preface, because net/http does not see the TLS inside httpsconn's connections.
 func offerHTTP2(server *http.Server, tlsConfig *tls.Config) {
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	server.Protocols = new(http.Protocols)

@@ -23,7 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // startServer returns the server's address and a client that trusts it.
@@ -57,11 +57,11 @@ func sendRequest(t *testing.T, client *http.Client, address string) *http.Respon
 }
 
 func TestBatchedResponsesArriveIntactOnOneConnection(t *testing.T) {
-	expected := make([]byte, 3*tlsbatch.MaxLength+1)
+	expected := make([]byte, 3*httpsconn.MaxLength+1)
 	rand.Read(expected)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }}, func(writer http.ResponseWriter, request *http.Request) {
-		for chunk := range slices.Chunk(expected, tlsbatch.MaxLength) {
-			if err := tlsbatch.Write(writer, request, chunk); err != nil {
+		for chunk := range slices.Chunk(expected, httpsconn.MaxLength) {
+			if err := httpsconn.Write(writer, request, chunk); err != nil {
 				t.Error(err)
 			}
 		}
@@ -98,8 +98,8 @@ func TestViewerThatStopsReadingHoldsBoundedDataAndIsDisconnected(t *testing.T) {
 		if request.URL.Path != "/endless" {
 			return
 		}
-		for length, chunk := 0, make([]byte, tlsbatch.MaxLength); ; length += len(chunk) {
-			if err := tlsbatch.Write(writer, request, chunk); err != nil {
+		for length, chunk := 0, make([]byte, httpsconn.MaxLength); ; length += len(chunk) {
+			if err := httpsconn.Write(writer, request, chunk); err != nil {
 				if !errors.Is(err, os.ErrDeadlineExceeded) {
 					t.Errorf("error %v, expected a timeout", err)
 				}

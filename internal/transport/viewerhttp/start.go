@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 const (
@@ -52,7 +52,7 @@ func (h *handshakeTimer) computeDelay(requestTime time.Time, rtt time.Duration) 
 // GetHandshakeDelay returns what loss and queues added to the handshakes before request, which arrived at requestTime.
 // It cannot see a lost SYN.
 func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Duration {
-	connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection)
+	connection, hasSocket := httpsconn.GetConnection(request).(*viewerConnection)
 	if !hasSocket || connection.handshake == nil {
 		return 0
 	}
@@ -61,7 +61,7 @@ func GetHandshakeDelay(request *http.Request, requestTime time.Time) time.Durati
 
 // GetMinRTT returns the lowest round-trip time of the connection of request, or 0 if that is unknown.
 func GetMinRTT(request *http.Request) time.Duration {
-	if connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection); hasSocket {
+	if connection, hasSocket := httpsconn.GetConnection(request).(*viewerConnection); hasSocket {
 		return time.Duration(connection.getTCPInfo().Min_rtt) * time.Microsecond
 	}
 	return 0
@@ -71,7 +71,7 @@ func GetMinRTT(request *http.Request) time.Duration {
 // Steering received the join at joinTime. A write returns before its bytes arrive, so report is
 // called on another goroutine once they are acknowledged or the connection has closed. The duplication of its packets ends then.
 func MeasureStart(request *http.Request, joinTime time.Time, report func(startTime time.Duration)) {
-	connection, hasSocket := tlsbatch.GetConnection(request).(*viewerConnection)
+	connection, hasSocket := httpsconn.GetConnection(request).(*viewerConnection)
 	if !hasSocket {
 		report(time.Since(joinTime))
 		return

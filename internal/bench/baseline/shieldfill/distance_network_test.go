@@ -26,7 +26,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
-	"github.com/bolero-sports/spillway/internal/transport/tlsbatch"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 const (
@@ -184,7 +184,7 @@ func (s orderedSource) OpenSegment(ctx context.Context, request feed.SegmentRequ
 // window that the last one left. That is faster on a wide link and slower on a narrow one (journal/distant-origin.md).
 func restartBBR(b *testing.B, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		socket := testutil.RequireValue(tlsbatch.GetConnection(request).(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn())
+		socket := testutil.RequireValue(httpsconn.GetConnection(request).(*connlimit.Conn).Conn.(syscall.Conn).SyscallConn())
 		if err := errors.Join(setCongestionControl(socket, "reno"), setCongestionControl(socket, "bbr")); err != nil {
 			b.Error(err)
 		}
