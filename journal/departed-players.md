@@ -20,3 +20,6 @@ A player that opens a connection for each request would lose its slot between an
 
 A close also counts only for a connection that one session has used. When 400 players shared one pool of connections, as behind a proxy, the pool's closes freed their slots:
 up to 410 were admitted to an edge of 400, and a returning one could be refused. That rule alone left connections that one player had opened for a playlist and its segment, so a connection must also have lasted a target duration.
+
+A vacant session at first still counted for its subject. A viewer who had changed channel five times was then the largest subject of a full edge, and yielded the one session that played.
+A return also ignored the tenth that is kept for live viewers, and could not displace a subject with too many sessions. It now passes the same test as a join.

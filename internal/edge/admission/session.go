@@ -96,7 +96,7 @@ type Session struct {
 	joinFloor                      float64
 	rendition                      uint8
 	isMeasured, isReleased, isIdle bool
-	// isVacant is set while the session counts in no total of Load.
+	// isVacant is set while the session counts in no total of Load, and not for its subject.
 	isVacant bool
 	// keptRendition is the lowest that Grant returns to a viewer that has just been rebalanced, and otherwise 0.
 	keptRendition uint8
@@ -270,10 +270,8 @@ func (l *Ledger) setPaused(s *Session, isPaused bool) {
 	l.accountSession(s, -1)
 	s.isPaused = isPaused
 	l.accountSession(s, 1)
-	if isPaused {
-		s.pausedEntry = l.pausedSubjects.Add(s.Subject, s)
-	} else {
-		l.pausedSubjects.Remove(s.pausedEntry)
+	if !s.isVacant {
+		l.setPausedIndexed(s, isPaused)
 	}
 }
 
@@ -299,8 +297,8 @@ func (l *Ledger) closeSession(s *Session) {
 	s.isReleased = true
 	if !s.isVacant {
 		l.load.DepartureCount++
+		l.subjects.Remove(s.subjectEntry)
 	}
-	l.subjects.Remove(s.subjectEntry)
 	lastIndex := len(l.sessions) - 1
 	last := l.sessions[lastIndex]
 	l.sessions[s.index], last.index = last, s.index

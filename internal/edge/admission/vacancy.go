@@ -9,23 +9,45 @@ func (l *Ledger) VacateSlot(s *Session) {
 	defer l.mutex.Unlock()
 	if !s.isReleased && !s.isVacant {
 		l.accountSession(s, -1)
+		l.setIndexed(s, false)
 		s.isVacant = true
 		l.load.DepartureCount++
 	}
 }
 
-// ReclaimSlot undoes VacateSlot. If others have filled the edge meanwhile, it evicts s instead.
+// ReclaimSlot undoes VacateSlot, under the rules of Open for slots and floors. If they leave no room, it evicts s instead.
 func (l *Ledger) ReclaimSlot(s *Session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
 	case s.isReleased || !s.isVacant:
-	case l.hasRoom(&Request{Floor: s.floor}):
+	case l.makeRoom(&Request{Viewer: s.Viewer, Floor: s.floor, Replay: s.IsReplay}):
 		if s.isVacant = false; l.load.Granted+s.grant > floorFraction*l.load.Capacity {
 			s.grant, s.rendition = s.floor, 0
 		}
 		l.accountSession(s, 1)
+		l.setIndexed(s, true)
 	default:
 		l.evictSession(s, wire.RefusalFull)
+	}
+}
+
+// setIndexed adds s to the sessions of its subject, or removes it. A vacant session would make its subject yield one that plays.
+func (l *Ledger) setIndexed(s *Session, isIndexed bool) {
+	if isIndexed {
+		s.subjectEntry = l.subjects.Add(s.Subject, s)
+	} else {
+		l.subjects.Remove(s.subjectEntry)
+	}
+	if s.isPaused {
+		l.setPausedIndexed(s, isIndexed)
+	}
+}
+
+func (l *Ledger) setPausedIndexed(s *Session, isIndexed bool) {
+	if isIndexed {
+		s.pausedEntry = l.pausedSubjects.Add(s.Subject, s)
+	} else {
+		l.pausedSubjects.Remove(s.pausedEntry)
 	}
 }

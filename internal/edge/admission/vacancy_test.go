@@ -48,3 +48,44 @@ func TestVacatedAndReclaimedSlotsNeverExceedTheLimits(t *testing.T) {
 		t.Errorf("the returns ended with %v, expected admissions and refusals", returnCounts)
 	}
 }
+
+func openSubjectSessions(ledger *Ledger, subject string, count int) (sessions []*Session) {
+	for range count {
+		sessions = append(sessions, ledger.Open(Request{Viewer: Viewer{Subject: subject}, Floor: 1}))
+	}
+	return sessions
+}
+
+func TestVacatedSessionsDoNotMakeTheirSubjectYield(t *testing.T) {
+	ledger := NewLedger(1e6, 2)
+	for range 2 * protectedSessionCount {
+		ledger.VacateSlot(openSubjectSessions(ledger, "zapper", 1)[0])
+	}
+	playing := openSubjectSessions(ledger, "zapper", 1)[0]
+	if others := openSubjectSessions(ledger, "other", 2); others[1] != nil || playing.GetEviction() != 0 {
+		t.Errorf("the only session of a subject that plays has the eviction %v", playing.GetEviction())
+	}
+}
+
+func TestReclaimedSlotFollowsTheRulesOfAdmission(t *testing.T) {
+	const maxViewers = 20
+	for name, test := range map[string]struct {
+		isReplay         bool
+		otherCount       int
+		expectedEviction wire.RefusalReason
+	}{
+		"live takes the last slot":                  {false, maxViewers - 1, 0},
+		"live displaces a subject with every slot":  {false, maxViewers, 0},
+		"replay takes a slot that is open to it":    {true, replayFraction*maxViewers - 1, 0},
+		"replay leaves the last slots to live ones": {true, replayFraction * maxViewers, wire.RefusalFull},
+	} {
+		ledger := NewLedger(1e6, maxViewers)
+		returning := openSubjectSessions(ledger, "returning", 1)[0]
+		ledger.SetReplay(returning, test.isReplay)
+		ledger.VacateSlot(returning)
+		openSubjectSessions(ledger, "other", test.otherCount)
+		if ledger.ReclaimSlot(returning); returning.GetEviction() != test.expectedEviction || ledger.GetLoad().ViewerCount > maxViewers {
+			t.Errorf("%s: got the eviction %v and %d viewers", name, returning.GetEviction(), ledger.GetLoad().ViewerCount)
+		}
+	}
+}
