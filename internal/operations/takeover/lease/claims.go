@@ -65,7 +65,7 @@ func (p *Participant) updatePhase(now time.Duration) {
 		case p.findQuorumRound() < max(p.firstRound, now-acquisitionTimeout):
 			p.refusalTime = now
 		case p.hasMembership(now) && p.hasAllOffers(now) &&
-			(p.isOwner() || now >= max(p.isolationTime+recoveryDelay, p.refusalTime+ownerPriorityDelay)):
+			(p.isConfiguredOwner() || now >= max(p.isolationTime+recoveryDelay, p.refusalTime+ownerPriorityDelay)):
 			p.enterPhase(now, KindAcquire)
 		}
 	case KindAcquire:
@@ -102,7 +102,7 @@ func (p *Participant) release(now time.Duration) {
 func (p *Participant) sendClaim(now time.Duration, kind Kind) {
 	p.lastRound = max(now, p.lastRound+1)
 	p.claim.IsOwner = p.isOwner()
-	p.claim.RequestsReturn = kind == KindProbe && p.isOwner() && !p.ownership.IsReassigned && p.reachesQuorum(now) && now-p.isolationTime >= returnDelay
+	p.claim.RequestsReturn = kind == KindProbe && p.isConfiguredOwner() && p.reachesQuorum(now) && now-p.isolationTime >= returnDelay
 	message := Message{Header: Header{Kind: kind, Sender: p.id, Incarnation: p.incarnation, Round: p.lastRound}, Claim: p.claim}
 	members := append(p.claim.Membership.ListMembers(), p.ownership.Group.ListMembers()...)
 	for _, id := range members {
@@ -149,7 +149,7 @@ func (p *Participant) isCandidate() bool {
 
 // computeStartTime returns when the participant may probe. The owner always may, because that shows whether it could return.
 func (p *Participant) computeStartTime() time.Duration {
-	if p.isOwner() && !p.ownership.IsReassigned {
+	if p.isConfiguredOwner() {
 		return never
 	}
 	candidates := p.listCandidates()
@@ -194,7 +194,7 @@ func (p *Participant) reachesQuorum(now time.Duration) bool {
 }
 
 func (p *Participant) isReturnRequested(now time.Duration) bool {
-	return now < p.returnRequest.expiry && (!p.isOwner() || p.ownership.IsReassigned)
+	return now < p.returnRequest.expiry && !p.isConfiguredOwner()
 }
 
 // updateServers moves the buckets of servers that have failed, and no others.

@@ -62,6 +62,15 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 	}
 }
 
+// In these seeds, a former owner probes when the holder releases the address for the new one.
+func TestFormerOwnerLeavesAReleasedAddressToTheNewOne(t *testing.T) {
+	for _, seed := range []uint64{1108, 3668} {
+		if s, err := runRandomFaults(seed, nil); err != nil || s.findHolder() != s.group.Members[0] {
+			t.Errorf("seed %d: violation %v, and holder %d instead of %d", seed, err, s.findHolder(), s.group.Members[0])
+		}
+	}
+}
+
 func TestCheckerFindsEachBrokenRule(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for name, breakRule := range map[string]func(p *Participant, now time.Duration, received *Message){

@@ -72,6 +72,8 @@ func (p *Participant) SetOwnership(ownership Ownership) { p.ownership = ownershi
 
 func (p *Participant) isOwner() bool { return !p.ownership.Group.isEmpty() }
 
+func (p *Participant) isConfiguredOwner() bool { return p.isOwner() && !p.ownership.IsReassigned }
+
 // GetDurableState returns what the caller must save. It need not wait for the disk before it sends messages.
 func (p *Participant) GetDurableState() DurableState { return p.voter.DurableState }
 
@@ -118,7 +120,7 @@ func (p *Participant) updateMembership(now time.Duration) {
 	switch {
 	case membership.Step == 0:
 		membership.Term, membership.Step = Term{Incarnation: p.incarnation}, 1
-	case !p.isOwner() || p.ownership.IsReassigned:
+	case !p.isConfiguredOwner():
 	case membership.Next.isEmpty() && (membership.Current == group || !group.hasQuorum(p.newGrantTest(now-Duration))):
 	case state.Term.Incarnation != p.incarnation:
 		state.Term = Term{state.Term.Number + 1, p.incarnation}
