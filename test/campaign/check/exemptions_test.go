@@ -212,3 +212,23 @@ func TestPlayheadPassesThroughGaps(t *testing.T) {
 	})
 	runRecordCases(t, []recordCase{{"in time", addGaps, nil}, {"late after them", applyAll(addGaps, delayPlayback), []string{check.LiveLag}}})
 }
+
+func TestPinnedPlayerIsExcusedOnlyByAFaultOfItsOwnEdge(t *testing.T) {
+	stallUnder := func(kind record.FaultKind, node string, isRegional bool) func(*record.Record) {
+		return func(run *record.Record) {
+			addFault(run, record.RoleEdge, node)
+			run.Faults[0].Kind, run.Faults[0].IsRegional = kind, isRegional
+			run.Sessions[0].Transport, run.Sessions[0].IsPinned = record.TransportHLS, true
+			delayUntil(run, 18*time.Second)
+		}
+	}
+	stall := []string{check.Progress}
+	runRecordCases(t, []recordCase{
+		{"its edge loses packets", stallUnder(record.FaultPacketLoss, "edge-1", false), nil},
+		{"its region is lost", stallUnder(record.FaultKill, "edge-1", true), nil},
+		{"another edge loses packets", stallUnder(record.FaultPacketLoss, "edge-2", false), stall},
+		{"another region is lost", stallUnder(record.FaultKill, "edge-4", true), stall},
+		{"its edge has a wrong clock", stallUnder(record.FaultClockSkew, "edge-1", false), stall},
+		{"its edge dies", stallUnder(record.FaultKill, "edge-1", false), []string{check.Failover, check.Progress}},
+	})
+}

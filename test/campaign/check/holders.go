@@ -52,8 +52,27 @@ func (c *checker) checkTakeovers() {
 	}
 }
 
-// strandsPinnedPlayer reports whether fault leaves a player that keeps its URLs without service: its address is lost with the region,
-// or stays on an edge that its voters still reach.
-func strandsPinnedPlayer(fault record.Fault) bool {
-	return fault.IsRegional || fault.Role == record.RoleEdge && !slices.Contains(stopsMachine, fault.Kind)
+// impairsServing lists the faults with which an edge keeps its service address, but cannot serve it in time.
+var impairsServing = []record.FaultKind{
+	record.FaultCutDownstream, record.FaultCutUpstream, record.FaultCutBackbone, record.FaultPacketLoss, record.FaultCPUOverload,
+}
+
+// strandsPinnedPlayer reports whether fault leaves session, which keeps its URLs, without service: its address is lost with its
+// region, or stays on its impaired edge. The record names no edge for a session that has had no segment yet, so any may be its own.
+func strandsPinnedPlayer(session *record.Session, fault record.Fault) bool {
+	if fault.Role != record.RoleEdge || !fault.IsRegional && !slices.Contains(impairsServing, fault.Kind) {
+		return false
+	}
+	// The player has the edge of its last segment before the fault, and those of its segments until the first after it.
+	segments := slices.DeleteFunc(listEvents(session, record.EventSegment), func(event record.Event) bool { return event.Edge == record.SourceSteering })
+	firstIndex := max(0, slices.IndexFunc(append(segments, record.Event{Time: fault.End}), func(event record.Event) bool { return event.Time >= fault.Start })-1)
+	for _, segment := range segments[firstIndex:] {
+		if segment.Edge == fault.Node || segment.Machine == fault.Node {
+			return true
+		}
+		if segment.Time >= fault.End {
+			break
+		}
+	}
+	return len(segments) == 0
 }

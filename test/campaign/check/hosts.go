@@ -149,6 +149,6 @@ func (c *checker) checkPlayback(session *record.Session) {
 // expires its short-lived token, or a fault that no takeover repairs.
 func exceedsHostLimits(session *record.Session, faults []record.Fault) bool {
 	return slices.ContainsFunc(faults, func(fault record.Fault) bool {
-		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering || session.IsPinned && strandsPinnedPlayer(fault)
+		return len(session.TokenExpiries) > 0 && fault.Kind == record.FaultClockSkew && fault.Role == record.RoleSteering || session.IsPinned && strandsPinnedPlayer(session, fault)
 	})
 }
