@@ -100,3 +100,20 @@ of 0.546, in an invalid run with 7 `failover` violations. The edges used 10.9 co
 
 The kernel's timer needs an absolute time, so each one compared Go's clock with the kernel's once. A preemption between those two readings delayed all its deadlines by as much, also those of a UDP worker.
 We found it by reading, after one edge of six on a busy machine called itself starved from its start until the run ended 2 minutes later. We did not prove that this was that edge's cause. The best of eight readings is now used.
+
+## The supervisor
+
+`many-sites.yaml` collapsed once its 600 edges and steering nodes had supervisors. Each supervisor handles about 60 events a second (heartbeats, checks, claims, replies and
+connection records), and its threads were scheduled nine times for each. Two thirds of its time was the runtime's: the monitor thread, and a second thread that woke for each channel send.
+Six sites of that scenario, side by side on busy cores; the first row is the range of four runs.
+
+| Change | Wake-ups per second | CPU time, ms/s |
+|---|---|---|
+| None | 486 to 578 | 18 to 25 |
+| `GOMAXPROCS=1` | 408 | 18, beside 22 |
+| That, and a timer slack of 1 ms | 270 | 14, beside 22 |
+| **One thread, raw socket calls, kernel timers, and no write deadline** | 87 | 11, beside 25 |
+
+Each datagram had set a write deadline, whose timer then fired 50 ms later. What remains is the kernel's work for the datagrams and the fence. Slower renewals were not tried, because a pause would then fence an edge sooner.
+A timer slack cannot be set for the monitor thread without privilege. With the monitor thread asleep nothing preempts a goroutine, so a reader that finds 16 messages in a row makes an ordinary system call.
+The first version passed `MSG_CMSG_CLOEXEC` to a packet socket, which refuses it, and spun.

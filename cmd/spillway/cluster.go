@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ func newClusterCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// A second thread would wake for each message that passes between two goroutines, and find no work.
+		runtime.GOMAXPROCS(1)
 		standardError := command.ErrOrStderr() // Each node has its own log queue.
 		nodes := &supervisor.Supervisor{
 			StopTimeout:          *stopTimeout,

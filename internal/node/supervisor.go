@@ -9,11 +9,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
-	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
@@ -45,14 +46,18 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 	}
 	link.returnedClients = expiring.NewMap[netip.Addr, struct{}](reliefPeriod, maxReturnedClientCount)
 	link.adopted.connections, link.adopted.closed = make(chan net.Conn), make(chan struct{})
-	context.AfterFunc(ctx, func() { link.channel.Close() })
-	go e.sendHeartbeats(ctx)
+	timer, err := timerfd.New()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _, _ = link.channel.Close(), timer.Close() })
+	go e.sendHeartbeats(timer)
 	go link.receiveNotices()
 	return nil
 }
 
-func (e *Environment) sendHeartbeats(ctx context.Context) {
-	for err := ctx.Err(); err == nil; err = wait.Sleep(ctx, supervision.HeartbeatInterval) {
+func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
+	for err := error(nil); err == nil; err = timer.SleepUntil(time.Now().Add(supervision.HeartbeatInterval)) {
 		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
 		heartbeat.ReleasesAddress = e.supervisor.releasesAddress.Load()
 		if getHeadroom := e.supervisor.headroomSource.Load(); getHeadroom != nil {

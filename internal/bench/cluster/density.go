@@ -89,7 +89,7 @@ func (m *member) chooseScheduling() (threadCount int, timerSlack time.Duration) 
 	case c.isDense:
 		// 2,643 processes then need about 15,000 of the default 32,768 process IDs.
 		return 1, c.options.TimerSlack
-	case m.Role == scenario.RoleEdge && len(c.listMembers(m.Role)) > 2*coreCount:
+	case len(c.listMembers(m.Role)) > 2*coreCount:
 		// A second thread could only spin: it cost 60 edges on 8 cores a third more CPU time.
 		return 1, c.options.TimerSlack
 	case m.Role == scenario.RoleEdge:

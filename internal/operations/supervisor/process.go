@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/process"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
 
 var errHung = errors.New("the process sent no heartbeat within --hang-timeout, and was killed")
@@ -44,9 +45,14 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 }
 
 func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *process.Process, handlerInstalled <-chan struct{}) error {
-	var checkTicks <-chan time.Time
+	checkAlarm, err := timerfd.NewAlarm(time.Time{})
+	if err != nil {
+		running.Kill()
+		return err
+	}
+	defer checkAlarm.Close()
 	if child.node.ViewerAddress != "" {
-		checkTicks = time.Tick(checkInterval)
+		_ = checkAlarm.SetDeadline(time.Now()) // It fails only after Close.
 	}
 	var reloadRequests chan struct{}
 	var reloadCount int64
@@ -64,7 +70,8 @@ func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *pr
 			if err := running.Signal(syscall.SIGHUP); err != nil {
 				s.Logger.Error("cannot send SIGHUP", "node", child.node.Name, "error", err)
 			}
-		case <-checkTicks:
+		case <-checkAlarm.Expirations:
+			_ = checkAlarm.SetDeadline(time.Now().Add(checkInterval))
 			state := child.link.getProcessState()
 			if state.hasBeenReady {
 				logReadiness()

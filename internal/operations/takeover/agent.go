@@ -3,6 +3,7 @@ package takeover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
 
 // maxAddressCount bounds the addresses on which one agent votes. It normally votes on those of 1+lease.MaxSuccessorCount nodes.
@@ -114,7 +116,11 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 		a.receivers.Go(func() { mirrors.ReadConnections(a.handleHandshake) })
 	}
 	for _, address := range a.entry.ServiceAddresses.List() {
-		err = errors.Join(err, a.findMember(ctx, address).applyLatestOrder())
+		own := a.findMember(ctx, address)
+		if own == nil {
+			return fmt.Errorf("cannot start the lease of service address %s", address)
+		}
+		err = errors.Join(err, own.applyLatestOrder())
 	}
 	return err
 }
@@ -217,12 +223,17 @@ func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload [
 }
 
 // findMember starts the member for address at its first use, even if this machine's configuration lacks it.
-// It returns nil after Close, and at maxAddressCount.
+// It returns nil after Close, at maxAddressCount, and at the limit of open files.
 func (a *Agent) findMember(ctx context.Context, address netip.Addr) *member {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.membersByAddress[address] == nil && ctx.Err() == nil && len(a.membersByAddress) < maxAddressCount {
-		started := newMember(a, address)
+		alarm, err := timerfd.NewAlarm(time.Now())
+		if err != nil {
+			a.logger.Error("cannot create the timer of a service address", "address", address, "error", err)
+			return nil
+		}
+		started := newMember(a, address, alarm)
 		a.membersByAddress[address] = started
 		a.members.Go(func() {
 			started.run(ctx)

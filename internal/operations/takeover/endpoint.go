@@ -11,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -58,8 +59,12 @@ func (e *endpoint) open() (err error) {
 	if err != nil {
 		return err
 	}
-	records := make(chan dataplane.Connection, maxPendingRecordCount)
 	context.AfterFunc(ctx, func() { capture.Close() })
+	timer, err := timerfd.New()
+	if err != nil {
+		return err
+	}
+	records := make(chan dataplane.Connection, maxPendingRecordCount)
 	m.receivers.Go(func() {
 		capture.ReadConnections(func(connection dataplane.Connection) {
 			if !m.isOwn {
@@ -71,7 +76,7 @@ func (e *endpoint) open() (err error) {
 			}
 		})
 	})
-	e.tasks.Go(func() { e.replicateConnections(ctx, records) })
+	e.tasks.Go(func() { e.replicateConnections(ctx, records, timer) })
 	return nil
 }
 
@@ -167,7 +172,8 @@ func (e *endpoint) passConnections(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (e *endpoint) replicateConnections(ctx context.Context, records <-chan dataplane.Connection) {
+func (e *endpoint) replicateConnections(ctx context.Context, records <-chan dataplane.Connection, timer *timerfd.Timer) {
+	defer timer.Close()
 	for {
 		var pending []byte
 		select {
@@ -176,7 +182,7 @@ func (e *endpoint) replicateConnections(ctx context.Context, records <-chan data
 		case <-ctx.Done():
 			return
 		}
-		_ = wait.Sleep(ctx, replicationInterval) // After the end of ctx, the last records are still sent.
+		_ = timer.SleepUntil(time.Now().Add(replicationInterval)) // It fails only after Close.
 		for range len(records) {
 			pending = appendRecord(pending, <-records)
 		}

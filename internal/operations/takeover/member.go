@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
+	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -49,6 +50,7 @@ type member struct {
 	isOwn       bool
 	participant *lease.Participant
 	inbox       chan receivedMessage
+	alarm       *timerfd.Alarm
 	latestOrder atomic.Pointer[order]
 	hasNewOrder chan struct{}
 	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
@@ -63,9 +65,9 @@ type member struct {
 	endpoint    *endpoint
 }
 
-func newMember(agent *Agent, address netip.Addr) *member {
+func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 	m := &member{
-		Agent: agent, address: address, isOwn: slices.Contains(agent.entry.ServiceAddresses.List(), address), messageTime: time.Now(), quorumTime: time.Now(),
+		Agent: agent, alarm: alarm, address: address, isOwn: slices.Contains(agent.entry.ServiceAddresses.List(), address), messageTime: time.Now(), quorumTime: time.Now(),
 		participant: lease.NewParticipant(agent.id, rand.Uint64()|1, 0, agent.store.getState(address)),
 		clients:     expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
 		inbox:       make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1),
@@ -79,6 +81,7 @@ func newMember(agent *Agent, address netip.Addr) *member {
 }
 
 func (m *member) run(ctx context.Context) {
+	defer m.alarm.Close()
 	var applier sync.WaitGroup
 	applier.Go(func() {
 		for range m.hasNewOrder {
@@ -90,17 +93,16 @@ func (m *member) run(ctx context.Context) {
 	defer applier.Wait()
 	defer close(m.hasNewOrder)
 	defer m.runStep(ctx, config.Node{}, receivedMessage{})
-	timer := time.NewTimer(0)
 	for m.isOwn || time.Since(m.messageTime) < idleTimeout {
 		var received receivedMessage
 		select {
 		case received = <-m.inbox:
 			m.messageTime = time.Now()
-		case <-timer.C:
+		case <-m.alarm.Expirations:
 		case <-ctx.Done():
 			return
 		}
-		timer.Reset(time.Until(m.runStep(ctx, m.plan.Load().owners[m.address], received)))
+		_ = m.alarm.SetDeadline(m.runStep(ctx, m.plan.Load().owners[m.address], received)) // It fails only after Close.
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/ipv6"
 
 	"github.com/bolero-sports/spillway/internal/node/secrets"
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 )
 
@@ -34,7 +35,6 @@ const (
 	networkControlClass = 0xc0
 	// socketBufferSize also holds the datagrams that wait for the ARP replies of dead peers.
 	socketBufferSize = 8 << 20
-	sendTimeout      = 50 * time.Millisecond
 	// A peer's name is resolved again after lookupLifetime, or after lookupRetryInterval if that has failed.
 	lookupLifetime, lookupRetryInterval = 30 * time.Second, time.Second
 )
@@ -79,25 +79,24 @@ func computeTag(key, data []byte) []byte {
 func (t *transport) sendDatagram(datagramType byte, payload []byte, destinations ...netip.AddrPort) {
 	data := append([]byte{datagramType}, payload...)
 	data = append(data, computeTag(t.getKeys()[0], data)...)
-	_ = t.socket.SetWriteDeadline(time.Now().Add(sendTimeout))
 	for _, destination := range destinations {
-		_, _ = t.socket.WriteToUDPAddrPort(data, destination)
+		rawsocket.TrySend(t.socket, data, destination)
 	}
 }
 
 // receiveDatagrams calls handle for each authentic datagram, until the socket is closed. handle must not keep payload.
 func (t *transport) receiveDatagrams(handle func(datagramType byte, payload []byte, source netip.AddrPort)) {
-	for buffer := make([]byte, maxDatagramLength); ; {
-		length, source, err := t.socket.ReadFromUDPAddrPort(buffer)
+	for reader, buffer := rawsocket.NewReader(t.socket), make([]byte, maxDatagramLength); ; {
+		message, err := reader.ReadMessage(buffer, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if length <= tagLength {
+		if message.Length <= tagLength {
 			continue
 		}
-		data, tag := buffer[:length-tagLength], buffer[length-tagLength:length]
+		data, tag := buffer[:message.Length-tagLength], buffer[message.Length-tagLength:message.Length]
 		if slices.ContainsFunc(t.getKeys(), func(key []byte) bool { return hmac.Equal(tag, computeTag(key, data)) }) {
-			handle(data[0], data[1:], source)
+			handle(data[0], data[1:], message.Source)
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package supervision
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strconv"
@@ -14,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 )
 
 const (
@@ -27,6 +32,7 @@ const (
 // Channel is one end of the channel. Only one goroutine may call ReceiveMessage.
 type Channel struct {
 	connection *net.UnixConn
+	reader     *rawsocket.Reader
 	buffer     [maxMessageLength]byte
 }
 
@@ -38,7 +44,7 @@ func newChannel(file *os.File) (*Channel, error) {
 	if !isUnix {
 		return nil, errors.Join(fmt.Errorf("the first descriptor of %s must be a Unix socket", descriptorsVariable), err)
 	}
-	return &Channel{connection: unixConnection}, nil
+	return &Channel{connection: unixConnection, reader: rawsocket.NewReader(unixConnection)}, nil
 }
 
 // SetListening makes a bound TCP socket accept or refuse connections, in every process that has it.
@@ -118,7 +124,7 @@ func InheritChannel() (channel *Channel, listeners []net.Listener, err error) {
 // SendMessage sends message as JSON, with a duplicate of socket unless that is nil. It fails if the channel stays full for sendTimeout.
 func (c *Channel) SendMessage(message any, socket syscall.Conn) error {
 	data, err := json.Marshal(message)
-	if err != nil {
+	if err != nil || socket == nil && rawsocket.TrySend(c.connection, data, netip.AddrPort{}) {
 		return err
 	}
 	_ = c.connection.SetWriteDeadline(time.Now().Add(sendTimeout)) // After Close, the write fails too.
@@ -135,12 +141,13 @@ func (c *Channel) SendMessage(message any, socket syscall.Conn) error {
 // ReceiveMessage decodes the next message into message. The caller closes socket, which is nil if the message has none.
 func (c *Channel) ReceiveMessage(message any) (socket *os.File, err error) {
 	control := make([]byte, unix.CmsgSpace(descriptorLength))
-	length, controlLength, _, _, err := c.connection.ReadMsgUnix(c.buffer[:], control)
-	if err != nil {
-		return nil, err
+	received, err := c.reader.ReadMessage(c.buffer[:], control)
+	length := received.Length
+	if length == 0 {
+		return nil, cmp.Or(err, io.EOF)
 	}
 	// The kernel omits the descriptor if this process has too many open files.
-	if controlMessages, _ := unix.ParseSocketControlMessage(control[:controlLength]); len(controlMessages) > 0 {
+	if controlMessages, _ := unix.ParseSocketControlMessage(control[:received.ControlLength]); len(controlMessages) > 0 {
 		if descriptors, _ := unix.ParseUnixRights(&controlMessages[0]); len(descriptors) > 0 {
 			socket = os.NewFile(uintptr(descriptors[0]), "socket")
 		}

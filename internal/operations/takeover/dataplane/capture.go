@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 )
 
 const (
@@ -79,12 +82,12 @@ func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction) (*Cap
 
 // ReadConnections calls handle for each packet, until Close. It continues while the link is down.
 func (c *Capture) ReadConnections(handle func(Connection)) {
-	for buffer := make([]byte, captureLength); ; {
-		length, err := c.file.Read(buffer)
-		if errors.Is(err, os.ErrClosed) {
+	for reader, buffer := rawsocket.NewReader(c.file), make([]byte, captureLength); ; {
+		message, err := reader.ReadMessage(buffer, nil)
+		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if connection, isValid := parsePacket(buffer[:length], c.isFromServer); isValid {
+		if connection, isValid := parsePacket(buffer[:message.Length], c.isFromServer); isValid {
 			handle(connection)
 		}
 	}

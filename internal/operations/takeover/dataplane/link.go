@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"unsafe"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/net/icmp"
@@ -69,7 +70,9 @@ func CheckCapabilities() error {
 func (l *Link) HasCarrier(socket syscall.RawConn) (hasCarrier bool) {
 	request, _ := unix.NewIfreq(l.Name)           // The name is the kernel's.
 	_ = socket.Control(func(descriptor uintptr) { // A closed socket gives false.
-		hasCarrier = unix.IoctlIfreq(int(descriptor), unix.SIOCGIFFLAGS, request) == nil && request.Uint16()&unix.IFF_RUNNING != 0
+		// The call is raw for the reason of package rawsocket. An Ifreq is the kernel's struct ifreq.
+		_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCGIFFLAGS, uintptr(unsafe.Pointer(request)))
+		hasCarrier = errno == 0 && request.Uint16()&unix.IFF_RUNNING != 0
 	})
 	return hasCarrier
 }
