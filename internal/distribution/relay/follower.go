@@ -140,6 +140,15 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	defer watcher.Wait()
 	defer cancel()
 	defer context.AfterFunc(current.lifetime, cancel)()
+	if abandoned := f.relay.abandonment.Watch(); current.ClientLevel > 0 {
+		watcher.Go(func() {
+			select {
+			case <-abandoned:
+				cancel()
+			case <-streamContext.Done():
+			}
+		})
+	}
 	watcher.Go(func() {
 		if wait.Sleep(streamContext, f.holdTime) == nil {
 			f.waitForBetterUpstream(streamContext, watch)

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -9,7 +11,11 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/tree"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
+
+// originProbeDelay outlasts an election. A shield whose parents stay stale then asks one replica, and again after once to twice as long.
+const originProbeDelay = 2 * time.Second
 
 // parentPolicy is livePolicy for a shield that reads from other shields. It leaves a slow one
 // early enough for a handshake with the next and a second transfer within 1 s.
@@ -54,7 +60,7 @@ func getLevel(upstreams []*upstream) int {
 }
 
 // selectUpstreams returns the upstreams that may serve key. A shield with parents uses the shield of each that key selects, as that
-// region's edges do. It uses the replicas only while no parent answers its health checks, and so never because the origin is down or slow.
+// region's edges do. It uses the replicas only while every parent is abandoned or fails its health checks, and so never because the origin is down or slow.
 func (r *Relay) selectUpstreams(key uint64) (selected []*upstream) {
 	upstreams := r.getUpstreams()
 	if getLevel(upstreams) == 0 {
@@ -68,10 +74,53 @@ func (r *Relay) selectUpstreams(key uint64) (selected []*upstream) {
 		}
 		selected, shields = append(selected, shields[key%uint64(count)]), shields[count:]
 	}
-	if !slices.ContainsFunc(selected, func(parent *upstream) bool { return !parent.hasFailedCheck.Load() }) {
+	if !slices.ContainsFunc(selected, func(parent *upstream) bool { return !parent.hasFailedCheck.Load() && !parent.isAbandoned.Load() }) {
 		return replicas
 	}
 	return selected
+}
+
+// watchParents abandons the parents if all fall silent, or if they stay stale although a replica is not.
+func (r *Relay) watchParents(ctx context.Context) {
+	for delay := feed.StaleAge; wait.Sleep(ctx, delay) == nil; {
+		upstreams := r.getUpstreams()
+		age := time.Since(r.GetStatus().ConfirmedTime)
+		streamed := r.selectUpstreams(r.computeNodeKey())
+		delay = max(feed.StaleAge-age, feed.ProgressInterval)
+		switch {
+		case getLevel(streamed) == 0:
+			delay = maintenanceInterval
+		case age < feed.StaleAge:
+		case !slices.ContainsFunc(streamed, func(parent *upstream) bool { return parent.hasRecentUpdate() || !parent.hasMissedHeartbeat() }):
+			// After a pause of this process, the updates are waiting in its sockets.
+			r.abandonParents(ctx, feed.ProgressInterval, func() bool { return !slices.ContainsFunc(streamed, (*upstream).hasRecentUpdate) })
+		case age >= originProbeDelay && slices.ContainsFunc(streamed, (*upstream).hasRecentUpdate):
+			replica := upstreams[len(upstreams)-1-rand.N(config.OriginReplicaCount)]
+			select {
+			case result := <-replica.startHealthCheck():
+				// The parents learn of an origin that has just returned within feed.StaleAge.
+				if confirmedTime := r.GetStatus().ConfirmedTime; result.Err == nil && time.Since(confirmedTime) > feed.StaleAge {
+					r.abandonParents(ctx, feed.StaleAge, func() bool { return r.GetStatus().ConfirmedTime.Sub(confirmedTime) < feed.StaleAge })
+				}
+			case <-time.After(originProbeDelay):
+			}
+			delay = originProbeDelay + rand.N(originProbeDelay)
+		}
+	}
+}
+
+// abandonParents moves the streams to the replicas if isConfirmed is true after delay.
+func (r *Relay) abandonParents(ctx context.Context, delay time.Duration, isConfirmed func() bool) {
+	if wait.Sleep(ctx, delay) != nil || !isConfirmed() {
+		return
+	}
+	for _, parent := range r.getUpstreams() {
+		if parent.ClientLevel > 0 {
+			parent.isAbandoned.Store(true)
+			parent.markSuspect(errStaleTimeline)
+		}
+	}
+	r.abandonment.Notify()
 }
 
 // errDeselected ends the retries of a parent's shield, like any refusal.

@@ -184,6 +184,51 @@ func TestShieldUsesTheOriginWhileItsParentsRefuseShields(t *testing.T) {
 	})
 }
 
+func TestShieldUsesTheOriginWhileNoParentHasTheStream(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isSilent bool
+		maxDelay time.Duration
+	}{"silent": {true, time.Second}, "cut off": {false, 3 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startTree(t, tree.RootCount+1)
+				roots, children := f.names[:tree.RootCount], f.names[tree.RootCount:]
+				clients, servers := roots, replicaNames
+				if test.isSilent {
+					clients, servers = children, roots
+				}
+				f.setLinks(clients, servers, feedtest.Link{IsBlocked: true})
+				saved := f.source.AppendRandom(channel, bitrates...)
+				time.Sleep(test.maxDelay)
+				if recent := f.relays[children[0]].ListRecent(channel); recent[len(recent)-1].Sequence != saved.Sequence {
+					t.Fatalf("the child lacks segment %d after %v", saved.Sequence, test.maxDelay)
+				}
+				f.expectDelivery(children, 3, 0, 1)
+				f.setLinks(clients, servers, feedtest.Link{})
+				time.Sleep(15 * time.Second)
+				f.expectDelivery(f.names, 2, 0, tree.RootCount)
+				f.expectRootStreams()
+			})
+		})
+	}
+}
+
+func TestOutageOfTheOriginMovesNoChildToIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startTree(t, *regionCountFlag)
+		f.stopHeartbeats()
+		time.Sleep(7 * time.Second)
+		f.startHeartbeats()
+		for range 20 {
+			time.Sleep(250 * time.Millisecond)
+			f.expectRootStreams()
+		}
+	})
+}
+
 func TestShieldsWithOppositeConfigurationsFormNoCycle(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

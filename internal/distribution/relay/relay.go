@@ -17,6 +17,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/cache"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // Priorities of GetSegment.
@@ -54,6 +55,8 @@ type Relay struct {
 	upstreams  atomic.Pointer[[]*upstream]
 	metrics    *metrics
 	levelGuard feed.LevelGuard
+	// abandonment ends the streams from the parents.
+	abandonment wait.Signal
 
 	// lifetime ends shared loads when Run returns.
 	lifetime    context.Context
@@ -110,6 +113,9 @@ func (r *Relay) Run(ctx context.Context) {
 	defer r.endLifetime()
 	for _, follower := range r.createFollowers() {
 		group.Go(func() { follower.followTimeline(ctx) })
+	}
+	if r.options.StreamFromAll {
+		group.Go(func() { r.watchParents(ctx) })
 	}
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()

@@ -71,6 +71,8 @@ type upstream struct {
 	healthChecks singleflight.Group
 	// hasFailedCheck says that the last health check got no answer of the feed protocol.
 	hasFailedCheck atomic.Bool
+	// isAbandoned is set for a parent from abandonParents until it passes a health check.
+	isAbandoned atomic.Bool
 	// wasFast says that the last live fetch succeeded within half of slowTransferTime.
 	wasFast atomic.Bool
 	// pendingTransfer is the oldest slow transfer that waits for resolvePendingTransfers, or nil.
@@ -281,6 +283,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 				u.suspect = false
 				u.logger.Info("upstream is healthy")
 			}
+			u.isAbandoned.Store(false)
 			u.roundTrip = time.Since(startTime)
 			u.prefersRanges.Store(prefersRanges)
 		}
