@@ -170,6 +170,8 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 		if duty := m.latestOrder.Load(); m.isOwn {
 			if duty.Holder != a.id {
 				status.Holder = current.nodes[duty.Holder].Name
+			} else if time.Since(a.startTime) >= duty.Expiry {
+				status.Holder = "" // After a pause of this process, the member may not have run yet.
 			}
 			status.HasSuccessor = status.HasSuccessor && duty.HasSuccessor
 			status.HasJustReturned = status.HasJustReturned || duty.IsReturning && time.Since(duty.returnTime) < requestLifetime
