@@ -16,12 +16,12 @@ func newRestartCommand() *cobra.Command {
 		Use:   "restart [SELECTOR...]",
 		Short: "Restart nodes one at a time, for example after an upgrade",
 		Long: "Restart all or the selected nodes: first the origin replicas one at a time, then one node at a time in each region, steering last.\n" +
-			"Each node drains and exits, and `spillway cluster` or systemd starts it again. The first failure ends the restart.",
+			"Each node exits, and `spillway cluster` or systemd starts it again. Under `spillway cluster` an edge keeps its HLS connections; otherwise it drains. The first failure ends the restart.",
 	}
 	var options operations.RestartOptions
 	command.Flags().DurationVar(&options.Timeout, "timeout", 2*time.Minute, "time for one node to stop and become ready again")
 	command.Flags().DurationVar(&options.Pause, "pause", 3*time.Second, "time between one node's readiness and the next one's stop")
-	isForced := command.Flags().Bool("force", false, "stop an edge even if that cuts off HLS players that cannot change their edge")
+	isForced := command.Flags().Bool("force", false, "stop an edge that cannot keep its connections, even if it has HLS players that cannot change their edge")
 	requirePositiveFlags(command, "timeout")
 	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
 		progress := log.New(command.OutOrStdout(), "", 0)

@@ -101,7 +101,7 @@ func (s *server) updateDeparture(now time.Time) {
 // updateHandover requires s.departure.mutex. In a routed network, one successor would get all viewers.
 func (s *server) updateHandover(now time.Time) {
 	status := s.env.GetAddressStatus()
-	if status == nil || s.env.GetConfig().Takeover.IsRouted {
+	if status == nil || s.env.GetConfig().Takeover.IsRouted || s.https.isRestarting.Load() {
 		return
 	}
 	hasMoved := status.Holder != "" && status.Holder != s.env.Name

@@ -4,6 +4,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -74,7 +75,13 @@ func (s *server) serveViewers(ctx context.Context) error {
 	for _, w := range s.workers {
 		group.Go(func() error { return w.run(serveContext) })
 	}
-	group.Go(func() error { return s.https.serveViewers(serveContext) })
+	httpsContext, stopHTTPS := context.WithCancel(serveContext)
+	defer stopHTTPS()
+	httpsDone := make(chan struct{})
+	group.Go(func() error {
+		defer close(httpsDone)
+		return s.https.serveViewers(httpsContext)
+	})
 	group.Go(func() error { return s.browsers.serveViewers(serveContext) })
 	group.Go(func() error { return newSupervisor(s).run(serveContext) })
 	for _, run := range []func(context.Context){s.relay.Run, s.revocations.Run, s.newSessionReporter().Run, s.https.handler.Run, s.runReporter, s.sessionLog.writeRecords} {
@@ -85,8 +92,18 @@ func (s *server) serveViewers(ctx context.Context) error {
 	}
 	select {
 	case <-ctx.Done():
-		s.drainBeforeExit(serveContext)
+		if s.https.connections != nil && errors.Is(context.Cause(ctx), node.ErrRestart) {
+			s.moveNativeViewers(serveContext)
+		} else {
+			s.drainBeforeExit(serveContext)
+		}
 	case <-serveContext.Done():
+	}
+	// A handler that lost its relay first would answer with an error, instead of leaving its request to the next process.
+	stopHTTPS()
+	<-httpsDone
+	if s.https.connections != nil {
+		s.https.connections.Flush()
 	}
 	stopServing()
 	err := group.Wait()

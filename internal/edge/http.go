@@ -21,6 +21,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/system/connkeeper"
+	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
@@ -45,6 +47,12 @@ type httpsService struct {
 	tunnels  *tunnels.Router
 	meter    *viewerhttp.Meter
 	handler  *hls.Handler
+	// connections is nil without a supervisor. inherited is from the previous process, until serveViewers.
+	connections   *connkeeper.Store
+	inherited     []checkpoint.Continuation
+	continuations chan checkpoint.Continuation
+	// isRestarting is set while only the native viewers must leave.
+	isRestarting atomic.Bool
 	// isHandingOver is a result of departure.Handover.
 	isHandingOver atomic.Bool
 	// hasDelayedRequest is cleared by the supervisor.
@@ -63,6 +71,10 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		return nil, err
 	}
 	s := &httpsService{env: env, shared: shared, relay: source, listener: listener, tunnels: router, takeovers: newTakeoverWatcher(env.Network)}
+	if s.connections, s.inherited, err = connkeeper.Inherit(); err != nil {
+		return nil, err
+	}
+	s.continuations = make(chan checkpoint.Continuation)
 	s.peers.Store(newPeerNodes(env.GetConfig(), env.Name))
 	env.OnReload(func(deployment *config.Config) { s.replacePeers(newPeerNodes(deployment, env.Name)) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{
@@ -102,7 +114,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, s.env.GetViewerGate), s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
-		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger,
+		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger, Checkpoints: s.newCheckpointOptions(ctx),
 		GetMaxConnectionCount: func() int {
 			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
 		},
@@ -152,7 +164,7 @@ func (s *httpsService) GetClientMap() *clientmap.Map        { return s.env.GetCl
 func (s *httpsService) GetAudience() *audience.Collector    { return &s.shared.Audience }
 func (s *httpsService) GetTime() time.Duration              { return time.Since(s.shared.Epoch) }
 func (s *httpsService) ShouldViewersMove() bool {
-	return s.shared.IsLeaving.Load() && !s.isHandingOver.Load()
+	return s.shared.IsLeaving.Load() && !s.isHandingOver.Load() && !s.isRestarting.Load()
 }
 func (s *httpsService) RecordArrival() { s.shared.Counters.Arrivals.Add(1) }
 func (s *httpsService) RecordEgress(byteCount int) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -30,10 +31,16 @@ type Status struct {
 	CutOffCount int64 `json:"cut_off_count"`
 	// PinnedCount is the number of HLS players that cannot change their edge, including those that this edge redirects.
 	PinnedCount int `json:"pinned_count"`
+	// KeptCount is the number of viewers that a restart leaves to the next process. It is nil for an edge without a supervisor.
+	KeptCount *int `json:"kept_count,omitempty"`
 }
 
 func (s *server) getStatus() Status {
-	return Status{Report: s.buildReport(), Relay: s.relay.GetReport(), CutOffCount: s.departure.cutOffCount.Load(), PinnedCount: s.https.handler.CountPinnedViewers()}
+	status := Status{Report: s.buildReport(), Relay: s.relay.GetReport(), CutOffCount: s.departure.cutOffCount.Load(), PinnedCount: s.https.handler.CountPinnedViewers()}
+	if s.https.connections != nil {
+		status.KeptCount = new(s.shared.Ledger.GetLoad().TransportViewerCounts[admission.TransportHLS])
+	}
+	return status
 }
 
 // runReporter registers the edge with steering once it has a timeline to serve.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,7 +31,12 @@ const (
 	ReloadPath    = "/v1/reload"
 	// StopPath has the effect of SIGTERM.
 	StopPath = "/v1/stop"
+	// RestartQuery follows StopPath if the node will be started again at once.
+	RestartQuery = "?restart"
 )
+
+// ErrRestart is the cause of a RunFunc's cancellation after a request with RestartQuery.
+var ErrRestart = errors.New("the node is restarting")
 
 // Status is the response of StatusPath.
 type Status struct {
@@ -161,7 +167,7 @@ func (e *Environment) serveReload(writer http.ResponseWriter, _ *http.Request) {
 }
 
 // newStopHandler refuses to stop a node that could not work with its files at the next start.
-func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
+func (e *Environment) newStopHandler(stop context.CancelCauseFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		next, err := loadState(e.options, e.GetClientMap())
 		if err == nil {
@@ -178,7 +184,10 @@ func (e *Environment) newStopHandler(stop func()) http.HandlerFunc {
 			return
 		}
 		e.Logger.Info("stopping at an administrator's request")
-		stop()
+		if request.URL.Query().Has(RestartQuery[1:]) {
+			stop(ErrRestart)
+		}
+		stop(nil)
 		writer.WriteHeader(http.StatusAccepted)
 	}
 }

@@ -87,8 +87,8 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	e.logWarning()
 	go resolvePeers(e.GetConfig(), e.Region)
 	e.OnReload(func(deployment *config.Config) { go resolvePeers(deployment, e.Region) })
-	runCtx, cancelRun := context.WithCancel(ctx)
-	defer cancelRun()
+	runCtx, cancelRun := context.WithCancelCause(ctx)
+	defer cancelRun(nil)
 	if e.GetNode().ViewerAddress != "" {
 		go e.followDatabases(runCtx)
 	}
@@ -97,7 +97,7 @@ func (e *Environment) Run(ctx context.Context, run RunFunc) error {
 	server := e.newServer(requestCtx)
 	serveResult := make(chan error, 1)
 	go func() {
-		defer cancelRun()
+		defer cancelRun(nil)
 		limited := connlimit.NewFairListener(overload.NewClassifyingListener(observedListener{listener, e}, e.selectNodeGate), func() int { return e.FileBudget.NodeConnections })
 		secure := httpsconn.NewServer(httpsconn.Options{TLSConfig: e.newServerTLSConfig(), ReportFailure: func(client net.Addr, err error) {
 			server.ErrorLog.Printf("TLS handshake error from %s: %v", client, err)

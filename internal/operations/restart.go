@@ -156,10 +156,10 @@ func (c *Client) restartSequentially(ctx context.Context, deployment *config.Con
 }
 
 func (c *Client) restartAndPause(ctx context.Context, target config.Node, options RestartOptions) error {
-	if details := c.CollectStatuses(ctx, []config.Node{target})[0].Edge; details != nil && details.PinnedCount > 0 {
+	if details := c.CollectStatuses(ctx, []config.Node{target})[0].Edge; details != nil && details.KeptCount == nil && details.PinnedCount > 0 {
 		viewers := describePinnedViewers(details.PinnedCount)
 		if options.OnCutOff == nil {
-			return fmt.Errorf("not stopping %s, because it has %s; run `spillway drain %[1]s` and wait until they have left, or cut them off with --force", target.Name, viewers)
+			return fmt.Errorf("not stopping %s, because it has %s, and no `spillway cluster` keeps their connections; run `spillway drain %[1]s` and wait until they have left, or cut them off with --force", target.Name, viewers)
 		}
 		options.OnCutOff(target, viewers)
 	}
@@ -176,7 +176,7 @@ func (c *Client) restartNode(ctx context.Context, target config.Node, timeout ti
 	if err != nil {
 		return err
 	}
-	if _, err := c.sendRequest(ctx, http.MethodPost, target, node.StopPath); err != nil {
+	if _, err := c.sendRequest(ctx, http.MethodPost, target, node.StopPath+node.RestartQuery); err != nil {
 		return err
 	}
 	return wait.PollUntilSuccess(ctx, pollInterval, timeout, func() error {

@@ -25,9 +25,13 @@ func (c *Client) checkTakeover(ctx context.Context, target config.Node, peers []
 	statuses := c.CollectStatuses(ctx, append([]config.Node{target}, peers...))
 	own, readyPeers := statuses[0], slices.DeleteFunc(statuses[1:], func(peer NodeStatus) bool { return !peer.IsReady })
 	if own.Edge != nil {
-		if slotCount := countFreeSlots(own.Edge, readyPeers); slotCount < own.Edge.ViewerCount {
+		movingCount := own.Edge.ViewerCount
+		if own.Edge.KeptCount != nil {
+			movingCount -= *own.Edge.KeptCount
+		}
+		if slotCount := countFreeSlots(own.Edge, readyPeers); slotCount < movingCount {
 			return fmt.Errorf("not stopping %s, because %w: it has %d viewers, and the ready edges have room for %d; `spillway drain %[1]s` would cut off the rest",
-				target.Name, errNoTakeover, own.Edge.ViewerCount, slotCount)
+				target.Name, errNoTakeover, movingCount, slotCount)
 		}
 	} else if own.IsReady && len(peers) > 0 && len(readyPeers) == 0 {
 		return fmt.Errorf("not stopping %s, because %w: it is the last ready node with the role %s", target.Name, errNoTakeover, target.Role)

@@ -118,3 +118,17 @@ func TestRestartCountsOnlyEdgesOnWhichSteeringCanPlaceViewers(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartNeedsNeitherRoomNorForceForKeptViewers(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{EdgeCount: 1})
+	deployment.StartHandlers("edge-1", func(env *node.Environment) {
+		env.SetStatusSource(func() any {
+			return edge.Status{Report: loadreport.Report{ViewerCount: 2}, PinnedCount: 2, KeptCount: new(2)}
+		})
+	})
+	// No supervisor starts the edge again, so the restart fails after the stop.
+	err := newAdminClient(t, deployment).RestartNodes(t.Context(), deployment.Config, selectNodes(t, deployment, "edge-1"), RestartOptions{Timeout: time.Millisecond})
+	if strings.Contains(err.Error(), "not stopping") {
+		t.Error(err)
+	}
+}

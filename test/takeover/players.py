@@ -23,7 +23,7 @@ BITRATES = [80, 150, 250, 350, 450]
 MACHINES = {f"machine{number}": f"198.18.0.{number}" for number in range(1, 5)}
 CORE_ADDRESS = "198.18.0.9"
 ISOLATED_VARIABLE = "SPILLWAY_TAKEOVER_IS_ISOLATED"
-FAULTS = ["none", "kill", "pause", "dead-link", "stop", "crash", "hang", "restart"]
+FAULTS = ["none", "kill", "pause", "dead-link", "stop", "crash", "hang", "terminate", "restart"]
 FAULT_SECONDS, OBSERVATION_SECONDS = 14, 30
 
 
@@ -111,11 +111,13 @@ def hold_transfers() -> None:
 
 
 def inject_fault(fault: str, executable: Path, supervisor: subprocess.Popen[bytes]) -> None:
-    """Returns at the end of the fault. The last three of FAULTS strike only the edge's process."""
+    """Returns at the end of the fault. The last four of FAULTS strike only the edge's process."""
     child_ids = [int(text) for text in run_command(f"pgrep -P {supervisor.pid}").split()]
     edge_id = int(run_command(f"pgrep -P {supervisor.pid} -f edge-1"))
-    if fault in ("crash", "hang", "restart"):
-        os.kill(edge_id, {"crash": signal.SIGKILL, "hang": signal.SIGSTOP, "restart": signal.SIGTERM}[fault])
+    if fault in ("crash", "hang", "terminate"):
+        os.kill(edge_id, {"crash": signal.SIGKILL, "hang": signal.SIGSTOP, "terminate": signal.SIGTERM}[fault])
+    elif fault == "restart":
+        run_command(f"{executable} restart edge-1 --pause 0s")
     elif fault in ("kill", "stop"):
         supervisor.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGTERM)
         time.sleep(FAULT_SECONDS)
@@ -176,7 +178,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="keeps the encoded source, and the logs of each trial")
     parser.add_argument("--executable", type=Path, default="spillway")
     parser.add_argument("--modules", type=Path, default="node_modules")
-    parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang and restart strike the edge's process, and the others its machine")
+    parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang, terminate and restart strike the edge's process, and the others its machine")
     parser.add_argument("--container", choices=["mpegts", "fmp4"], default="mpegts")
     parser.add_argument("--phase", choices=["idle", "transfer", "join"], default="idle",
                         help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze; join strikes their steering node too, and prints start times")

@@ -29,8 +29,12 @@ func (r *Relay) GetSegment(ctx context.Context, entry *media.Entry, renditionInd
 	if isGap(entry, renditionIndex) {
 		return nil, ErrGap
 	}
-	request := feed.NewSegmentRequest(entry, renditionIndex, priority)
-	return r.getSegment(ctx, request, ComputeSegmentKey(entry.Channel, renditionIndex))
+	return r.GetRequestedSegment(ctx, feed.NewSegmentRequest(entry, renditionIndex, priority))
+}
+
+// GetRequestedSegment is GetSegment for the whole of the segment that request names.
+func (r *Relay) GetRequestedSegment(ctx context.Context, request feed.SegmentRequest) ([]byte, error) {
+	return r.getSegment(ctx, request, ComputeSegmentKey(request.Channel, request.Index))
 }
 
 // PrefetchSegment starts a live fetch of the segment unless it is cached or on its way. It does not block.

@@ -327,10 +327,7 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 		s.extendAdmission(ticket.GetSessionEndTime())
 		return s, nil
 	}
-	// hls.js never retries a refused audio playlist, and an edge that has just started is about to have its timeline.
-	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(ticket.Channel)) == 0 {
-		time.Sleep(startupDuration / 100)
-	}
+	h.waitForTimeline(ticket.Channel)
 	if h.options.Edge.ShouldViewersMove() && !mustStay {
 		return nil, errLeaving
 	}
@@ -353,6 +350,13 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 		h.options.Edge.RecordArrival()
 	}
 	return s, nil
+}
+
+// waitForTimeline waits on an edge that has just started, because hls.js never retries a refused audio playlist.
+func (h *Handler) waitForTimeline(channel string) {
+	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(channel)) == 0 {
+		time.Sleep(startupDuration / 100)
+	}
 }
 
 // openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.

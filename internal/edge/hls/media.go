@@ -248,7 +248,10 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		// A restored origin can reuse the discontinuity number, and no version is common to all entries that have it.
 		r.writer.Header().Set("Cache-Control", "max-age=1")
 	}
-	h.sendBody(writer, segment[location.Start:location.End])
+	source := feed.NewSegmentRequest(entry, location.SegmentIndex, priority)
+	source.Start, source.End = location.Start, location.End
+	writer.bodyName = source.FormatName()
+	h.sendBody(writer, segment[source.Start:source.End])
 	if r.needsGrant() {
 		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)
 	}

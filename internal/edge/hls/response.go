@@ -40,6 +40,8 @@ type responseWriter struct {
 	millisecondsPerByte float64
 	// bodyDelay is the wait after the first byte of a whole body.
 	bodyDelay time.Duration
+	// bodyName is set for a body from the cache, which a checkpoint then need not copy.
+	bodyName string
 }
 
 // sendBody sends a successful response, or the requested ranges of it. After an error
@@ -63,6 +65,10 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	deadline := time.Now().Add(sendSegmentCount * r.getNewestEntry().TargetDuration)
 	_ = http.NewResponseController(r.writer).SetWriteDeadline(deadline) // a closed connection fails the write too
 	h.followLoad(r.Request)
+	httpsconn.DeclareBody(r.Request, writer.bodyName, body)
+	if r.session != nil {
+		httpsconn.SetSession(r.Request, r.appendSession)
+	}
 	// ServeContent copies a body and writes it in pieces of 32 KiB, so a whole body avoids it.
 	if viewerhttp.HasRange(r.Request) {
 		http.ServeContent(writer, r.Request, "", time.Time{}, bytes.NewReader(body))

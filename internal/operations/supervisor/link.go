@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/connkeeper"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
@@ -25,6 +26,8 @@ type nodeLink struct {
 	receiver sync.WaitGroup
 	// agent is nil in a region without service addresses.
 	agent atomic.Pointer[takeover.Agent]
+	// connections is used only by an edge.
+	connections connkeeper.Keeper
 
 	mutex sync.Mutex
 	// listeners queue the viewers' connections while no process runs.
@@ -120,15 +123,18 @@ func (l *nodeLink) detachProcess() {
 				_ = supervision.SetListening(listener, false) // It fails if that process has done so.
 			}
 			l.releaseListeners()
+			l.connections.CloseConnections()
 		}
 	})
 	l.queueTimer = timer
 }
 
+// closeListeners closes the viewers' connections too. No process may be running.
 func (l *nodeLink) closeListeners() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.releaseListeners()
+	l.connections.Close()
 }
 
 // releaseListeners requires l.mutex.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
@@ -32,6 +33,14 @@ func (s *Supervisor) runProcess(ctx context.Context, child *child) error {
 			return err
 		}
 		defer child.link.detachProcess()
+	}
+	if child.node.Role == pki.RoleEdge {
+		if files, err := child.link.connections.AttachProcess(command); err != nil {
+			s.Logger.Error("the edge's connections will end with its process", "node", child.node.Name, "error", err)
+		} else {
+			inherited = append(inherited, files...)
+			defer child.link.connections.DetachProcess()
+		}
 	}
 	running, handlerInstalled, err := process.StartReloadable(command)
 	for _, file := range inherited {

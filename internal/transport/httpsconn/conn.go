@@ -41,19 +41,24 @@ type Server struct {
 	handshakes *tlsrecord.Server
 	// keyUpdateSequence records end the use of a TLS 1.3 key.
 	keyUpdateSequence uint64
+	handshakeCount    atomic.Int64
 }
 
 // NewServer returns a Server.
 func NewServer(options Options) *Server {
-	return &Server{options, tlsrecord.NewServer(options.TLSConfig), defaultKeyUpdateSequence}
+	return &Server{options: options, handshakes: tlsrecord.NewServer(options.TLSConfig), keyUpdateSequence: defaultKeyUpdateSequence}
 }
 
 // NewConn returns a connection whose first Read or Write performs the handshake.
 func (s *Server) NewConn(transport net.Conn) *Conn {
 	c := &Conn{Conn: transport, server: s}
+	s.handshakeCount.Add(1)
 	c.establish = sync.OnceValue(c.performHandshake)
 	return c
 }
+
+// HasHandshakes reports whether a result of NewConn has yet to finish its handshake. No other process could continue it.
+func (s *Server) HasHandshakes() bool { return s.handshakeCount.Load() > 0 }
 
 // Conn is a server's TLS connection. It embeds its transport.
 type Conn struct {
@@ -93,6 +98,7 @@ type Conn struct {
 }
 
 func (c *Conn) performHandshake() error {
+	defer c.server.handshakeCount.Add(-1)
 	handshake, err := c.server.handshakes.PerformHandshake(c.Conn)
 	if err != nil {
 		if c.server.options.ReportFailure != nil {

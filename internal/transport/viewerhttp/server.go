@@ -4,7 +4,6 @@ package viewerhttp
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -30,6 +29,8 @@ const (
 	readTimeout = 10 * time.Second
 	// writeTimeout starts again when a handler returns, for the refusal of a blocking reload. Media responses set their own deadline.
 	writeTimeout = 30 * time.Second
+	// exitHandshakeTimeout covers a round trip with a retransmission. A failed handshake stops ffmpeg.
+	exitHandshakeTimeout = 500 * time.Millisecond
 	// idleTimeout spans several playlist reloads.
 	idleTimeout = 15 * time.Second
 	// maxHeaderLength leaves room for a token, client telemetry and cookies.
@@ -106,13 +107,15 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	tlsConfig.NextProtos = []string{"http/1.1"}
 	// Without ML-KEM the server's flight is one packet instead of two. Clients that offer it send an X25519 share too.
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	defer endLifetime()
 	server := &http.Server{
 		Handler:      handler,
 		ReadTimeout:  readTimeout,
 		WriteTimeout: writeTimeout,
 		IdleTimeout:  idleTimeout,
 		ErrorLog:     slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		BaseContext:  func(net.Listener) context.Context { return ctx },
+		BaseContext:  func(net.Listener) context.Context { return lifetime },
 	}
 	if options.ReceivesJoins {
 		offerHTTP2(server, tlsConfig)
@@ -121,8 +124,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	httplimit.LimitFinalWrite(server, writeTimeout)
 	server.Handler = httpcall.AllowCrossOrigin(server.Handler)
 	httpsconn.ConfigureServer(server)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	secure := httpsconn.NewServer(httpsconn.Options{TLSConfig: tlsConfig, ReportFailure: newFailureReporter(options), Stores: options.Checkpoints.Stores, Lifetime: ctx})
+	secure := httpsconn.NewServer(httpsconn.Options{TLSConfig: tlsConfig, ReportFailure: newFailureReporter(options), Stores: options.Checkpoints.Stores, Lifetime: lifetime})
 	if options.Checkpoints.Continuations != nil {
 		listener = dualstack.MergeListeners(listener, newContinuationListener(options.Checkpoints.Continuations))
 	}
@@ -130,7 +132,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, secure: secure,
 		tuning: newTuningMetrics(options.Metrics), continuations: newContinuationCounter(options),
 	}
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	err := server.Serve(listener)
+	// Further connections wait in the backlog of the supervisor's listener.
+	for deadline := time.Now().Add(exitHandshakeTimeout); len(options.Checkpoints.Stores) > 0 && secure.HasHandshakes() && time.Now().Before(deadline); {
+		time.Sleep(exitHandshakeTimeout / 100)
+	}
+	endLifetime()
+	if _ = server.Close(); ctx.Err() == nil {
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// edgeConnection is one connection of a player that cannot change its edge, and never connects again.
+type edgeConnection struct {
+	*tls.Conn
+	t      *testing.T
+	reader *bufio.Reader
+}
+
+// dialFirstEdge has a small receive buffer, so that an unread segment stays in the edge's process.
+func (d *testDeployment) dialFirstEdge(maxVersion uint16) edgeConnection {
+	dialer := &net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 128<<10)
+		})
+	}}
+	config := d.newViewerTLSConfig()
+	config.MaxVersion = maxVersion
+	connection := testutil.RequireValue(tls.DialWithDialer(dialer, "tcp", d.config.Regions[0].Edges[0].ViewerAddress, config))
+	d.t.Cleanup(func() { connection.Close() })
+	testutil.RequireSuccess(d.t, connection.SetDeadline(time.Now().Add(3*time.Minute)))
+	return edgeConnection{connection, d.t.(*testing.T), bufio.NewReader(connection)}
+}
+
+func (c edgeConnection) sendRequest(path string) {
+	c.t.Helper()
+	_, err := fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: edge\r\nUser-Agent: Lavf/59.27.100\r\n\r\n", path)
+	testutil.RequireSuccess(c.t, err)
+}
+
+func (c edgeConnection) readHeader() *http.Response {
+	c.t.Helper()
+	response, err := http.ReadResponse(c.reader, nil)
+	if err != nil || response.StatusCode != http.StatusOK {
+		c.t.Fatalf("got %+v and the error %v", response, err)
+	}
+	return response
+}
+
+func (c edgeConnection) readBody(response *http.Response) []byte {
+	c.t.Helper()
+	body, err := io.ReadAll(response.Body)
+	testutil.RequireSuccess(c.t, err)
+	return body
+}
+
+func (c edgeConnection) fetchFile(path string) []byte {
+	c.t.Helper()
+	c.sendRequest(path)
+	return c.readBody(c.readHeader())
+}
+
+func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	d := initDeployment(t)
+	d.startCommand("cluster", "--hang-timeout", "1s")
+	d.requireCommand("status", "--wait", "1m")
+	d.startCommand("publish", "--channel", testChannel, "--renditions", "12Mbps", "--history", "6s")
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
+	defer httpClient.CloseIdleConnections()
+	joinURL := hlsformat.FormatJoinURL(d.config.Regions[0].Steering[0].ViewerAddress, d.requireCommand("token", testChannel, "--protocol", "hls"), testChannel)
+	var directory string
+	testutil.WaitUntil(t, "a join succeeds", func() bool {
+		request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, joinURL, nil))
+		request.Header.Set("User-Agent", "Lavf/59.27.100")
+		_, playlist := testutil.SendRequest(httpClient, request)
+		directory = regexp.MustCompile(`/hls/[^/]+/0/`).FindString(playlist)
+		return directory != ""
+	})
+	for index, injectFault := range []func(index int){
+		func(index int) { d.signalWhenReady("edge-1", index, syscall.SIGKILL) },
+		func(index int) { d.signalWhenReady("edge-1", index, syscall.SIGSTOP) },
+		func(int) { d.requireCommand("restart", "edge-1", "--pause", "0s") },
+	} {
+		idle, blocked := d.dialFirstEdge(tls.VersionTLS13), d.dialFirstEdge(tls.VersionTLS13)
+		names := strings.Fields(string(idle.fetchFile(directory + "live.m3u8")))
+		segmentPath := directory + names[len(names)-1]
+		expected := idle.fetchFile(segmentPath)
+		transfers := map[edgeConnection]*http.Response{}
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			connection := d.dialFirstEdge(version)
+			connection.sendRequest(segmentPath)
+			transfers[connection] = connection.readHeader()
+		}
+		blocked.fetchFile(directory + "live.m3u8")
+		sequence := testutil.RequireValue(strconv.Atoi(strings.TrimSuffix(names[len(names)-1], ".bin"))) + 2
+		blocked.sendRequest(fmt.Sprint(directory, "live.m3u8?_HLS_msn=", sequence))
+
+		injectFault(index)
+		testutil.WaitUntil(t, "the next process has admitted the session", func() bool {
+			status := d.getStatus("edge-1")
+			status.DecodeDetails()
+			return len(d.listProcessIDs("edge-1")) > index+1 && status.Edge != nil && status.Edge.ViewerCount == 1
+		})
+		for connection, response := range transfers {
+			if !bytes.Equal(connection.readBody(response), expected) {
+				t.Errorf("fault %d changed the segment", index)
+			}
+			connection.fetchFile(directory + "live.m3u8")
+		}
+		if playlist := blocked.readBody(blocked.readHeader()); !bytes.Contains(playlist, fmt.Appendf(nil, "\n%d.bin", sequence)) {
+			t.Errorf("after fault %d, the blocked reload lacks segment %d:\n%s", index, sequence, playlist)
+		}
+		idle.fetchFile(directory + "live.m3u8")
+	}
+}

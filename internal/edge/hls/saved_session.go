@@ -1,0 +1,171 @@
+package hls
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+)
+
+// savedSessionVersion must change with savedSession.code. A session of another version starts anew, as after a move.
+const savedSessionVersion = 1
+
+// savedSession is what a checkpoint keeps of a session: its slot, and whatever its next playlist must repeat.
+type savedSession struct {
+	version                      int
+	ticket                       string
+	savedAtUnixMilli             int64
+	isReplay                     bool
+	playlistIndex, segmentIndex  int
+	requestedSequence            uint64
+	segmentBitrate               int64
+	maxPlayhead, stoppedDuration time.Duration
+	startTags                    [2]startTag
+	latestPlaylists              [2]playlistVersion
+	listings                     [media.MaxRenditionCount]listing
+}
+
+// appendSession appends the savedSession of r to data.
+func (r *mediaRequest) appendSession(data []byte) []byte {
+	s := r.session
+	saved := savedSession{version: savedSessionVersion, ticket: r.PathValue("ticket"), savedAtUnixMilli: time.Now().UnixMilli(), isReplay: s.isReplay.Load()}
+	for index, tag := range [...]*startTag{s.startTag.Load(), s.trackStartTag.Load()} {
+		if tag != nil {
+			saved.startTags[index] = *tag
+		}
+	}
+	s.replayClock.mutex.Lock()
+	saved.maxPlayhead, saved.stoppedDuration = s.replayClock.maxPlayhead, s.replayClock.stoppedDuration
+	s.replayClock.mutex.Unlock()
+	s.mutex.Lock()
+	saved.playlistIndex, saved.segmentIndex, saved.requestedSequence, saved.segmentBitrate = s.playlistIndex, s.segmentIndex, s.requestedSequence, s.segmentBitrate
+	saved.latestPlaylists, saved.listings = s.latestPlaylists, s.listings
+	s.mutex.Unlock()
+	encoder := stateCodec{data: data}
+	saved.code(&encoder)
+	return encoder.data
+}
+
+// RestoreSession admits the session that a connection has had in another process, if the edge has room, and returns its subject.
+// Otherwise the viewer's next request is treated like any first one.
+func (h *Handler) RestoreSession(state []byte) (subject string) {
+	var saved savedSession
+	decoder := stateCodec{data: state, isDecoding: true}
+	if saved.code(&decoder); decoder.hasFailed || saved.version != savedSessionVersion {
+		return ""
+	}
+	ticket, err := h.openTicket(saved.ticket)
+	if err != nil {
+		return ""
+	}
+	h.waitForTimeline(ticket.Channel)
+	if recent, err := h.store.listRecent(ticket.Channel); err == nil {
+		newest := recent[len(recent)-1]
+		created := newSession(&h.options, h.pacer, &ticket, newest.TargetDuration)
+		if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) < created.idleTimeout {
+			created.mergeSaved(&saved)
+			if s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, saved.isReplay, time.Now()); s == created {
+				h.options.Edge.RecordArrival()
+			} else if s != nil {
+				s.mergeSaved(&saved)
+			}
+		}
+	}
+	return ticket.Subject
+}
+
+// mergeSaved takes the parts of saved that are newer than those of s. Each of a player's connections has its own copy.
+func (s *session) mergeSaved(saved *savedSession) {
+	if tag := saved.startTags[0]; tag.line != "" {
+		s.startTag.CompareAndSwap(nil, &tag)
+	}
+	if tag := saved.startTags[1]; tag.line != "" {
+		s.trackStartTag.CompareAndSwap(nil, &tag)
+	}
+	s.replayClock.mutex.Lock()
+	s.replayClock.maxPlayhead, s.replayClock.stoppedDuration = max(s.replayClock.maxPlayhead, saved.maxPlayhead), max(s.replayClock.stoppedDuration, saved.stoppedDuration)
+	s.replayClock.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if saved.requestedSequence >= s.requestedSequence {
+		s.isReplay.Store(saved.isReplay)
+		s.playlistIndex, s.segmentIndex, s.requestedSequence, s.segmentBitrate = saved.playlistIndex, saved.segmentIndex, saved.requestedSequence, saved.segmentBitrate
+	}
+	for index, version := range saved.latestPlaylists {
+		if version.newestSequence > s.latestPlaylists[index].newestSequence {
+			s.latestPlaylists[index] = version
+		}
+	}
+	for index := range saved.listings {
+		if saved.listings[index].newestSequence > s.listings[index].newestSequence {
+			s.listings[index] = saved.listings[index]
+		}
+	}
+}
+
+// code encodes or decodes s.
+func (s *savedSession) code(c *stateCodec) {
+	codeNumbers(c, &s.version, &s.playlistIndex, &s.segmentIndex)
+	codeNumbers(c, &s.savedAtUnixMilli, &s.segmentBitrate)
+	codeNumbers(c, &s.requestedSequence)
+	codeNumbers(c, &s.maxPlayhead, &s.stoppedDuration)
+	c.codeString(&s.ticket)
+	replayCount := 0
+	if s.isReplay {
+		replayCount = 1
+	}
+	codeNumbers(c, &replayCount)
+	s.isReplay = replayCount == 1
+	for index := range s.startTags {
+		tag := &s.startTags[index]
+		codeNumbers(c, &tag.replayOffset, &tag.liveEnd, &tag.position, &tag.joinLag)
+		c.codeString(&tag.line)
+	}
+	for index := range s.latestPlaylists {
+		version := &s.latestPlaylists[index]
+		codeNumbers(c, &version.newestSequence)
+		codeNumbers(c, &version.track.RenditionIndex)
+		c.codeString(&version.track.TrackID)
+		c.codeString(&version.track.Language)
+	}
+	for index := range s.listings {
+		l := &s.listings[index]
+		codeNumbers(c, &l.newestSequence)
+		for slot := 0; slot < maxLiveWindowLength && l.newestSequence > 0; slot++ {
+			pair := l.substitutes[slot]*media.MaxRenditionCount + l.grants[slot]
+			codeNumbers(c, &pair)
+			l.substitutes[slot], l.grants[slot] = pair/media.MaxRenditionCount%media.MaxRenditionCount, pair%media.MaxRenditionCount
+		}
+	}
+	c.hasFailed = c.hasFailed || uint(s.playlistIndex) >= media.MaxRenditionCount || uint(s.segmentIndex) >= media.MaxRenditionCount
+}
+
+// stateCodec appends values to data, or with isDecoding takes them from it. So one function lists the fields for both directions.
+type stateCodec struct {
+	data                  []byte
+	isDecoding, hasFailed bool
+}
+
+func codeNumbers[T ~uint8 | ~int | ~int64 | ~uint64](c *stateCodec, values ...*T) {
+	for _, value := range values {
+		if !c.isDecoding {
+			c.data = binary.AppendUvarint(c.data, uint64(*value))
+		} else if decoded, length := binary.Uvarint(c.data); length > 0 {
+			*value, c.data = T(decoded), c.data[length:]
+		} else {
+			c.hasFailed = true
+		}
+	}
+}
+
+func (c *stateCodec) codeString(value *string) {
+	length := uint64(len(*value))
+	switch codeNumbers(c, &length); {
+	case !c.isDecoding:
+		c.data = append(c.data, *value...)
+	case length <= uint64(len(c.data)):
+		*value, c.data = string(c.data[:length]), c.data[length:]
+	default:
+		c.hasFailed = true
+	}
+}

@@ -1,0 +1,76 @@
+package hls
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func (e *testEdge) saveSession(ticketText string) []byte {
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.SetPathValue("ticket", ticketText)
+	r := &mediaRequest{Request: request, session: e.sessions.getSession(newSessionKey(new(testutil.RequireValue(e.openTicket(ticketText)))))}
+	return r.appendSession(nil)
+}
+
+func TestRestoredSessionRepeatsItsNewestPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(4, media.ContainerMPEGTS)
+		former := startTestEdge(t, source, 150_000)
+		ticket := former.issueTicket()
+		former.getText(ticket, "2/live.m3u8")
+		older := former.saveSession(ticket)
+		time.Sleep(2 * time.Second)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		synctest.Wait()
+		expected := former.getText(ticket, "2/live.m3u8")
+		newer := former.saveSession(ticket)
+		for _, states := range [][][]byte{{older, newer}, {newer, older}} {
+			next := startTestEdge(t, source, ampleCapacity)
+			next.cipher = former.cipher
+			for _, state := range states {
+				next.RestoreSession(state)
+			}
+			if count := next.options.Ledger.GetLoad().ViewerCount; count != 1 {
+				t.Errorf("the edge has %d viewers, expected 1", count)
+			}
+			if actual := next.getText(ticket, "2/live.m3u8"); actual != expected || !strings.HasSuffix(actual, "\n../0/5.ts\n") {
+				t.Errorf("got:\n%s\nexpected the lowest rendition in:\n%s", actual, expected)
+			}
+		}
+	})
+}
+
+func TestOnlyRecentSessionsAreRestoredAndWithinTheCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		former, next := startTestEdge(t, source, ampleCapacity), startTestEdge(t, source, ampleCapacity)
+		next.cipher = former.cipher
+		next.options.Ledger.SetLimits(ampleCapacity, 2)
+		saveNewSession := func() []byte {
+			ticket := former.issueTicket()
+			former.getText(ticket, "0/live.m3u8")
+			return former.saveSession(ticket)
+		}
+		expectCount := func(expected int, states ...[]byte) {
+			t.Helper()
+			for _, state := range states {
+				next.RestoreSession(state)
+			}
+			if count := next.options.Ledger.GetLoad().ViewerCount; count != expected {
+				t.Errorf("the edge has %d viewers, expected %d", count, expected)
+			}
+		}
+		departed := saveNewSession()
+		time.Sleep(testIdleTimeout)
+		recent := saveNewSession()
+		expectCount(0, departed, nil, recent[:len(recent)-1], append([]byte{savedSessionVersion + 1}, recent[1:]...))
+		expectCount(2, recent, saveNewSession(), saveNewSession())
+	})
+}

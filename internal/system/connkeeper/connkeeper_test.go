@@ -1,0 +1,176 @@
+package connkeeper
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
+	"github.com/bolero-sports/spillway/internal/transport/tlsrecord"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+var testFile = func() []byte {
+	file := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file)
+	return file
+}()
+
+func TestMain(m *testing.M) {
+	if store, inherited, err := Inherit(); store != nil || err != nil {
+		panic(errors.Join(err, runServer(store, inherited)))
+	}
+	os.Exit(m.Run())
+}
+
+// runServer sends the start of testFile, with the length in the request's query. Its listener is descriptor 3.
+func runServer(store *Store, inherited []checkpoint.Continuation) error {
+	continuations := make(chan checkpoint.Continuation, len(inherited))
+	for _, continuation := range inherited {
+		continuations <- continuation
+	}
+	issued := testutil.IssueCertificate("server", nil, nil, time.Hour)
+	return viewerhttp.Serve(context.Background(), testutil.RequireValue(net.FileListener(os.NewFile(3, "listener"))), http.HandlerFunc(serveFile), viewerhttp.Options{
+		TLSConfig: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{issued.Raw}, PrivateKey: issued.Key}}},
+		Meter:     viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: pacing.NewPacer(1e11), Epoch: time.Now(), RecordRetransmission: func(int) {}}),
+		Logger:    slog.New(slog.DiscardHandler), GetMaxConnectionCount: func() int { return 100 },
+		Checkpoints: viewerhttp.CheckpointOptions{
+			Stores: []checkpoint.Store{store}, Continuations: continuations, RecordEgress: func(int) {},
+			RestoreSession: func([]byte) string { return "" },
+			OpenFile:       func(name string) ([]byte, error) { return testFile[:testutil.RequireValue(strconv.Atoi(name))], nil },
+		},
+	})
+}
+
+func serveFile(writer http.ResponseWriter, request *http.Request) {
+	name := request.URL.RawQuery
+	body := testFile[:testutil.RequireValue(strconv.Atoi(name))]
+	writer.Header().Set("Content-Length", name)
+	writer.Header().Set("Process", strconv.Itoa(os.Getpid()))
+	if len(body)%2 == 0 {
+		name = ""
+	}
+	httpsconn.DeclareBody(request, name, body)
+	for chunk := range slices.Chunk(body, 100_000) {
+		_ = httpsconn.Write(writer, request, chunk)
+	}
+}
+
+// fetchRepeatedly sets processID to that of the latest response.
+func fetchRepeatedly(ctx context.Context, connection net.Conn, processID *atomic.Int64) error {
+	for reader := bufio.NewReader(connection); ctx.Err() == nil; {
+		length := 1 + rand.IntN(1<<rand.IntN(21))
+		_, _ = fmt.Fprintf(connection, "GET /?%d HTTP/1.1\r\nHost: server\r\n\r\n", length)
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil {
+			return err
+		}
+		if body, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(body, testFile[:length]) {
+			return errors.Join(err, fmt.Errorf("a body of %d bytes arrived as %d others", length, len(body)))
+		}
+		processID.Store(testutil.RequireValue(strconv.ParseInt(response.Header.Get("Process"), 10, 64)))
+	}
+	return nil
+}
+
+func (k *Keeper) countSockets() int {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return len(k.sockets)
+}
+
+func TestBusyConnectionsSurviveEveryKill(t *testing.T) {
+	const killCount = 20
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	listenerFile := testutil.RequireValue(listener.(*net.TCPListener).File())
+	defer listenerFile.Close()
+	var keeper Keeper
+	defer keeper.Close()
+	var clients sync.WaitGroup
+	var processIDs [6]atomic.Int64
+	ctx, stopClients := context.WithCancel(t.Context())
+	defer stopClients()
+	for index := range processIDs {
+		clients.Go(func() {
+			config := &tls.Config{InsecureSkipVerify: true, MaxVersion: uint16(tls.VersionTLS12 + index%2)}
+			connection := testutil.RequireValue(tls.Dial("tcp", listener.Addr().String(), config))
+			defer connection.Close()
+			if err := fetchRepeatedly(ctx, connection, &processIDs[index]); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for round := 0; round <= killCount && !t.Failed(); round++ {
+		command := exec.CommandContext(t.Context(), os.Args[0])
+		command.ExtraFiles, command.Stderr = []*os.File{listenerFile}, os.Stderr
+		childFiles := testutil.RequireValue(keeper.AttachProcess(command))
+		testutil.RequireSuccess(t, errors.Join(command.Start(), childFiles[0].Close()))
+		for index := range processIDs {
+			testutil.WaitUntil(t, "the process has answered each client", func() bool {
+				return t.Failed() || processIDs[index].Load() == int64(command.Process.Pid) && keeper.countSockets() == len(processIDs)
+			})
+		}
+		if round == killCount {
+			stopClients()
+			testutil.WaitUntil(t, "the keeper has released the closed connections", func() bool { return keeper.countSockets() == 0 })
+			var status unix.Stat_t
+			if err := unix.Fstat(int(keeper.checkpoints.Fd()), &status); err != nil || status.Blocks > 0 {
+				t.Errorf("the file of checkpoints still has %d blocks: %v", status.Blocks, err)
+			}
+		}
+		_, _ = command.Process.Kill(), command.Wait()
+		keeper.DetachProcess()
+	}
+	keeper.CloseConnections()
+	clients.Wait()
+}
+
+func TestSlotReturnsTheLastCompleteCheckpointOfItsSocket(t *testing.T) {
+	store := &Store{checkpoints: testutil.RequireValue(os.CreateTemp(t.TempDir(), ""))}
+	defer store.checkpoints.Close()
+	log := &slotLog{store: store, slot: 1, cookie: 7}
+	saveInput := func(input string) {
+		keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
+		testutil.RequireSuccess(t, log.Save(&checkpoint.Checkpoint{SendKeys: keys, Input: []byte(input)}, true))
+	}
+	expectInput := func(cookie uint64, expected string) {
+		t.Helper()
+		if saved, err := (&slotLog{store: store, slot: 1, cookie: cookie}).loadCheckpoint(); (err != nil) != (expected == "") || err == nil && string(saved.Input) != expected {
+			t.Errorf("got %+v and %v, expected the input %q", saved, err, expected)
+		}
+	}
+	saveInput("first")
+	saveInput("second")
+	expectInput(7, "second")
+	expectInput(8, "")
+	testutil.RequireValue(store.checkpoints.WriteAt([]byte("torn"), log.getCopyOffset(log.generation)+headerLength))
+	expectInput(7, "first")
+	saveInput("third")
+	saveInput(string(make([]byte, copyLength)))
+	expectInput(7, "")
+	saveInput("fourth")
+	testutil.RequireSuccess(t, log.Save(nil, true))
+	expectInput(7, "")
+}
