@@ -28,6 +28,9 @@ The load generator counts every IP byte that edges send. These are single runs o
 | The scenario's mix | 0.9999 |
 | HLS with only the 400 kbit/s rendition | 0.9937, and 0.9876 on that commit. Steering manifests and their handshakes belong to no session. The change is not traced. |
 
+Manifests now have one line for each edge and interval. With 60 viewers of 400 kbit/s and sessions of 20 s, that raised the ratio from 0.9868 to 0.9922 in one run. The rest, about 4 KB for each session, is not traced.
+A record for each viewer's manifests was not built: it would double the lines, and need a table of viewers that the edge has not admitted.
+
 The benchmark has no tunnel. `TestRecordsHaveTheBytesOfEachDatagramTransport` compares that with what its client receives.
 
 - **Wrong guess: manifests explain a deficit of 0.95% over HLS.** With an interval of 2 s instead of 1 minute it was gone, so sessions had probably been open when the benchmark killed the edges. The HLS rows use 2 s.

@@ -128,7 +128,7 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.revocations = revocation.NewFollower(env, s.relay.ListFollowedURLs)
 	s.shared.Ledger.IsRevoked = s.revocations.IsRevoked
-	s.sessionLog.epoch = s.shared.Epoch
+	s.sessionLog.epoch, s.sessionLog.manifestBytes = s.shared.Epoch, &s.shared.Audience.ManifestBytes
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval
 	env.SetWriteObserver(newNodeTrafficMeter(s.shared.Pacer, s.shared.Epoch).chargeWrite)

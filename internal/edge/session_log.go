@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -23,6 +25,8 @@ const (
 	sessionLogQueueLength = 1 << 16
 	// maxQueuedProgressCount leaves the rest of the queue to sessions' last records, which no later one can replace.
 	maxQueuedProgressCount = sessionLogQueueLength / 4
+	// defaultManifestInterval applies if sessions are logged only at their end.
+	defaultManifestInterval = time.Minute
 	// A record that the log refuses is written again after sessionLogRetryInterval, and at the edge's exit for sessionLogFlushTimeout.
 	sessionLogRetryInterval = 250 * time.Millisecond
 	sessionLogFlushTimeout  = 3 * time.Second
@@ -42,10 +46,15 @@ type sessionLog struct {
 	// Only the writer uses these. refusedRecord precedes the queue, and reportedCount is droppedCount at its last report.
 	refusedRecord *audience.Record
 	reportedCount uint64
+	// manifestBytes is audience.Collector.ManifestBytes, and manifestRecord the last line about it.
+	manifestBytes  *atomic.Int64
+	manifestRecord audience.Record
 }
 
 func newSessionLog(logger *slog.Logger, getSettings func() *config.SessionLogSettings) *sessionLog {
-	return &sessionLog{logger: logger, getSettings: getSettings, queue: make(chan *audience.Record, sessionLogQueueLength)}
+	l := &sessionLog{logger: logger, getSettings: getSettings, queue: make(chan *audience.Record, sessionLogQueueLength), manifestBytes: new(atomic.Int64)}
+	_, _ = rand.Read(l.manifestRecord.ID[:]) // crypto/rand.Read never fails.
+	return l
 }
 
 // addRecord queues record if its subject is in the sample. Sessions without a subject are sampled at random.
@@ -73,8 +82,13 @@ func (l *sessionLog) dropRecord(record *audience.Record) {
 
 // writeRecords writes queued records until ctx is cancelled.
 func (l *sessionLog) writeRecords(ctx context.Context) {
+	manifestTimer := time.NewTimer(0)
+	defer manifestTimer.Stop()
 	for l.refusedRecord == nil {
 		select {
+		case <-manifestTimer.C:
+			l.reportManifests(ctx)
+			manifestTimer.Reset(cmp.Or(l.getSettings().Interval, defaultManifestInterval))
 		case record := <-l.queue:
 			if !l.writeRecord(ctx, record) {
 				l.refusedRecord = record
@@ -99,7 +113,17 @@ func (l *sessionLog) flushRecords() {
 	for flushRecord(l.refusedRecord); len(l.queue) > 0; {
 		flushRecord(<-l.queue)
 	}
+	l.reportManifests(ctx)
 	l.reportDrops(ctx)
+}
+
+// reportManifests writes one line for all steering manifests since the edge's start, if their bytes have risen.
+func (l *sessionLog) reportManifests(ctx context.Context) {
+	record, sentBytes := &l.manifestRecord, l.manifestBytes.Load()
+	if sentBytes > record.SentBytes && l.getSettings().Sample > 0 && l.writeLine(ctx, slog.LevelInfo, "manifests sent",
+		"record_id", hex.EncodeToString(record.ID[:]), "sequence", record.Sequence+1, "bytes_sent", sentBytes, "interval_bytes_sent", sentBytes-record.SentBytes) {
+		record.Sequence, record.SentBytes = record.Sequence+1, sentBytes
+	}
 }
 
 func (l *sessionLog) reportDrops(ctx context.Context) {

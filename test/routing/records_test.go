@@ -141,3 +141,18 @@ func TestHLSRecordsHaveEachSessionsBytesAndText(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestsOfOtherEdgesViewersAreRecorded(t *testing.T) {
+	f, waitForRecords := startRecordingFleet(t)
+	v := f.newVisitor("127.0.0.2")
+	manifestURL := "https://" + f.getHost("edge-1") + hlsformat.PathPrefix + ticketPattern.FindStringSubmatch(v.joinOverHLS("steering-1", ""))[1] + "/" + hlsformat.SteeringFileName
+	status, body := testutil.SendRequest(v.client, testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, manifestURL, nil)))
+	if status != http.StatusOK {
+		t.Fatalf("got status %d: %s", status, body)
+	}
+	v.client.CloseIdleConnections()
+	records := slices.DeleteFunc(waitForRecords("", "manifests sent"), func(record sessionRecord) bool { return record.RecordID == "" })
+	if byteCount := sumBytes(t, records); byteCount < len(body) || byteCount > len(body)+maxConnectionOverhead {
+		t.Errorf("the records have %d bytes, expected the manifest's %d and its connection's overhead", byteCount, len(body))
+	}
+}

@@ -38,6 +38,8 @@ type Collector struct {
 	HandleRecord func(*Record) bool
 	// RecordInterval is the time.Duration between two records of a session. With 0, there is one at its end.
 	RecordInterval atomic.Int64
+	// ManifestBytes counts the IP bytes of steering manifests. An edge serves those without a session, mostly to the viewers of other edges.
+	ManifestBytes atomic.Int64
 }
 
 // Session follows one admitted viewer. It is not safe for concurrent use.

@@ -123,6 +123,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	// The connection may have carried media, and a manifest must not keep that session admitted.
 	h.options.Meter.SetPathObserver(request, nil)
+	viewerhttp.CountSentBytes(request, &h.options.Edge.GetAudience().ManifestBytes)
 	isFirst := r.route.Primary.ID == 0
 	r.server = r.self
 	r.adoptPathway()
