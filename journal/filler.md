@@ -91,7 +91,15 @@ ffmpeg discards a keyframe while the publisher is down, so a restart across a se
 
 The MPEG-TS template took 36 ms until the packets inside other frames than keyframes were dropped before parsing.
 
-## Shaka Player's subtitles after a long outage (open)
+## Shaka Player's subtitles after a long outage
 
-It adds no subtitle file to its index while the discontinuity's tag is listed, although that playlist has the video's dates, durations and numbers. It lost 6 s of cues.
-**Failed attempt:** with the discontinuity and the step in the dates before the filler, it lost 4 s.
+It added no subtitle file to its index while the discontinuity's tag was listed, and lost 6 s of cues. By its source, it builds a track that it has loaded late anew from each playlist (`createSegments_`), and starts from the date offset of its newest segment.
+Once that follows the step in the dates, it subtracts the step twice, and discards the new files as too old.
+
+| Option | Samples without a subtitle |
+|---|---|
+| Before | 60 of 151 |
+| The discontinuity and the step before the filler | It lost 4 s. |
+| **Once an edge has listed the step to a player, its playlist of subtitles begins there** | 0 of 150, in two runs |
+
+The CDN's shared playlist cannot know that, so the loss remains there.

@@ -57,8 +57,7 @@ We repeated that upgrade of the publisher with ten players, each of which change
 | Begins after the backlog | 0 of 10, in two runs |
 | **Lists it once, and begins after it from the next reload on** | 10 of 10, in one run |
 
-The player then seeks by itself: after a pause of 7 s, three were 5.1 to 6.4 s behind the capture, and 5.1 to 5.9 s before it. hls.js must not be listed the backlog, so a held reload still skips at once.
-The early reload after a change of rendition does not count. The CDN's shared playlist, a join during the pause and a backlog of six entries still give no overlap (`shaka-freezes-after-skip-without-overlap`).
+The player then seeks by itself: after a pause of 7 s, three were 5.1 to 6.4 s behind the capture, and 5.1 to 5.9 s before it.
 
 ## Recorders
 
@@ -70,4 +69,26 @@ It is now recognized by `Icy-MetaData: 1`, which libavformat sends by default. A
 
 A playlist that shares no segment with the previous one makes video.js place its first segment at the playhead (`calculateBaseTime_`). At the next change of rendition it
 then requests a segment that is too late by the skipped time, and froze for 7 to 11 s in nine of nine playbacks. It did so with the earlier rule too, and never without a pause.
-A playlist with the backlog would spare it, but we found no request that tells it from hls.js (`video_js_freezes_at_switch_after_pause`).
+
+## One rule for all three
+
+hls.js needed a playlist without the backlog, and the other two one with it, and no request tells video.js from hls.js. But hls.js and video.js need less than that:
+a playlist that begins after their playhead *while they are stalled*. So every player now gets the backlog once. If its reload was held, that playlist offers blocking reload,
+which makes hls.js ask again at once, and the backlog's video is withheld for 1.4 target durations, in which video.js reloads and seeks.
+
+| Option | Outcome |
+|---|---|
+| A `CAN-SKIP-UNTIL` so short that only hls.js omits `_HLS_skip` | Not built. It is invalid, and video.js would play the backlog and stay behind. |
+| Time the reload that follows a short hold | Not built. One more unchanged playlist can make hls.js repeat a segment. |
+| **Overlap for all, and withhold the video** | video.js froze for 0 s at the change instead of 4.2 and 6.2 s. All three were back within 0.1 s of their delay, or nearer the live point. |
+
+hls.js pays one round trip, and the connection of the request that it aborts. With 300 modelled viewers, 90% of those on HLS with hls.js, and a pause of 7 s, two seeds had one `live_lag` violation at the pause
+before and after, each of a viewer that had joined as it began. The stall ratio of the next 16 s was 0.0008 in both versions for the first seed.
+
+The playlist reaches back beyond its window if the backlog is longer. The CDN's is shared, so it keeps the backlog, and its viewers stay behind as on any server.
+After a backlog of over ten entries nothing is skipped, and the window slides as an ordinary one does. Behind a plain server, Shaka Player survived that and a later discontinuity in one run.
+
+## The pinned players' limit
+
+`plain_server_pauses.py` pauses a regular stream for 10 s, and then lists the missed segments. VLC, mpv and GStreamer stayed 4.6, 5.9 and 5.2 s further behind, and Chromium's picture stopped.
+HLS has no tag that moves a running player, and the first table shows what a shortened playlist does to them.

@@ -1,6 +1,7 @@
 package presentation
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -33,6 +34,11 @@ type Backlog struct {
 // IsSkipped reports whether live players pass entry.
 func (b Backlog) IsSkipped(entry *media.Entry) bool {
 	return b.skippedMask>>(b.lastSequence-entry.Sequence)&1 != 0
+}
+
+// PrecedesResumption reports whether a later entry than that with sequence, or that one, is skipped.
+func (b Backlog) PrecedesResumption(sequence uint64) bool {
+	return b.skippedMask != 0 && sequence+uint64(bits.TrailingZeros64(b.skippedMask)) <= b.lastSequence
 }
 
 // HasJustEnded reports whether a player resumes at one of the two newest entries.
@@ -70,6 +76,16 @@ func (p *Presentation) ClipBacklog(backlog Backlog) {
 	}
 }
 
+// FindLastBeforePause returns the sequence number of the last known entry that a pause follows, or 0.
+func (p *Presentation) FindLastBeforePause() uint64 {
+	for index := len(p.Entries) - 1; p.GetEntry(index-1) != nil; index-- {
+		if previous, next := p.GetEntry(index-1), p.GetEntry(index); next.SavedAt.Sub(previous.SavedAt) > scaleTarget(next, minPauseTargetCount) {
+			return previous.Sequence
+		}
+	}
+	return 0
+}
+
 // measureLateness returns how long after its time in the cadence before a pause the entry at index was saved, or 0 unless it is part of a backlog.
 func (p *Presentation) measureLateness(index int) (lateness time.Duration, isKnown bool) {
 	entry := p.Entries[index]
@@ -92,8 +108,21 @@ func (p *Presentation) measureLateness(index int) (lateness time.Duration, isKno
 // isContinuous reports whether neither the timestamps nor the dates step from first to second.
 // After a jump to just before such a step, hls.js and Shaka Player freeze again.
 func isContinuous(first, second *media.Entry) bool {
-	return first.Discontinuity == second.Discontinuity &&
-		(first.ProgramTime.IsZero() || second.ProgramTime.Sub(first.ProgramTime) < first.Duration+first.TargetDuration/2)
+	return first.Discontinuity == second.Discontinuity && !hasDateStep(first, second)
+}
+
+func hasDateStep(first, second *media.Entry) bool {
+	return !first.ProgramTime.IsZero() && second.ProgramTime.Sub(first.ProgramTime) >= first.Duration+first.TargetDuration/2
+}
+
+// ClipDateStep makes p begin with the last entry up to lastSequence at whose discontinuity the dates step forward, if it has one.
+func (p *Presentation) ClipDateStep(lastSequence uint64) {
+	for index := len(p.Entries) - 1; index > 0; index-- {
+		if previous, entry := p.Entries[index-1], p.Entries[index]; entry.Sequence <= lastSequence && entry.Discontinuity != previous.Discontinuity && hasDateStep(previous, entry) {
+			p.ClipStart(entry.Start)
+			return
+		}
+	}
 }
 
 func scaleTarget(entry *media.Entry, factor float64) time.Duration {

@@ -8,6 +8,7 @@
 package presentation
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -113,6 +114,20 @@ func (p *Presentation) ClipStart(position time.Duration) {
 	if index := FindStart(p.Entries, position); index > 0 {
 		p.earlier, p.Entries = p.Entries[:index], p.Entries[index:]
 	}
+}
+
+// ExtendStart makes p begin at or before the entry with sequence. It changes nothing and returns false unless that is a known entry of the same stream.
+func (p *Presentation) ExtendStart(sequence uint64) bool {
+	count := p.Entries[0].Sequence - min(sequence, p.Entries[0].Sequence)
+	if count > uint64(len(p.earlier)) {
+		return false
+	}
+	index := len(p.earlier) - int(count)
+	if slices.ContainsFunc(p.earlier[index:], func(entry *media.Entry) bool { return entry.IsEnd }) {
+		return false
+	}
+	p.earlier, p.Entries = p.earlier[:index], slices.Concat(p.earlier[index:], p.Entries)
+	return true
 }
 
 // ClipEnd makes p end after entryCount played entries, counted from the one at position. It keeps a p that has no more.

@@ -27,9 +27,13 @@ func TestScriptPlayerSkipsTheBacklogOfAPauseThatItsReplayKeeps(t *testing.T) {
 		}
 		for newest := 24; newest < 34; newest++ {
 			synctest.Wait()
+			pulledFirst := newest - 5
+			if pulledFirst <= 22 {
+				pulledFirst = min(pulledFirst, 20)
+			}
 			for text, expected := range map[string]int{
 				edge.getText(ticket, "0/live.m3u8"):               max(23, newest-5),
-				edge.sendPull(pullPath).Body.String():             max(23, newest-5),
+				edge.sendPull(pullPath).Body.String():             pulledFirst,
 				edge.getText(ticket, "0/live.m3u8", "Origin", ""): newest - 5,
 				edge.getText(ticket, "0/replay.m3u8"):             1,
 			} {
@@ -55,7 +59,19 @@ func TestHeldReloadWaitsForTheWholeBacklog(t *testing.T) {
 		for index := range 4 {
 			time.AfterFunc(4*time.Second+time.Duration(index)*300*time.Millisecond, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
 		}
-		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, "0/live.m3u8"), ""), "MEDIA-SEQUENCE:9 9.ts 10.ts")
+		if text := edge.getText(ticket, "0/live.m3u8"); parsePlaylist(text).firstNumber != 5 || !strings.Contains(text, "\n10.ts") || !strings.Contains(text, hlsplaylist.BlockingReloadTag) {
+			t.Errorf("expected the segments 5 to 10 and blocking reload in\n%s", text)
+		}
+		listingTime := time.Now()
+		expectListing(t, startTagPattern.ReplaceAllString(edge.getText(ticket, "0/live.m3u8?_HLS_msn=11"), ""), "MEDIA-SEQUENCE:9 9.ts 10.ts")
+		for _, file := range []struct {
+			name  string
+			delay time.Duration
+		}{{"9.ts", 0}, {"7.ts", 2800 * time.Millisecond}, {"8.ts", 2800 * time.Millisecond}} {
+			if edge.getText(ticket, "0/"+file.name); time.Since(listingTime).Round(100*time.Millisecond) != file.delay {
+				t.Errorf("%s came %v after the first playlist, expected %v", file.name, time.Since(listingTime), file.delay)
+			}
+		}
 	})
 }
 
@@ -95,18 +111,38 @@ func TestPulledPlaylistOverlapsThePreviousOneAfterAPause(t *testing.T) {
 		source := newTestSource(20, media.ContainerMPEGTS)
 		edge := startEdgeWithCDN(t, source)
 		pullPath := edge.findLivePullPath()
-		time.Sleep(4 * feedtest.SegmentDuration)
-		for range 4 {
+		time.Sleep(8 * feedtest.SegmentDuration)
+		for range 8 {
 			appendEntry(source, media.ContainerMPEGTS, 0)
 		}
 		synctest.Wait()
-		testutil.ExpectFailure(t, "shaka-freezes-after-skip-without-overlap", `shares no segment`, func() error {
-			if parsePlaylist(edge.sendPull(pullPath).Body.String()).firstNumber > 20 {
-				return errors.New("the playlist shares no segment with the one before the pause")
-			}
-			return nil
-		})
+		if text := edge.sendPull(pullPath).Body.String(); parsePlaylist(text).firstNumber > 20 {
+			t.Errorf("the playlist shares no segment with the one before the pause:\n%s", text)
+		}
 	})
+}
+
+func TestPlaylistOverlapsThePreviousOneAfterALongPauseAndAJoinInIt(t *testing.T) {
+	for _, count := range []int{4, 6, 10} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(20, media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			time.Sleep(time.Duration(count)*feedtest.SegmentDuration - time.Second)
+			ticket := edge.issueTicket()
+			edge.getText(ticket, "0/live.m3u8")
+			time.AfterFunc(time.Second, func() {
+				for range count {
+					appendEntry(source, media.ContainerMPEGTS, 0)
+				}
+			})
+			if text := edge.getText(ticket, "0/live.m3u8?_HLS_msn=21"); parsePlaylist(text).firstNumber > 20 {
+				t.Errorf("after a backlog of %d, the playlist shares no segment with the one before:\n%s", count, text)
+			}
+			if actual := parsePlaylist(edge.getText(ticket, "0/live.m3u8")).firstNumber; actual != 19+count {
+				t.Errorf("after a backlog of %d, the second playlist begins at %d, expected %d", count, actual, 19+count)
+			}
+		})
+	}
 }
 
 var skippedFilePattern = regexp.MustCompile(`#EXT-X-SPILLWAY-SKIP:.*"late"\n#EXT-X-GAP\n(?:#.*\n)*(.*)`)
@@ -257,6 +293,30 @@ func TestScriptPlayerDoesNotJumpToJustBeforeAStepInTheDates(t *testing.T) {
 		edge := startTestEdge(t, source, ampleCapacity)
 		if actual := parsePlaylist(edge.getText(edge.issueTicket(), "0/live.m3u8")).firstNumber; actual != 4 {
 			t.Errorf("the playlist begins at %d, expected 4", actual)
+		}
+	})
+}
+
+func TestSubtitlesBeginAtAStepInTheDatesOnceItIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, track := feedtest.NewSource(), media.Track{Kind: media.TrackSubtitles, Name: "English", Container: media.ContainerWebVTT}
+		startTime := time.Now()
+		appendEntry := func(discontinuity uint32, offset time.Duration) {
+			source.Append(media.Entry{
+				Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS, Discontinuity: discontinuity,
+				Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{ProgramTime: startTime.Add(offset), Tracks: []media.Track{track}},
+			}, []byte("video"), []byte("WEBVTT\n"))
+		}
+		for index := range 5 {
+			appendEntry(0, time.Duration(index)*2*time.Second)
+		}
+		appendEntry(1, 30*time.Second)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		for _, expected := range []int{1, 6} {
+			if actual := parsePlaylist(edge.getText(ticket, presentation.FormatTrackID(&track)+"/live.m3u8")).firstNumber; actual != expected {
+				t.Errorf("the playlist begins at %d, expected %d", actual, expected)
+			}
 		}
 	})
 }

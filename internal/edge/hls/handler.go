@@ -236,6 +236,8 @@ type mediaRequest struct {
 	// delivery is set once a segment has been sent, and isAborted by a failed write.
 	delivery  *audience.Delivery
 	isAborted bool
+	// wasHeld is set by holdLateReload.
+	wasHeld bool
 }
 
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
@@ -243,6 +245,15 @@ func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.rec
 // needsGrant reports whether r is a viewer's request for a rendition's segment.
 func (r *mediaRequest) needsGrant() bool {
 	return r.session != nil && r.file.IsRenditionSegment()
+}
+
+// beginSegment does nothing unless r is a viewer's request for a rendition's segment.
+func (r *mediaRequest) beginSegment() error {
+	if !r.needsGrant() {
+		return nil
+	}
+	r.session.recordActivity(r.getNewestEntry().TargetDuration)
+	return r.withholdBacklog()
 }
 
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -278,8 +289,8 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	r.session.followTargetDuration(r.getNewestEntry().TargetDuration)
-	if r.needsGrant() {
-		r.session.recordActivity(r.getNewestEntry().TargetDuration)
+	if err := r.beginSegment(); err != nil {
+		return err
 	}
 	if h.options.Edge.ShouldViewersMove() {
 		writer.Header().Set(HeaderMove, "1")

@@ -100,7 +100,7 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 	listed := r.findLastListedEntry(r.recent)
 	hlsformat.SetPlaylistHeaders(writer.Header())
 	h.setAgeHeader(r)
-	r.session.reloads.recordHold(listed.Sequence, r.URL.Query().Has("_HLS_msn"))
+	r.wasHeld = true
 	r.session.heldReloadCount.Add(1)
 	defer r.session.heldReloadCount.Add(-1)
 	for part := playlistHeaderPart; ; part = keepAliveParts[r.file.Profile] {

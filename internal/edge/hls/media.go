@@ -45,7 +45,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	r.file.Profile = r.player.GetProfile(route.IsBlocking)
 	_, nextNumber := r.file.GetNumbers(r.getNewestEntry())
 	isLateReload := !route.IsBlocking && h.isLateReload(r, query.Get("_HLS_msn") == strconv.FormatUint(nextNumber, 10))
-	if !isLateReload && (query.Has("_HLS_msn") || query.Has("_HLS_part")) {
+	if !isLateReload && (query.Has("_HLS_msn") || query.Has("_HLS_part")) && !r.session.reloads.hasListedBacklog(r.file.Track) {
 		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
 			return err
 		}
@@ -81,9 +81,8 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
-	if playlist.Kind = r.file.Playlist; playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileScript {
-		r.session.reloads.keepOverlap(&playlist)
-	}
+	playlist.Kind = r.file.Playlist
+	hasBacklog := playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileScript && r.session.reloads.keepOverlap(&playlist, r.wasHeld)
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
 		if playlist.Kind == hlsformat.LivePlaylist {
@@ -96,7 +95,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		}
 	}
 	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
-	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
+	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || hasBacklog && r.wasHeld || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
 	if playlist.Kind == hlsformat.ReplayPlaylist {
 		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
 			return "", text, err

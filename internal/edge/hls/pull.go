@@ -122,8 +122,10 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text 
 	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Playlist == hlsformat.RewindPlaylist {
 		playlist.Reload, playlist.HasSegmentVersions = hlsformat.NewReload(r.URL.Query(), false), true
 		return h.getRewindPlaylist(ctx, r, &playlist)
-	} else if r.file.Profile == hlsformat.ProfileScript && r.file.TrackID == "" {
-		playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
+	} else if r.file.Profile == hlsformat.ProfileScript {
+		if playlist.KeepBacklog(); r.file.TrackID == "" {
+			playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
+		}
 	}
 	playlist.HasSegmentVersions = true
 	return h.store.getPlaylist(r.getNewestEntry(), &playlist)

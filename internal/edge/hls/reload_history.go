@@ -2,43 +2,76 @@ package hls
 
 import (
 	"sync"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// reloadHistory decides whether a script player is listed a backlog once before its playlist begins after it. A playlist that shares no segment
-// with the previous one makes Shaka Player freeze at any later discontinuity, but hls.js jumps only at such a one (journal/live-after-pause.md).
+// withholdTargetCount outlasts the next reload of video.js and its seek, and is below its timeout of 1.5 target durations for a segment.
+const withholdTargetCount = 1.4
+
+// reloadHistory returns a script player to the live point in two steps. Shaka Player and video.js misplace all segments of a playlist that shares none with
+// the previous one, so the first playlist lists the backlog, and the second begins after it. hls.js and video.js jump there only
+// while they are stalled, so the backlog's video is withheld meanwhile from a player whose reload was held (journal/live-after-pause.md).
 type reloadHistory struct {
 	mutex sync.Mutex
 	// These are the latest live playlists.
-	video, audio, subtitles playlistVersion
-	// hasSwitched means that video is the first playlist of another rendition, after which any player can reload early.
-	hasSwitched bool
-	// heldSequence is the newest entry after which the player has reloaded as hls.js does.
-	heldSequence uint64
+	video, audio, subtitles reloadState
+	// The video that withheldBacklog skips is withheld until releaseTime.
+	withheldBacklog presentation.Backlog
+	releaseTime     time.Time
 }
 
-// recordHold records that a reload waits for the entry after sequence.
-func (h *reloadHistory) recordHold(sequence uint64, isBlocking bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if isBlocking || !h.hasSwitched {
-		h.heldSequence = sequence
+type reloadState struct {
+	newestSequence uint64
+	// hasBacklog is set for the first of the two playlists.
+	hasBacklog bool
+}
+
+func (h *reloadHistory) getState(track presentation.Track) *reloadState {
+	switch {
+	case track.TrackID == "":
+		return &h.video
+	case track.IsAudio():
+		return &h.audio
+	default:
+		return &h.subtitles
 	}
 }
 
-// keepOverlap records playlist, and restores its backlog if the player needs a segment that it knows.
-func (h *reloadHistory) keepOverlap(playlist *hlsformat.MediaPlaylist) {
+// keepOverlap records playlist. It restores its backlog if the player knows none of its segments, and reports whether it has.
+func (h *reloadHistory) keepOverlap(playlist *hlsformat.MediaPlaylist, wasHeld bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	previous := &h.subtitles
-	if playlist.Track.TrackID == "" {
-		previous, h.hasSwitched = &h.video, h.video.newestSequence > 0 && h.video.track != playlist.Track
-	} else if playlist.Track.IsAudio() {
-		previous = &h.audio
+	previous, newest := h.getState(playlist.Track), playlist.GetLastEntry()
+	if previous == &h.subtitles {
+		// Once Shaka Player knows a step in the dates, it applies it twice to each playlist of subtitles that begins before it (journal/filler.md).
+		playlist.ClipDateStep(previous.newestSequence)
 	}
-	if previous.newestSequence > h.heldSequence && previous.newestSequence < playlist.Entries[0].Sequence {
-		playlist.RestoreBacklog(previous.newestSequence)
+	hasBacklog := previous.newestSequence > 0 && previous.newestSequence < playlist.Entries[0].Sequence && playlist.RestoreBacklog(previous.newestSequence)
+	if *previous = (reloadState{newest.Sequence, hasBacklog}); hasBacklog && wasHeld && playlist.Track.TrackID == "" {
+		h.withheldBacklog, h.releaseTime = playlist.Backlog, time.Now().Add(time.Duration(withholdTargetCount*float64(newest.TargetDuration)))
 	}
-	*previous = playlistVersion{playlist.Track, playlist.GetLastEntry().Sequence}
+	return hasBacklog
+}
+
+// hasListedBacklog reports whether the next playlist of track is the second one, which needs no new entry.
+func (h *reloadHistory) hasListedBacklog(track presentation.Track) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.getState(track).hasBacklog
+}
+
+// withholdBacklog delays the request for a rendition's segment if the player should jump over it. A player that jumps aborts the request.
+func (r *mediaRequest) withholdBacklog() error {
+	h := &r.session.reloads
+	h.mutex.Lock()
+	isWithheld, releaseTime := h.withheldBacklog.PrecedesResumption(r.file.Number), h.releaseTime
+	h.mutex.Unlock()
+	if !isWithheld {
+		return nil
+	}
+	return wait.SleepUntil(r.Context(), releaseTime)
 }

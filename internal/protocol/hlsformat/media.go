@@ -50,11 +50,21 @@ func NewLivePlaylist(recent []*media.Entry, track presentation.Track, profile Pr
 	return p
 }
 
-// RestoreBacklog makes a result of NewLivePlaylist list its whole window, if that reaches back to the entry with sequence.
-func (p *MediaPlaylist) RestoreBacklog(sequence uint64) {
-	if p.window.Entries[0].Sequence <= sequence {
+// KeepBacklog is RestoreBacklog for a playlist that all players share, and back to the last entry before the pause.
+func (p *MediaPlaylist) KeepBacklog() {
+	if !p.RestoreBacklog(p.window.FindLastBeforePause()) {
 		p.Presentation = p.window
 	}
+}
+
+// RestoreBacklog makes a result of NewLivePlaylist that skips a backlog list its whole window, and the entries back to sequence. It reports whether it has.
+func (p *MediaPlaylist) RestoreBacklog(sequence uint64) bool {
+	restored := p.window
+	if len(p.Entries) == len(restored.Entries) || !restored.ExtendStart(sequence) {
+		return false
+	}
+	p.Presentation = restored
+	return true
 }
 
 // Render returns the playlist.

@@ -4,18 +4,32 @@ import json
 import re
 import threading
 import time
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Callable
 
 WINDOW_LENGTH = 6
-# Each element has the media directory, the start time, the window length, and a function from the elapsed seconds to the segment count and whether the stream has ended.
-streams: list[tuple[str, float, int, Callable[[float], tuple[int, bool]]]] = []
+
+
+@dataclass
+class Stream:
+    directory: str
+    start_time: float
+    window_length: int
+    # get_state maps the elapsed seconds to the segment count and whether the stream has ended.
+    get_state: Callable[[float], tuple[int, bool]]
+    # get_tags maps the path of a playlist and the index of a segment to the lines before that segment.
+    get_tags: Callable[[str, int], str]
+
+
+streams: list[Stream] = []
 # The ports of the servers that are pathways of Content Steering, in the order of their priority. Without any, a playlist has no pathways.
 pathway_ports: list[int] = []
 
 
-def add_stream(directory: str, get_state: Callable[[float], tuple[int, bool]], window_length: int = WINDOW_LENGTH) -> str:
-    streams.append((directory, time.time(), window_length, get_state))
+def add_stream(directory: str, get_state: Callable[[float], tuple[int, bool]], window_length: int = WINDOW_LENGTH,
+               get_tags: Callable[[str, int], str] = lambda path, index: "") -> str:
+    streams.append(Stream(directory, time.time(), window_length, get_state, get_tags))
     return f"http://127.0.0.1:8001/{len(streams) - 1}/master.m3u8"
 
 
@@ -35,25 +49,27 @@ def render_multivariant(text: str, index: str) -> str:
     return result
 
 
-def render_media_playlist(text: str, count: int, window_length: int, has_ended: bool) -> str:
-    first_index = max(0, count - window_length)
-    return "".join([f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first_index}\n", *re.findall(r"#EXT-X-MAP.*\n", text),
-                    *re.findall(r"#EXTINF.*\n.*\n", text)[first_index:count], "#EXT-X-ENDLIST\n" * has_ended])
+def render_media_playlist(stream: Stream, path: str) -> str:
+    text, (count, has_ended) = Path(stream.directory, path).read_text(), stream.get_state(time.time() - stream.start_time)
+    first_index = max(0, count - stream.window_length)
+    segments = [stream.get_tags(path, index) + lines for index, lines in enumerate(re.findall(r"#EXTINF.*\n.*\n", text)[:count])]
+    period = "".join(segments[:first_index]).count("#EXT-X-DISCONTINUITY")
+    return "".join([f"#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first_index}\n#EXT-X-DISCONTINUITY-SEQUENCE:{period}\n",
+                    *re.findall(r"#EXT-X-MAP.*\n", text), *segments[first_index:], "#EXT-X-ENDLIST\n" * has_ended])
 
 
 class PlainHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         _, index, path = self.path.partition("?")[0].split("/", 2)
-        directory, start_time, window_length, get_state = streams[int(index)]
+        stream = streams[int(index)]
         if path == "steering.json":
             body = json.dumps({"VERSION": 1, "TTL": 2, "PATHWAY-PRIORITY": list(map(str, pathway_ports))}).encode()
         elif path == "master.m3u8":
-            body = render_multivariant(Path(directory, path).read_text(), index).encode()
+            body = render_multivariant(Path(stream.directory, path).read_text(), index).encode()
         elif path.endswith(".m3u8"):
-            count, has_ended = get_state(time.time() - start_time)
-            body = render_media_playlist(Path(directory, path).read_text(), count, window_length, has_ended).encode()
+            body = render_media_playlist(stream, path).encode()
         else:
-            body = Path(directory, path).read_bytes()
+            body = Path(stream.directory, path).read_bytes()
         self.send_response(200)
         content_type = {".m3u8": "application/vnd.apple.mpegurl", ".ts": "video/mp2t", ".vtt": "text/vtt", ".json": "application/json"}.get(Path(path).suffix, "video/mp4")
         for name, value in {"Content-Type": content_type, "Content-Length": str(len(body)), "Access-Control-Allow-Origin": "*", "Cache-Control": "no-store"}.items():
