@@ -56,7 +56,7 @@ func (s *Stream) seekPosition(position viewer.Selection) error {
 // a replay continues at the first segment that was not read, and a live stream starts anew.
 func (s *Stream) SelectTracks(audio, subtitles string) error {
 	return s.changeSelection(s.viewer.ChangeTracks, func(selection *viewer.Selection) {
-		selection.Tracks = formatSelection(audio, subtitles, s.unpacker.bundles.KeepsAudioSeparate)
+		selection.Tracks = formatSelection(audio, subtitles, s.codecs, s.unpacker.bundles.KeepsAudioSeparate)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -75,7 +76,10 @@ type Options struct {
 	RefreshToken func(ctx context.Context) (string, error)
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
-	// KeepCodecs is for a player or a recording that cannot change its decoders. It excludes the renditions with other codecs than the lowest.
+	// Codecs lists what the player decodes besides H.264 and AAC, in order of preference and by RFC 6381 name, such as "hvc1" or "ec-3".
+	// The stream has other codecs only if the channel lacks all of these.
+	Codecs []string
+	// KeepCodecs is for a player or a recording that cannot change its decoders. It excludes the renditions with other codecs than the lowest that it decodes.
 	KeepCodecs bool
 	Transport  Transport
 	// LocalAddress is the source address of the UDP socket, on a host with several; the zero value lets the system choose.
@@ -89,13 +93,16 @@ type Options struct {
 // resolveConfig returns the viewer's configuration, and its steering nodes.
 func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable, error) {
 	config := viewer.Config{
-		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: formatSelection(o.Audio, o.Subtitles, o.SeparateAudio)},
+		Selection: viewer.Selection{Channel: o.Channel, ReplayOffset: o.ReplayOffset, StartTime: o.StartTime, Tracks: formatSelection(o.Audio, o.Subtitles, o.Codecs, o.SeparateAudio)},
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, KeepsCodecs: o.KeepCodecs, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}
 	config.StartSequence, config.RequiresStart, config.ReplayStartDelay = o.StartSequence, true, o.ReplayStartDelay
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
+	}
+	if err := bundle.ValidateCodecs(o.Codecs); err != nil {
+		return config, nil, err
 	}
 	lookups, err := lookUpRegions(ctx, o.Regions)
 	peers, family := new(peerTable), findBoundFamily(o.Token)

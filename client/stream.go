@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 // Stream is the playback of one channel. Its methods are safe for concurrent use.
 type Stream struct {
+	codecs     []string
 	epoch      time.Time
 	goroutines sync.WaitGroup
 	// wakeup holds a token when the queue or err may have changed.
@@ -63,6 +65,7 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener, i
 	s := &Stream{
 		epoch: time.Now(), wakeup: make(chan struct{}, 1), fetchToken: options.RefreshToken, timerTime: viewer.NoDeadline,
 	}
+	s.codecs = slices.Clone(options.Codecs)
 	s.unpacker.logger, s.unpacker.bundles.KeepsAudioSeparate = options.Logger, options.SeparateAudio
 	if s.viewer, err = viewer.NewViewer(config, (*host)(s)); err != nil {
 		return nil, err

@@ -111,8 +111,8 @@ func (p *Program) NeedsSeparateAudio() bool {
 	})
 }
 
-func formatSelection(audio, subtitles string, keepsAudioSeparate bool) string {
-	selection := bundle.WithRemainders(bundle.FormatSelection(audio, subtitles), wire.MaxTracksLength)
+func formatSelection(audio, subtitles string, codecs []string, keepsAudioSeparate bool) string {
+	selection := bundle.WithRemainders(bundle.WithCodecs(bundle.FormatSelection(audio, subtitles), codecs), wire.MaxTracksLength)
 	if keepsAudioSeparate {
 		return bundle.WithWholeTracks(selection)
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	NetworkHint string
 	// MaxBitrate limits the rendition, in bit/s; 0 means no limit.
 	MaxBitrate int64
+	// Codecs lists what the device decodes besides H.264 and AAC, in order of preference, such as "hvc1,ec-3".
+	Codecs string
 	// TrustedAuthorities optionally holds PEM certificates that replace the system's, for the fallback to HTTPS.
 	TrustedAuthorities string
 
@@ -72,6 +74,7 @@ func Start(config *Config, tokens TokenProvider, listener Listener) (*Player, er
 	}
 	options := client.Options{
 		Channel: config.Channel, Regions: config.regions, RegionHint: config.RegionHint, NetworkHint: config.NetworkHint, MaxBitrate: config.MaxBitrate,
+		Codecs:       strings.Fields(strings.ReplaceAll(config.Codecs, ",", " ")),
 		RefreshToken: func(ctx context.Context) (string, error) { return fetchToken(ctx, tokens) },
 	}
 	if config.TrustedAuthorities != "" {

@@ -79,6 +79,7 @@ func addStreamFlags(command *cobra.Command) *watchFlags {
 	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
 	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
 	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
+	flags.StringSliceVar(&f.options.Codecs, "codecs", nil, "what the player decodes besides H.264 and AAC, in order of preference, such as hvc1,ec-3")
 	flags.StringVar(&f.options.Audio, "audio", "", "language or name of the audio track; by default the encoder's choice")
 	flags.StringVar(&f.options.Subtitles, "subtitles", "", "language or name of the subtitle track; by default none")
 	flags.StringVar(&f.options.RegionHint, "region", "", "home region; by default the one that answers first")

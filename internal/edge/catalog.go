@@ -205,8 +205,9 @@ func (c *catalogChannel) prefetchRenditions() {
 	demands := maps.Clone(c.demands)
 	c.demandMutex.Unlock()
 	for key, last := range demands {
+		lowest := bundle.SelectRenditions(newest.Entry, last.tracks, false).GetLowest()
 		for rendition := range newest.Renditions {
-			if (rendition == key.rendition && last.sequence+1 >= newest.Sequence || rendition == 0) && !newest.Renditions[rendition].IsGap() {
+			if (rendition == key.rendition && last.sequence+1 >= newest.Sequence || rendition == lowest) && !newest.Renditions[rendition].IsGap() {
 				_, _ = c.loadEncoding(newest, rendition, last.tracks, relay.Live)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 // Limits that the origin enforces on upload and that every other node relies on.
 const (
 	MaxChannelNameLength = 64
-	MaxRenditionCount    = 8
+	MaxRenditionCount    = 16
 	MaxTrackCount        = 24
 	MaxSegmentLength     = 1<<24 - 1
 	// MaxBundleLength bounds what a viewer receives for one entry: a rendition with its selected tracks.

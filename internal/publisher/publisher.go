@@ -27,8 +27,8 @@ import (
 const (
 	// DefaultMaxSpoolSize holds 2 hours of five renditions from 0.4 to 8 Mbit/s.
 	DefaultMaxSpoolSize = 16 * units.GiB
-	// maxBufferedLength bounds the segments in memory for uploads, and fits two of the largest entries.
-	maxBufferedLength = 2 * media.MaxRenditionCount * media.MaxSegmentLength
+	// maxBufferedLength bounds the segments in memory for uploads, and fits the longest renditions of an entry.
+	maxBufferedLength = media.MaxRenditionCount * media.MaxSegmentLength
 	// maxUnsyncedLength bounds the records that wait in memory because the spool's disk has failed.
 	maxUnsyncedLength = 256 << 20
 )

@@ -26,7 +26,7 @@ const (
 	firstPartFetchTimeout = 2 * time.Second
 )
 
-// startCatalog holds the newest lowest-rendition segments of the channels that viewers join, with all their tracks.
+// startCatalog holds the newest segments of each video codec's lowest rendition, of the channels that viewers join, with all their tracks.
 type startCatalog struct {
 	// ctx ends the fetches.
 	ctx    context.Context
@@ -48,6 +48,8 @@ type startEntry struct {
 	// segments has the indexes of Entry.GetSegment. An element is nil until it is fetched.
 	segments  [][]byte
 	encodings map[bundle.Key]*fec.Encoded
+	// hasSeveralCodecs is false if every viewer starts with rendition 0.
+	hasSeveralCodecs bool
 }
 
 func newStartCatalog(ctx context.Context, s *server) *startCatalog {
@@ -80,16 +82,20 @@ func (c *startCatalog) listSegments(now time.Time, name, selection string) []fir
 	channel.joinTime = now
 	segments := make([]firstpart.Segment, len(channel.entries))
 	for index, entry := range channel.entries {
-		segments[index] = firstpart.Segment{Entry: entry.Entry, DueTime: entry.dueTime, Encoded: c.getEncoding(entry, selection)}
+		lowest := 0
+		if entry.hasSeveralCodecs {
+			lowest = bundle.SelectRenditions(entry.Entry, selection, false).GetLowest()
+		}
+		segments[index] = firstpart.Segment{Entry: entry.Entry, RenditionIndex: lowest, DueTime: entry.dueTime, Encoded: c.getEncoding(entry, lowest, selection)}
 	}
 	return segments
 }
 
 // getEncoding returns nil if a selected segment is not fetched. The caller holds the mutex.
-func (c *startCatalog) getEncoding(entry *startEntry, selection string) *fec.Encoded {
-	key := bundle.NewKey(entry.Entry, 0, selection)
-	if entry.encodings[key] == nil && entry.segments[0] != nil && len(entry.encodings) < maxStartEncodingCount {
-		if data, digest, err := bundle.Build(entry.Entry, 0, selection, func(index int) ([]byte, error) { return entry.segments[index], nil }); err == nil {
+func (c *startCatalog) getEncoding(entry *startEntry, renditionIndex int, selection string) *fec.Encoded {
+	key := bundle.NewKey(entry.Entry, renditionIndex, selection)
+	if entry.encodings[key] == nil && entry.segments[renditionIndex] != nil && len(entry.encodings) < maxStartEncodingCount {
+		if data, digest, err := bundle.Build(entry.Entry, renditionIndex, selection, func(index int) ([]byte, error) { return entry.segments[index], nil }); err == nil {
 			entry.encodings[key] = fec.Encode(data, c.server.getKeys().ticketCipher.DeriveSegmentKey(digest))
 		}
 	}
@@ -113,10 +119,14 @@ func (c *startCatalog) refreshChannel(name string, channel *startChannel) {
 			channel.entries = append(channel.entries, known[index])
 			continue
 		}
-		added := &startEntry{entry, c.server.relay.GetDueTime(entry).Sub(c.server.startTime), make([][]byte, entry.CountSegments()), map[bundle.Key]*fec.Encoded{}}
+		added := &startEntry{entry, c.server.relay.GetDueTime(entry).Sub(c.server.startTime), make([][]byte, entry.CountSegments()), map[bundle.Key]*fec.Encoded{}, false}
 		channel.entries = append(channel.entries, added)
 		for index := range added.segments {
-			if (index == 0 || index >= len(entry.Renditions)) && !entry.GetSegment(index).IsGap() && firstpart.CanSend(entry) {
+			isNeeded := index >= len(entry.Renditions) && firstpart.CanSend(entry, 0)
+			if index < len(entry.Renditions) && media.FindLowestOfCodec(entry.Renditions, index) == index {
+				isNeeded, added.hasSeveralCodecs = firstpart.CanSend(entry, index), index > 0
+			}
+			if isNeeded && !entry.GetSegment(index).IsGap() {
 				go c.fetchSegment(added, index)
 			}
 		}

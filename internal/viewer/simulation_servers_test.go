@@ -59,7 +59,7 @@ func (n *testSteering) handleJoin(datagram []byte) {
 		var recent []firstpart.Segment
 		for segments := n.listSegments(n.now); join.NeedsFirstPart && n.sendsFirstParts && n.refusal == 0 && len(recent) < 3; {
 			segment := firstpart.Segment{Entry: segments[len(segments)-3+len(recent)].Entry, DueTime: segments[len(segments)-3+len(recent)].DueTime}
-			if firstpart.CanSend(segment.Entry) {
+			if firstpart.CanSend(segment.Entry, 0) {
 				segment.Encoded = n.getEncoding(segment.Entry, 0)
 			}
 			recent = append(recent, segment)

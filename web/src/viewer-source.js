@@ -19,6 +19,12 @@ const MIN_BUFFER_SECONDS = 0.5;
 /** Sessions that take segments together for over 5 s count as two toward the token's max_sessions. */
 const MAX_LIMITED_OVERLAP_MS = 3500;
 
+/** Returns the codecs that the browser decodes, separated by spaces. H.264 and AAC are first, so that another only extends their ladder. */
+function listCodecs() {
+  const others = ["hvc1.1.6.L93.B0", "av01.0.04M.08", "vp09.00.10.08", "opus", "ac-3", "ec-3"];
+  return ["avc1", "mp4a", ...others.filter((codec) => globalThis.MediaSource?.isTypeSupported(`video/mp4; codecs="${codec}"`))].join(" ");
+}
+
 /**
  * ViewerSource runs the Go viewer as WebAssembly, and supplies the files that it has verified. The viewer and the edge decide on renditions, failover and lag.
  *
@@ -115,7 +121,7 @@ export class ViewerSource extends EventTarget {
       const token = await tokens.getToken("udp");
       hasSessionLimit = "max_sessions" in readClaims(token);
       this.#copyTracks();
-      this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, ...this.#tracks } });
+      this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, codecs: listCodecs(), ...this.#tracks } });
       if (!token || !(await library)) {
         throw new Error("the viewer needs a token for udp, and hls.js");
       }
@@ -146,7 +152,7 @@ export class ViewerSource extends EventTarget {
     };
     if (!this.#ownership.signal.aborted && (isMissing("audio") || isMissing("subtitles"))) {
       this.#copyTracks();
-      this.#viewerWorker.postMessage({ kind: "tracks", tracks: this.#tracks });
+      this.#viewerWorker.postMessage({ kind: "tracks", tracks: { ...this.#tracks, codecs: listCodecs() } });
     }
   }
 
@@ -249,7 +255,7 @@ export class ViewerSource extends EventTarget {
   }
 
   /**
-   * Ends the source unless the browser can decode segment. The edge chooses renditions by their bitrate alone, so the next source gets a lower limit.
+   * Ends the source unless the browser can decode segment. The edge knows no profiles or levels, so the next source gets a lower limit.
    * @param {SegmentEvent} segment
    */
   #checkCodec({ bitrate, playlists }) {

@@ -6,6 +6,7 @@ package main
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 	"syscall/js"
 	"time"
 
@@ -76,7 +77,8 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 }
 
 func formatTracks(tracks js.Value) string {
-	return bundle.WithRemainders(bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String()), wire.MaxTracksLength)
+	selection := bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String())
+	return bundle.WithRemainders(bundle.WithCodecs(selection, strings.Fields(tracks.Get("codecs").String())), wire.MaxTracksLength)
 }
 
 func (h *host) selectTracks(now time.Duration, arguments []js.Value) {

@@ -117,9 +117,10 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 	}
 	newest := getNewest(recent)
 	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), &e.attach, newest)
+	decoders := decoders{channel: selectedChannel{channel, e.attach.Tracks}, keepsCodecs: e.attach.KeepsCodecs}
 	request := admission.Request{
 		Viewer: admission.NewViewer(ticket, admission.TransportUDP), Rendition: findPlayedRendition(newest, &e.attach),
-		Floor: e.computeWireRate(newest, 0, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
+		Floor: e.computeWireRate(newest, decoders.getLowestRendition(newest), prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
 	}
 	if !e.attach.IsMove {
 		request.SegmentDuration = newest.TargetDuration
@@ -128,7 +129,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
 	}
 	if !e.attach.Replay {
-		request.Floor = e.computeWireRate(newest, findFloorRendition(recent), prior.Loss)
+		request.Floor = e.computeWireRate(newest, decoders.findFloorRendition(recent), prior.Loss)
 	}
 	if request.IsRebalanced && ticket.Candidates[0] != e.shared.EdgeID {
 		if e.shared.Epoch.Add(now).Sub(ticket.IssuedAt) < rebalanceAttemptDuration {
@@ -148,10 +149,10 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 	e.admittedCount++
 	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
-		id: ticket.Session, sealer: sealer, viewerCounter: nonce.Counter, channel: selectedChannel{channel, e.attach.Tracks}, network: ticket.Network,
+		id: ticket.Session, sealer: sealer, viewerCounter: nonce.Counter, decoders: decoders, network: ticket.Network,
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
-		isReplay: e.attach.Replay, keepsCodecs: e.attach.KeepsCodecs, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
+		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
 		allowanceTime: minTime, startAllowanceTime: minTime,
 	}

@@ -3,7 +3,6 @@ package delivery
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/admission"
@@ -73,8 +72,8 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 		return int(s.playingRendition)
 	}
 	if s.phase != phasePlaying && !s.isMove {
-		s.expectedSendDuration = s.estimateSendDuration(segment.getLength(0))
-		return findAvailableRendition(segment, 0)
+		s.expectedSendDuration = s.estimateSendDuration(segment.getLength(s.getLowestRendition(segment)))
+		return s.findAvailableRendition(segment, 0)
 	}
 	granted, nextWireRate := e.requestGrant(s, segment)
 	// Planning for one step above the grant leaves time for that step when it is granted.
@@ -98,14 +97,14 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 	return s.findTimelyRendition(segment, granted, max(slack-s.getReserve(failoverReserve), slack/2))
 }
 
-// reserveLowestRendition reports whether s may have the lowest rendition that segment has. If that is not the ladder's lowest, it must
+// reserveLowestRendition reports whether s may have the lowest rendition that segment has. If that is not the lowest that it decodes, it must
 // be within the viewer's limit and fit the edge. A live viewer without room gets a gap, and a refusal for the second segment in a row.
 // A replay must skip nothing, so it raises its floor with its Grant, and is the first to be evicted.
 func (e *Engine) reserveLowestRendition(s *session, segment *Segment) bool {
-	lowest := findAvailableRendition(segment, 0)
+	lowest := s.findAvailableRendition(segment, 0)
 	switch {
-	case lowest <= 0:
-		return lowest == 0
+	case lowest <= s.getLowestRendition(segment):
+		return lowest != gapRendition
 	case lowest > findHighestRendition(segment, s.maxBitrate):
 		return false
 	case e.shared.Ledger.RaiseFloor(s.admission, e.computeWireRate(segment, lowest, s.controller.GetLoss())), s.isReplay:
@@ -118,8 +117,9 @@ func (e *Engine) reserveLowestRendition(s *session, segment *Segment) bool {
 }
 
 // findFloorRendition returns the lowest rendition that a new live viewer can count on. One gap does not change that.
-func findFloorRendition(recent []*Segment) int {
-	return max(0, min(findAvailableRendition(getNewest(recent), 0), findAvailableRendition(recent[max(len(recent)-2, 0)], 0)))
+func (d *decoders) findFloorRendition(recent []*Segment) int {
+	newest := getNewest(recent)
+	return max(d.getLowestRendition(newest), min(d.findAvailableRendition(newest, 0), d.findAvailableRendition(recent[max(len(recent)-2, 0)], 0)))
 }
 
 // findHighestRendition returns the highest rendition within maxBitrate, where 0 means no limit, or else the lowest.
@@ -169,11 +169,14 @@ func (e *Engine) renewExpiredGrant(now time.Duration, s *session, t *transfer) {
 }
 
 // listLinkRates appends the wire rate of each rendition that the viewer's link carries, and always the lowest.
-// The renditions below the lowest one that segment has count at the rate of that one.
+// The renditions below the lowest one that segment has count at the rate of that one, and one that the viewer does not decode at the rate of the one below.
 func (e *Engine) listLinkRates(s *session, segment *Segment, wireRates []float64) []float64 {
-	lowest := max(findAvailableRendition(segment, 0), 0)
-	for index := range findHighestRendition(segment, s.maxBitrate) + 1 {
-		wireRate := e.computeWireRate(segment, max(index, lowest), s.controller.GetLoss())
+	lowest := max(s.findAvailableRendition(segment, 0), s.getLowestRendition(segment))
+	for index, sentIndex := 0, lowest; index <= max(findHighestRendition(segment, s.maxBitrate), s.getLowestRendition(segment)); index++ {
+		if index > lowest && s.canDecode(segment, index) {
+			sentIndex = index
+		}
+		wireRate := e.convertByteRate(segment, segment.meanByteRates[sentIndex]+s.extraAudioByteRate, s.controller.GetLoss())
 		fraction := raiseLinkFraction
 		if index <= int(s.linkRendition) {
 			fraction = keepLinkFraction
@@ -191,27 +194,7 @@ func (s *session) findTimelyRendition(segment *Segment, highest int, available t
 	for highest > 0 && (!segment.hasRendition(highest) || !s.canDecode(segment, highest) || s.estimateSendDuration(segment.getLength(highest)) > available) {
 		highest--
 	}
-	return findAvailableRendition(segment, highest)
-}
-
-// canDecode applies keepsCodecs. A gap has no Layout, and may have no codecs, so another segment of the same ladder decides for it if one is known.
-func (s *session) canDecode(segment *Segment, rendition int) bool {
-	if !s.keepsCodecs {
-		return true
-	}
-	if segment.hasRendition(0) {
-		s.codecSegment = segment
-	} else {
-		candidates := append([]*Segment{s.codecSegment}, s.channel.ListRecent()...)
-		index := slices.IndexFunc(candidates, func(other *Segment) bool {
-			return other != nil && other.hasRendition(0) && other.hasRendition(rendition) && other.Renditions[rendition].Codecs == segment.Renditions[rendition].Codecs &&
-				slices.EqualFunc(other.Renditions, segment.Renditions, func(a, b media.Rendition) bool { return a.Bitrate == b.Bitrate })
-		})
-		if index >= 0 {
-			segment = candidates[index]
-		}
-	}
-	return bundle.HasCodecsOfLowest(segment.Entry, rendition, s.channel.tracks)
+	return s.findAvailableRendition(segment, highest)
 }
 
 // findEncoding returns the encoding of rendition, or nil during its fetch. If that fetch is late and
@@ -226,7 +209,7 @@ func (s *session) findEncoding(now time.Duration, segment *Segment, rendition in
 	for rendition > 0 && (!s.channel.HasEncoding(segment, rendition) || !s.canDecode(segment, rendition)) {
 		rendition--
 	}
-	if lower, encoding, err := s.findIntactEncoding(segment, findAvailableRendition(segment, rendition)); lower != gapRendition {
+	if lower, encoding, err := s.findIntactEncoding(segment, s.findAvailableRendition(segment, rendition)); lower != gapRendition {
 		return lower, encoding, err
 	}
 	return rendition, nil, nil
@@ -260,16 +243,6 @@ func (s *session) isFetchLate(now time.Duration) bool {
 	return s.isFetching && now-s.fetchStartTime > scaleDuration(s.segmentDuration, lateThreshold)
 }
 
-// findAvailableRendition returns the first rendition from lowest upwards that is not a gap.
-func findAvailableRendition(segment *Segment, lowest int) int {
-	for index := lowest; index < len(segment.Renditions); index++ {
-		if segment.hasRendition(index) {
-			return index
-		}
-	}
-	return gapRendition
-}
-
 func (s *session) estimateSendDuration(length int) time.Duration {
 	return s.controller.GetSustainedRate().GetDuration(congestion.ByteCount(computeWireBytes(float64(length), s.controller.GetLoss())))
 }
@@ -277,7 +250,7 @@ func (s *session) estimateSendDuration(length int) time.Duration {
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
 // rendition if it would end too late, or if the edge's capacity no longer covers it.
 func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
-	if t.rendition == 0 || s.isPlaying(t.sequence) || t.segment.IsRemainder() {
+	if t.rendition == 0 || int(t.rendition) == s.getLowestRendition(t.segment) || s.isPlaying(t.sequence) || t.segment.IsRemainder() {
 		return
 	}
 	rendition := int(t.rendition)
@@ -294,7 +267,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 	}
 	// The path has just slowed, and may not have finished doing so.
 	rendition = s.findTimelyRendition(t.segment, rendition, available/2)
-	if float64(t.segment.getLength(rendition)) > abandonFraction*float64(missingLength) || !s.canDecode(t.segment, rendition) {
+	if rendition == gapRendition || float64(t.segment.getLength(rendition)) > abandonFraction*float64(missingLength) {
 		return
 	}
 	if encoding, _ := s.channel.GetEncoding(t.segment, rendition); encoding != nil {

@@ -45,7 +45,7 @@ type session struct {
 	id      wire.SessionID
 	address netip.AddrPort
 	sealer  wire.Sealer
-	channel selectedChannel
+	decoders
 
 	admission  *admission.Session
 	playback   *audience.Session
@@ -96,8 +96,6 @@ type session struct {
 	// nextTagPageTime is from when a wire.TagRequest is answered again.
 	nextTagPageTime  time.Duration
 	lastTagBatchTime time.Duration
-	// codecSegment is the latest segment with the lowest rendition that canDecode has checked.
-	codecSegment *Segment
 
 	network       uint32
 	viewerCounter uint32
@@ -117,8 +115,8 @@ type session struct {
 	phase          sessionPhase
 	hadCorruptPart bool
 	// isConfirmed is set by the first feedback.
-	isConfirmed                                                                             bool
-	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, keepsCodecs, needsTags bool
+	isConfirmed                                                                bool
+	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, needsTags bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

@@ -99,7 +99,7 @@ func (s *session) chooseFirstSequence(now time.Duration, attach *wire.Attach, pr
 	s.rendition = findPlayedRendition(newest, attach)
 	s.linkRendition = s.rendition
 	// A newcomer that names a higher rendition, as after a suspension, is served like a viewer that moves.
-	s.isMove = s.isMove || s.rendition > 0
+	s.isMove = s.isMove || int(s.rendition) > s.getLowestRendition(newest)
 	return start.seekPosition >= 0
 }
 
@@ -198,9 +198,9 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 	}
 	s.isFetching, s.start = false, nil
 	t.priority, t.grantEndTime = s.computePriority(), now+grantSegments*s.segmentDuration
-	if rendition == 0 || rendition > 0 && s.isPlaying(s.sendSequence) {
+	if rendition != gapRendition && (rendition == s.getLowestRendition(segment) || s.isPlaying(s.sendSequence)) {
 		// No grant covers the excess of a segment that cannot be replaced by a smaller one.
-		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(rendition)) - segment.meanByteRates[0]*segment.Duration.Seconds()))
+		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(rendition)) - segment.meanByteRates[s.getLowestRendition(segment)]*segment.Duration.Seconds()))
 	}
 	s.sendSequence++
 	s.phase = max(s.phase, phaseStarting)

@@ -28,15 +28,23 @@ type listing struct {
 // returns the rendition of the viewer's fair share, and whether that is below its demand.
 func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex int, isLimited bool) {
 	ledger, wireRates := s.options.Ledger, make([]float64, 0, media.MaxRenditionCount)
-	extraRate := math.Ceil(8 * wireOverheadFactor * float64(s.playlistTraffic.countExtraBytes()) / entry.TargetDuration.Seconds())
+	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
+	extraRate := math.Ceil(wireOverheadFactor * (8*float64(s.playlistTraffic.countExtraBytes())/entry.TargetDuration.Seconds() + float64(s.measureExtraAudio(entry, neededIndex))))
 	for index := range presentation.ClampRenditionIndex(entry, max(s.playlistIndex, s.segmentIndex)) + 1 {
 		wireRates = append(wireRates, getWireRate(entry, index)+extraRate)
 	}
-	shareIndex = ledger.Grant(s.admission, wireRates)
+	// No player steps below the lowest rendition of its video codec, which is therefore its floor if that fits.
+	lowestIndex := media.FindLowestOfCodec(entry.Renditions, neededIndex)
+	if lowestIndex > 0 && !ledger.RaiseFloor(s.admission, wireRates[lowestIndex]) {
+		lowestIndex = 0
+	}
+	for index := range lowestIndex {
+		wireRates[index] = wireRates[lowestIndex]
+	}
+	shareIndex = max(lowestIndex, ledger.Grant(s.admission, wireRates))
 	s.grantedIndex, s.path.goodput.assumedRate = shareIndex, hlsformat.GetSlowLinkRate(entry)
 	raisedRate := getWireRate(entry, presentation.ClampRenditionIndex(entry, shareIndex+1))
 	s.admission.IsLinkBusy.Store(s.path.isRadioLink() || s.path.goodput.totalLength > 0 && raisedRate > admission.BusyLinkFraction*s.path.goodput.getRate())
-	neededIndex := presentation.ClampRenditionIndex(entry, variantIndex)
 	if s.canSubstitute {
 		neededIndex = hlsformat.ChooseSubstitute(entry, neededIndex, shareIndex)
 	}
@@ -53,6 +61,20 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 		}
 	}
 	return shareIndex, shareIndex < len(wireRates)-1
+}
+
+// measureExtraAudio returns the bit/s that the group of the viewer's audio adds to the rendition of entry at renditionIndex.
+func (s *session) measureExtraAudio(entry *media.Entry, renditionIndex int) int64 {
+	rendition, requested := &entry.Renditions[renditionIndex], s.requestedAudio.Load()
+	if requested == nil || len(rendition.ListAudioGroups()) == 1 {
+		return 0
+	}
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; presentation.FormatTrackID(track) == requested.TrackID {
+			return rendition.WithAudioGroup(track.Group, entry.Tracks).Bitrate - rendition.Bitrate
+		}
+	}
+	return 0
 }
 
 // grantPlaylist renews the grant and returns the results of renewGrant. It sets the Substitutes of a live playlist,

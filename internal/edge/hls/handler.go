@@ -347,7 +347,7 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 		return nil, err
 	}
 	newest := recent[len(recent)-1]
-	created := newSession(&h.options, h.pacer, ticket, newest.TargetDuration)
+	created := newSession(&h.options, h.pacer, ticket, newest)
 	s := h.sessions.admitSession(newSessionKey(ticket), created, newest, isReplay, now)
 	if s == nil {
 		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)

@@ -131,7 +131,7 @@ func TestInitSectionAndSegmentFormTheSavedBytes(t *testing.T) {
 			}
 		}
 		source.ExpireBefore(testChannel, 10)
-		for _, target := range []string{"1/init-9.mp4", "1/43.m4s", "1/0.m4s", "1/x.m4s", "8/live.m3u8", "-1/live.m3u8"} {
+		for _, target := range []string{"1/init-9.mp4", "1/43.m4s", "1/0.m4s", "1/x.m4s", "16/live.m3u8", "-1/live.m3u8"} {
 			edge.expectStatus(ticket, target, http.StatusNotFound)
 		}
 	})

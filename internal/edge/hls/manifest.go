@@ -156,7 +156,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	// The player has the renditions of its join, which can be more than those of the newest entry.
 	renditionCount, tracks := media.MaxRenditionCount, []media.Track(nil)
 	if r.newest != nil {
-		tracks = r.newest.Tracks
+		renditionCount, tracks = max(minVariantCount, len(r.newest.Renditions)), r.newest.Tracks
 	}
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
 	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {

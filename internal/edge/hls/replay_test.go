@@ -273,7 +273,7 @@ func TestReplayOfChromiumOnTheCDNIsALiveWindowAtItsPlayhead(t *testing.T) {
 
 func TestRangesOfReplaySegmentsPayForTheirFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const fetchCount = burstSegmentCount + 10
+		const fetchCount = burstSegmentCount*minVariantCount + 10
 		edge := startTestEdge(t, newTestSource(fetchCount+feed.WindowLength, media.ContainerMPEGTS), ampleCapacity)
 		ticket, startTime := edge.issueTicket(), time.Now()
 		for sequence := range fetchCount {

@@ -27,9 +27,9 @@ func (w *headerTimer) Flush() {
 func TestDelayedSegmentHasItsHeaderWithinTheTimeoutOfTheGuide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delayedCount = 5
-		edge := startTestEdge(t, newTestSource(burstSegmentCount+delayedCount, media.ContainerMPEGTS), ampleCapacity)
+		edge := startTestEdge(t, newTestSource(burstSegmentCount*minVariantCount+delayedCount, media.ContainerMPEGTS), ampleCapacity)
 		ticket, startTime := edge.issueTicket(), time.Now()
-		for sequence := range burstSegmentCount + delayedCount {
+		for sequence := range burstSegmentCount*minVariantCount + delayedCount {
 			writer, requestTime := &headerTimer{ResponseRecorder: httptest.NewRecorder()}, time.Now()
 			edge.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, fmt.Sprintf("%s%s/0/%d.ts", hlsformat.PathPrefix, ticket, sequence+1), nil))
 			if delay := writer.flushTime.Sub(requestTime); writer.Code != http.StatusOK || delay < 0 || delay >= 1500*time.Millisecond {

@@ -30,13 +30,15 @@ const (
 	// session. A player reloads its playlist once in each, even while paused.
 	idleSegmentCount = 4
 	// A session may fetch maxDownloadSpeed seconds of media per second, after a
-	// burst of burstSegmentCount segments. That keeps a replay download or a shared
+	// burst of burstSegmentCount segments per variant. That keeps a replay download or a shared
 	// URL near its grant. ffmpeg opens a stream with up to 3 segments of every rendition.
 	maxDownloadSpeed  = 1.25
-	burstSegmentCount = 3 * media.MaxRenditionCount
-	// A session may fetch metadataRequestCount playlists and initialization sections per target
+	burstSegmentCount = 3
+	// A session may fetch metadataRequestCount playlists and initialization sections per variant and target
 	// duration, and twice that at once. A player reloads an unchanged playlist twice in that time.
-	metadataRequestCount = 2 * media.MaxRenditionCount
+	metadataRequestCount = 2
+	// A ladder counts as at least minVariantCount variants, because a player keeps those of its join.
+	minVariantCount = 8
 	// overdueMargin covers the retransmissions of a request on a lossy link.
 	overdueMargin = time.Second
 	// trackRequestCount lets ffmpeg, which reads every track, fetch a playlist and a segment of each.
@@ -47,10 +49,11 @@ const (
 
 // session is the HLS state of one ticket. HTTP has no end of session, so it lasts until it is idle.
 type session struct {
-	options     *Options
-	pacer       *pacing.Pacer
-	ticket      auth.Ticket
-	idleTimeout time.Duration
+	options      *Options
+	pacer        *pacing.Pacer
+	ticket       auth.Ticket
+	idleTimeout  time.Duration
+	variantCount int
 	// mediaLimiter has one token per millisecond of media.
 	mediaLimiter *rate.Limiter
 	// fetchLimiter is the same for the whole replay segments that the edge fetches to answer ranges.
@@ -132,11 +135,17 @@ type playlistVersion struct {
 	newestSequence uint64
 }
 
-func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, targetDuration time.Duration) *session {
+func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, newest *media.Entry) *session {
+	targetDuration, variantCount := newest.TargetDuration, 0
+	for index := range newest.Renditions {
+		variantCount += len(newest.Renditions[index].ListAudioGroups())
+	}
+	variantCount = max(variantCount, minVariantCount)
+	metadataCount := metadataRequestCount * variantCount
 	return &session{
-		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true,
-		mediaLimiter: newMediaLimiter(targetDuration), fetchLimiter: newMediaLimiter(targetDuration),
-		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/metadataRequestCount), 2*metadataRequestCount),
+		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true, variantCount: variantCount,
+		mediaLimiter: newMediaLimiter(targetDuration, variantCount), fetchLimiter: newMediaLimiter(targetDuration, variantCount),
+		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/time.Duration(metadataCount)), 2*metadataCount),
 		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
 	}
 }
@@ -149,14 +158,14 @@ func (s *session) followTargetDuration(targetDuration time.Duration) {
 		return
 	}
 	s.idleTimeout = idleSegmentCount * targetDuration
-	s.mediaLimiter.SetBurst(int(burstSegmentCount * targetDuration.Milliseconds()))
+	s.mediaLimiter.SetBurst(burstSegmentCount * s.variantCount * int(targetDuration.Milliseconds()))
 	// closeIfIdle decides both again, by the new timeout.
 	s.options.Ledger.SetPaused(s.admission, false)
 	s.options.Ledger.SetIdle(s.admission, false)
 }
 
-func newMediaLimiter(targetDuration time.Duration) *rate.Limiter {
-	return rate.NewLimiter(maxDownloadSpeed*1000, int(burstSegmentCount*targetDuration.Milliseconds()))
+func newMediaLimiter(targetDuration time.Duration, variantCount int) *rate.Limiter {
+	return rate.NewLimiter(maxDownloadSpeed*1000, burstSegmentCount*variantCount*int(targetDuration.Milliseconds()))
 }
 
 // chargeFetch takes milliseconds from fetchLimiter, unless the segment with digest was the last to be charged.

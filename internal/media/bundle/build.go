@@ -123,7 +123,14 @@ func clearServerFields(segment *media.Rendition) {
 
 // newHeader also returns the index in entry of each track's segment, or -1 if it is not sent, and then that of the rendition.
 func newHeader(entry *media.Entry, renditionIndex int, selected TrackSet) (header Header, indexes []int) {
-	header = Header{Rendition: entry.Renditions[renditionIndex], Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
+	rendition := &entry.Renditions[renditionIndex]
+	audioGroup := rendition.AudioGroup
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Kind == media.TrackAudio {
+			audioGroup = track.Group
+		}
+	}
+	header = Header{Rendition: rendition.WithAudioGroup(audioGroup, entry.Tracks), Tags: entry.Tags, Declarations: entry.Declarations, IsEncrypted: entry.IsEncrypted}
 	header.Rendition.Layout = 0
 	clearServerFields(&header.Rendition)
 	freeLength := media.MaxBundleLength - MaxHeaderLength - header.Rendition.Length

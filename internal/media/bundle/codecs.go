@@ -11,12 +11,10 @@ import (
 // transportDecoders maps the sample entry types that a recording converts to MPEG-TS to their decoders.
 var transportDecoders = map[string]string{"avc1": "avc1", "avc3": "avc1", "hvc1": "hvc1", "hev1": "hvc1", "mp4a": "mp4a", "mp3": "mp3", "opus": "opus", "ac-3": "ac-3"}
 
-var audioDecoders = []string{"mp4a", "mp3", "opus", "ac-3", "ec-3", "flac"}
-
-// HasCodecsOfLowest reports whether a rendition with the audio of selection can continue a recording of the lowest one. MPEG-TS needs
+// canContinue reports whether a rendition with the audio of selection can continue a recording of the one at lowestIndex. MPEG-TS needs
 // the same decoders. An MP4 file has one initialization section, and so also needs the same configuration of AAC or Opus. Unknown values match any.
-func HasCodecsOfLowest(entry *media.Entry, renditionIndex int, selection string) bool {
-	expectedDecoders, expectedLayout := listDecoders(entry, 0, selection)
+func canContinue(entry *media.Entry, lowestIndex, renditionIndex int, selection string) bool {
+	expectedDecoders, expectedLayout := listDecoders(entry, lowestIndex, selection)
 	decoders, layout := listDecoders(entry, renditionIndex, selection)
 	if !slices.Equal(decoders, expectedDecoders) {
 		return decoders[0] == "" || expectedDecoders[0] == "" || slices.Equal(decoders, findExtendedDecoders(entry, expectedDecoders, selection))
@@ -49,7 +47,7 @@ func listDecoders(entry *media.Entry, renditionIndex int, selection string) (dec
 	selected := SelectTracks(entry, renditionIndex, selection)
 	for index := range entry.Tracks {
 		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Kind == media.TrackAudio && !track.IsEmbedded {
-			decoders = slices.DeleteFunc(decoders, func(name string) bool { return slices.Contains(audioDecoders, name) })
+			decoders = slices.DeleteFunc(decoders, func(name string) bool { return slices.Contains(media.AudioDecoders, name) })
 			decoders, layout = append(decoders, parseDecoders(track.Codecs)...), track.Layout
 		}
 	}

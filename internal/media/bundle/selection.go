@@ -53,10 +53,10 @@ func HasRemainder(entry *media.Entry, renditionIndex int, selection string) bool
 	return false
 }
 
-// getRequestedName returns what selection asks for, or "". Unlike url.ParseQuery, it allocates only for an escaped name.
-func getRequestedName(selection string, kind media.TrackKind) (name string) {
+// getRequestedName returns what selection has under parameter, or "". Unlike url.ParseQuery, it allocates only for an escaped name.
+func getRequestedName(selection, parameter string) (name string) {
 	for pair := range strings.SplitSeq(selection, "&") {
-		if key, value, _ := strings.Cut(pair, "="); key == kind.String() {
+		if key, value, _ := strings.Cut(pair, "="); key == parameter {
 			name, _ = url.QueryUnescape(value) // A malformed name selects nothing.
 		}
 	}
@@ -77,14 +77,15 @@ func SelectTracks(entry *media.Entry, renditionIndex int, selection string) (sel
 	if len(entry.Tracks) == 0 {
 		return 0
 	}
+	audioGroup := SelectAudioGroup(entry, renditionIndex, selection)
 	for _, kind := range []media.TrackKind{media.TrackAudio, media.TrackSubtitles} {
-		bestRank, bestSet, requested := 0, TrackSet(0), getRequestedName(selection, kind)
+		bestRank, bestSet, requested := 0, TrackSet(0), getRequestedName(selection, kind.String())
 		named := slices.IndexFunc(entry.Tracks, func(track media.Track) bool {
 			return track.Kind == kind && requested != "" && strings.EqualFold(requested, track.Name)
 		})
 		for index := range entry.Tracks {
 			track := &entry.Tracks[index]
-			isOffered := track.Kind == kind && (kind != media.TrackAudio || track.Group == entry.Renditions[renditionIndex].AudioGroup)
+			isOffered := track.Kind == kind && (kind != media.TrackAudio || track.Group == audioGroup)
 			if rank := rankAlternative(entry.Tracks, index, named, requested); isOffered && rank > bestRank {
 				bestRank, bestSet = rank, 1<<index
 			}

@@ -24,7 +24,7 @@ func TestRenditionsThatContinueARecording(t *testing.T) {
 		{"avc1.42c00b", "hvc1.1.6.L93"}: false, {"avc1.42c00b,mp4a.40.2", "avc1.42c00b,ac-3"}: false, {"av01.0.00M.08,mp4a.40.2", "av01.0.00M.08,mp4a.40.2"}: false,
 	} {
 		entry := &media.Entry{Container: media.ContainerFMP4, Renditions: []media.Rendition{{Codecs: codecs[0], Layout: 1}, {Codecs: codecs[1], Layout: 2}}}
-		if actual := HasCodecsOfLowest(entry, 1, ""); actual != expected {
+		if actual := canContinue(entry, 0, 1, ""); actual != expected {
 			t.Errorf("codecs %q with different layouts: got %t, expected %t", codecs, actual, expected)
 		}
 	}
@@ -38,7 +38,7 @@ func TestRecordingGainsAudioThatTheLowestRenditionLacks(t *testing.T) {
 		{"av01", "av01", "av01,opus"}: false, {"avc1", "avc1", "avc1,flac"}: false,
 	} {
 		entry := &media.Entry{Container: media.ContainerFMP4, Renditions: []media.Rendition{{Codecs: ladder[0]}, {Codecs: ladder[1]}, {Codecs: ladder[2]}}}
-		if actual := HasCodecsOfLowest(entry, 2, ""); actual != expected {
+		if actual := canContinue(entry, 0, 2, ""); actual != expected {
 			t.Errorf("the highest rendition of %q: got %t, expected %t", ladder, actual, expected)
 		}
 	}

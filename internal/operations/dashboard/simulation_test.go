@@ -66,7 +66,7 @@ func (s *simulation) newSteeringStatus(region *config.Region, nodeName string) s
 			State: placement.EdgeActive, Load: demand + int64(index%7)*demand/70, Bound: demand * 115 / 100,
 			Report: loadreport.Report{
 				Name: entry.Name, Incarnation: 1, HasPlayback: true, Capacity: 25e9, Demand: demand, Egress: demand * 9 / 10, RepairShare: 0.04,
-				ViewerCount: s.viewerCount, MaxViewers: 6250, RenditionViewerCounts: [8]int{5, 5, 10, 20, 60}, Playback: []qoe.Group{groups[0], groups[1]},
+				ViewerCount: s.viewerCount, MaxViewers: 6250, RenditionViewerCounts: [16]int{5, 5, 10, 20, 60}, Playback: []qoe.Group{groups[0], groups[1]},
 			},
 		}
 		if s.editEdge != nil {

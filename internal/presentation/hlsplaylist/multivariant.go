@@ -23,17 +23,20 @@ type Multivariant struct {
 	Pathways []Pathway
 }
 
-// Variant is a rendition with its peak bitrate, which is 0 if only the nominal one is known.
+// Variant is a rendition with one audio group, and its peak bitrate, which is 0 if only the nominal one is known.
 type Variant struct {
 	*media.Rendition
-	PeakBitrate int64
+	RenditionIndex int
+	PeakBitrate    int64
+	// Query, unless empty, is added to the URI.
+	Query string
 }
 
 // Pathway is one copy of the tracks and variants. Without Content Steering, there is one with an empty ID.
 type Pathway struct {
 	ID string
-	// FormatURI returns the URI of the playlist of track or, if that is nil, of the variant at variantIndex.
-	FormatURI func(track *media.Track, variantIndex int) string
+	// FormatURI returns the URI of the playlist of track or, if that is nil, of the rendition at renditionIndex.
+	FormatURI func(track *media.Track, renditionIndex int) string
 }
 
 // Render returns the text of m.
@@ -46,8 +49,8 @@ func (m *Multivariant) Render() []byte {
 	}
 	for _, pathway := range m.Pathways {
 		text = m.appendTracks(text, pathway)
-		for index := range m.Variants {
-			text = m.appendVariant(text, pathway, index)
+		for _, variant := range m.Variants {
+			text = m.appendVariant(text, pathway, variant)
 		}
 	}
 	return text
@@ -88,8 +91,7 @@ func (m *Multivariant) appendTracks(text []byte, pathway Pathway) []byte {
 	return text
 }
 
-func (m *Multivariant) appendVariant(text []byte, pathway Pathway, index int) []byte {
-	variant := m.Variants[index]
+func (m *Multivariant) appendVariant(text []byte, pathway Pathway, variant Variant) []byte {
 	if text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d", cmp.Or(variant.PeakBitrate, variant.Bitrate)); variant.PeakBitrate != 0 {
 		text = fmt.Appendf(text, ",AVERAGE-BANDWIDTH=%d", variant.Bitrate)
 	}
@@ -113,7 +115,19 @@ func (m *Multivariant) appendVariant(text []byte, pathway Pathway, index int) []
 		text = append(text, before...)
 	}
 	if pathway.ID != "" {
-		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", index, pathway.ID)
+		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", variant.RenditionIndex, pathway.ID)
 	}
-	return fmt.Appendf(text, "\n%s\n", pathway.FormatURI(nil, index))
+	return fmt.Appendf(text, "\n%s\n", AppendQuery(pathway.FormatURI(nil, variant.RenditionIndex), variant.Query))
+}
+
+// AppendQuery returns uri with further parameters, which can be empty.
+func AppendQuery(uri, parameters string) string {
+	switch {
+	case parameters == "":
+		return uri
+	case strings.Contains(uri, "?"):
+		return uri + "&" + parameters
+	default:
+		return uri + "?" + parameters
+	}
 }

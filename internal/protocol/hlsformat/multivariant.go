@@ -39,7 +39,7 @@ type Multivariant struct {
 	// Edges holds the primary edge, and then the backup and the reserve, if there are any.
 	Edges      []wire.Candidate
 	Renditions []media.Rendition
-	// MaxBitrate, unless 0, omits the renditions above it, except the lowest.
+	// MaxBitrate, unless 0, omits the renditions above it, except the lowest of each video codec.
 	MaxBitrate int64
 	// Program is that of the newest entry, or of the stream of a replay.
 	Program media.Program
@@ -120,14 +120,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	playlist := hlsplaylist.Multivariant{HeadTags: m.Program.Declarations, Tracks: m.Program.Tracks}
-	for index := range m.Renditions {
-		rendition := &m.Renditions[index]
-		if index > 0 && m.MaxBitrate > 0 && rendition.Bitrate > m.MaxBitrate {
-			break
-		}
-		playlist.Variants = append(playlist.Variants, hlsplaylist.Variant{Rendition: rendition, PeakBitrate: int64(float64(rendition.Bitrate) * m.measurePeakFactor(index))})
-	}
+	playlist := hlsplaylist.Multivariant{HeadTags: m.Program.Declarations, Tracks: m.Program.Tracks, Variants: m.listVariants()}
 	if m.ReplayOffset > 0 {
 		playlist.HeadTags += FormatStartTag(m.getStartOffset())
 	}
@@ -138,6 +131,30 @@ func (m *Multivariant) Render() []byte {
 		addPathway(&playlist, cdn.ID, func(directory string) string { return cdn.BaseURL + m.formatOverflowPath(directory) })
 	}
 	return playlist.Render()
+}
+
+// listVariants returns each rendition with its own audio group, and then with each further one.
+func (m *Multivariant) listVariants() []hlsplaylist.Variant {
+	var own, further []hlsplaylist.Variant
+	for index := range m.Renditions {
+		rendition, peakFactor := &m.Renditions[index], m.measurePeakFactor(index)
+		for groupIndex, group := range rendition.ListAudioGroups() {
+			listed := rendition.WithAudioGroup(group, m.Program.Tracks)
+			if m.MaxBitrate > 0 && listed.Bitrate > m.MaxBitrate && (group != rendition.AudioGroup || media.FindLowestOfCodec(m.Renditions, index) < index) {
+				continue
+			}
+			variant := hlsplaylist.Variant{Rendition: &listed, RenditionIndex: index, PeakBitrate: int64(float64(listed.Bitrate) * peakFactor)}
+			if groupIndex == 0 {
+				own = append(own, variant)
+				continue
+			}
+			if m.player == PlayerUnknown { // Media3 drops a variant whose URL another has, and with Content Steering also its audio group.
+				variant.Query = "group=" + strconv.Itoa(groupIndex)
+			}
+			further = append(further, variant)
+		}
+	}
+	return append(own, further...)
 }
 
 // formatOverflowPath returns the path of a CDN's media playlist in directory, relative to its BaseURL.
@@ -207,9 +224,9 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount:
 				// Media3 drops a variant whose URL another has, and then rejects the incomplete pathway.
-				return appendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), "pathway="+StartPathwayID)
+				return hlsplaylist.AppendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), "pathway="+StartPathwayID)
 			case m.StartPosition != 0:
-				return appendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
+				return hlsplaylist.AppendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
 			default:
 				return route.formatPlaylistPath(directory)
 			}

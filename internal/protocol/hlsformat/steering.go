@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -116,14 +117,7 @@ func (r *Route) formatPlaylistPath(directory string) string {
 	if language == "" {
 		return path
 	}
-	return appendQuery(path, languageParameter+"="+language)
-}
-
-func appendQuery(path, parameters string) string {
-	if strings.Contains(path, "?") {
-		return path + "&" + parameters
-	}
-	return path + "?" + parameters
+	return hlsplaylist.AppendQuery(path, languageParameter+"="+language)
 }
 
 // FormatVariantURL returns the URL of a rendition's media playlist on the edge at hostPort.

@@ -50,7 +50,7 @@ func ChooseGapSubstitute(entries []*media.Entry, renditionIndex, maxIndex int) i
 // canSubstitute reports whether a player needs no other decoder, display mode or licence for substitute than for own.
 func canSubstitute(substitute, own *media.Rendition) bool {
 	isLayoutHidden := own.Layout == 0 && own.Keys != ""
-	return substitute.HasMedia() && !substitute.Late && !isLayoutHidden && substitute.Layout == own.Layout &&
+	return substitute.HasMedia() && !substitute.Late && !isLayoutHidden && substitute.Layout == own.Layout && substitute.GetVideoCodec() == own.GetVideoCodec() &&
 		videoRangeAttribute.FindString(substitute.Attributes) == videoRangeAttribute.FindString(own.Attributes) &&
 		ivAttribute.ReplaceAllString(substitute.Keys, "") == ivAttribute.ReplaceAllString(own.Keys, "")
 }

@@ -41,7 +41,7 @@ func TestValidateNamesTheField(t *testing.T) {
 		"duration must":               func(e *Entry) { e.Duration = -1 },
 		"target_duration":             func(e *Entry) { e.TargetDuration = time.Hour },
 		"container":                   func(e *Entry) { e.Container = 9 },
-		"1 to 8":                      func(e *Entry) { e.Renditions = nil },
+		"1 to 16":                     func(e *Entry) { e.Renditions = nil },
 		"ascending":                   func(e *Entry) { e.Renditions[0].Bitrate = 3 },
 		"bitrate must":                func(e *Entry) { e.Renditions[0].Bitrate = 0 },
 		"[1]: length":                 func(e *Entry) { e.Renditions[1].Length = media.MaxSegmentLength + 1 },

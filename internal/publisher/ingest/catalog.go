@@ -14,7 +14,7 @@ import (
 // Limits of one session.
 const (
 	// maxTrackCount allows all renditions and alternate tracks.
-	maxTrackCount = 32
+	maxTrackCount = media.MaxRenditionCount + media.MaxTrackCount
 	// maxListedSegments is how many of a playlist's newest segments are remembered.
 	maxListedSegments = 32
 	// maxMultivariantCount bounds the multivariant playlists.

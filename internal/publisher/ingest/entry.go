@@ -206,7 +206,7 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 		}
 		track.Container, track.Codecs = cmp.Or(current.container, submission.Container), current.Codecs
 		if track.Kind == media.TrackAudio {
-			track.Codecs = mergeCodecs(track.Codecs, tracks.findAudioCodec(track.Group))
+			track.Codecs = mergeCodecs(track.Codecs, cmp.Or(tracks.findGroupCodec(track.Group), listed.Codecs))
 		}
 	case queue != nil:
 		segment, track.InitLength = a.takeText(source, tracks, listed.Path)
@@ -215,6 +215,9 @@ func (a *assembler) appendTrack(source *slot, tracks ladder, listed alternate, s
 		track.Container, segment = media.ContainerWebVTT, []byte("WEBVTT\n\n")
 	}
 	track.Bitrate = min(max(1, source.parts[listed.Path].bitrate), uploadprotocol.MaxBitrate)
+	if index := len(submission.Tracks); track.Bitrate == 1 && a.lastHeader != nil && len(a.lastHeader.Tracks) == len(tracks.Alternates) {
+		track.Bitrate = max(1, a.lastHeader.Tracks[index].Bitrate) // The BANDWIDTH of a further audio group follows it.
+	}
 	submission.Tracks, submission.Segments = append(submission.Tracks, track), append(submission.Segments, segment)
 }
 

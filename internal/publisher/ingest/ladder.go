@@ -119,16 +119,28 @@ func (l ladder) declaresNoVideo(track string) bool {
 	return l.hasTrack(track) && !slices.ContainsFunc(l.Variants, func(v variant) bool { return v.Track == track && !audioOnlyCodecs.MatchString(v.Codecs) })
 }
 
-// findAudioCodec returns the format that the variants declare for an audio group, or "".
-func (l ladder) findAudioCodec(group string) string {
+// findGroupCodec returns the format that the variants declare for an audio group that is their own, or "".
+func (l ladder) findGroupCodec(group string) string {
 	for _, listed := range l.Variants {
-		for codec := range strings.SplitSeq(listed.Codecs, ",") {
-			if codec = strings.TrimSpace(codec); listed.AudioGroup == group && audioOnlyCodecs.MatchString(codec) {
-				return codec
-			}
+		if codec := findAudioCodec(listed.Codecs); listed.AudioGroup == group && codec != "" {
+			return codec
 		}
 	}
 	return ""
+}
+
+// findAudioCodec returns the first audio format in an RFC 6381 list, or "".
+func findAudioCodec(codecs string) string {
+	for codec := range strings.SplitSeq(codecs, ",") {
+		if codec = strings.TrimSpace(codec); audioOnlyCodecs.MatchString(codec) {
+			return codec
+		}
+	}
+	return ""
+}
+
+func (v variant) listAudioGroups() []string {
+	return (&media.Rendition{AudioGroup: v.AudioGroup, Attributes: v.Attributes}).ListAudioGroups()
 }
 
 // mergeCodecs prefers the measured formats. The exception is HE-AAC, whose headers can name only its AAC-LC core.

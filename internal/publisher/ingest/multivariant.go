@@ -21,11 +21,13 @@ type ladderParser struct {
 	ladder
 	channel, playlistPath string
 	omissions             []string
+	// furtherAudioCodecs holds the declared format of each audio group that is not a variant's own.
+	furtherAudioCodecs map[string]string
 }
 
 // parseLadder returns the ladder that file declares, and what it has to omit. A packager's first playlist can have no variants.
 func parseLadder(channel string, file upload) (ladder, []string) {
-	parser := ladderParser{channel: channel, playlistPath: file.path}
+	parser := ladderParser{channel: channel, playlistPath: file.path, furtherAudioCodecs: map[string]string{}}
 	var streamAttributes attribute.List
 	for line := range strings.Lines(string(file.body)) {
 		line = normalizeLine(line, &parser.omissions)
@@ -79,17 +81,42 @@ func (p *ladderParser) limitText(text string) string {
 }
 
 func (p *ladderParser) addVariant(uri string, attributes attribute.List) {
-	// A playlist repeats a variant for each audio group that it can play with.
-	if track := p.resolveTrack(uri); !p.hasVariant(track) && len(p.Variants) < maxTrackCount {
-		var width, height uint16
-		_, _ = fmt.Sscanf(attributes.GetValue("RESOLUTION"), "%dx%d", &width, &height) // The size is optional.
-		p.Variants = append(p.Variants, variant{
-			Width: int(width), Height: int(height),
-			Track: track, Codecs: p.limitText(attributes.GetValue("CODECS")), AudioGroup: p.limitText(attributes.GetValue("AUDIO")),
-			Bitrate: int64(cmp.Or(attributes.GetNumber("AVERAGE-BANDWIDTH"), attributes.GetNumber("BANDWIDTH"))), FrameRate: attributes.GetNumber("FRAME-RATE"),
-			Attributes: p.formatOthers(attributes, "STABLE-VARIANT-ID", "BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID"),
-		})
+	var width, height uint16
+	_, _ = fmt.Sscanf(attributes.GetValue("RESOLUTION"), "%dx%d", &width, &height) // The size is optional.
+	added := variant{
+		Width: int(width), Height: int(height),
+		Track: p.resolveTrack(uri), Codecs: p.limitText(attributes.GetValue("CODECS")), AudioGroup: p.limitText(attributes.GetValue("AUDIO")),
+		Bitrate: int64(cmp.Or(attributes.GetNumber("AVERAGE-BANDWIDTH"), attributes.GetNumber("BANDWIDTH"))), FrameRate: attributes.GetNumber("FRAME-RATE"),
+		Attributes: p.formatOthers(attributes, "STABLE-VARIANT-ID", "BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "AUDIO", "VIDEO", "PATHWAY-ID", "PROGRAM-ID", media.AudioGroupsAttribute),
 	}
+	// A playlist repeats a variant for each audio group that it can play with.
+	switch index := slices.IndexFunc(p.Variants, func(v variant) bool { return v.Track == added.Track }); {
+	case index < 0 && len(p.Variants) < maxTrackCount:
+		p.Variants = append(p.Variants, added)
+	case index >= 0 && added.AudioGroup != "" && p.Variants[index].AudioGroup != "":
+		p.addAudioGroup(&p.Variants[index], added)
+	}
+}
+
+// addAudioGroup adds the group of repeated to listed. The first group with AAC is the variant's own, because every viewer decodes that.
+func (p *ladderParser) addAudioGroup(listed *variant, repeated variant) {
+	groups, result := listed.listAudioGroups(), *listed
+	if slices.Contains(groups, repeated.AudioGroup) {
+		return
+	}
+	others, further := slices.Clone(groups[1:]), repeated
+	if strings.HasPrefix(findAudioCodec(repeated.Codecs), "mp4a") && !strings.HasPrefix(findAudioCodec(listed.Codecs), "mp4a") {
+		result, further = repeated, *listed
+	}
+	others = append(others, further.AudioGroup)
+	result.Attributes = strings.TrimPrefix(fmt.Sprintf(`%s,%s="%s"`, attribute.ParseList(result.Attributes).FormatOthers(media.AudioGroupsAttribute), media.AudioGroupsAttribute, strings.Join(others, ",")), ",")
+	// shareSubtitles needs room too.
+	if len(result.Attributes) > media.MaxTextLength*3/4 || strings.ContainsAny(further.AudioGroup, `,"`) {
+		p.recordOmission("the audio group %q of the variant %s: its name has a comma, or the variant's attributes are too long", repeated.AudioGroup, listed.Track)
+		return
+	}
+	*listed = result
+	p.furtherAudioCodecs[further.AudioGroup] = findAudioCodec(further.Codecs)
 }
 
 func (p *ladderParser) addAlternate(attributes attribute.List) {
@@ -135,15 +162,17 @@ func (p *ladderParser) selectVariants() {
 
 func (p *ladderParser) selectAlternates() {
 	p.Alternates = slices.DeleteFunc(p.Alternates, func(a alternate) bool {
-		isUnused := a.Kind == media.TrackAudio && !slices.ContainsFunc(p.Variants, func(v variant) bool { return v.AudioGroup == a.Group })
+		isUnused := a.Kind == media.TrackAudio && !slices.ContainsFunc(p.Variants, func(v variant) bool { return slices.Contains(v.listAudioGroups(), a.Group) })
 		if isUnused && len(p.Variants) > 0 {
-			p.recordOmission("the audio track %q: each variant plays with its first audio group, and none with %q", a.Name, a.Group)
+			p.recordOmission("the audio track %q: no variant plays with its group %q", a.Name, a.Group)
 		}
 		return isUnused
 	})
 	for index := range p.Alternates {
 		if listed := &p.Alternates[index]; p.hasVariant(listed.Path) {
 			listed.Path, listed.IsEmbedded = "", true
+		} else if listed.Kind == media.TrackAudio {
+			listed.Codecs = p.furtherAudioCodecs[listed.Group]
 		}
 	}
 }

@@ -38,9 +38,10 @@ const (
 	maxBudgetDebt = 100 * time.Millisecond
 )
 
-// Segment is the lowest rendition of a recent entry, ready to send.
+// Segment is the lowest rendition of a recent entry that a viewer decodes, ready to send.
 type Segment struct {
 	*media.Entry
+	RenditionIndex int
 	// Encoded is nil until the segment is fetched.
 	Encoded *fec.Encoded
 	// DueTime is when the entry was due, on the caller's clock.
@@ -114,9 +115,9 @@ func (s *Sender) isRecentSource(now time.Duration, address netip.Addr) bool {
 	return isRecent
 }
 
-// CanSend reports whether the first part of entry's lowest rendition is short enough to send with a ticket.
-func CanSend(entry *media.Entry) bool {
-	length := bundle.MeasureDefault(entry, 0)
+// CanSend reports whether the first part of a rendition of entry is short enough to send with a ticket.
+func CanSend(entry *media.Entry, renditionIndex int) bool {
+	length := bundle.MeasureDefault(entry, renditionIndex)
 	return length > 0 && length <= maxSegmentLength
 }
 
@@ -206,7 +207,7 @@ func (e *Exchange) announceSegment(now time.Duration) *wire.Announcement {
 			NewestAge: max(0, now-e.newest.DueTime), TargetDuration: e.newest.TargetDuration,
 		},
 	}
-	e.segment.Encoded.DescribeSegment(announcement, e.segment.Entry, 0)
+	e.segment.Encoded.DescribeSegment(announcement, e.segment.Entry, e.segment.RenditionIndex)
 	return announcement
 }
 

@@ -229,7 +229,7 @@ func (s *simulation) sendReport(edge *simulatedEdge) {
 		report.HomeRegions = departure.ListHomeRegions(edge.ledger, wire.ComputeRegionID(edge.region.name))
 	}
 	report.Networks = s.measureNetworks(edge)
-	report.RenditionViewerCounts = [8]int{1, 1, 1, 1, 4}
+	report.RenditionViewerCounts = [16]int{1, 1, 1, 1, 4}
 	report.RoundTrip = min(edge.roundTrips[0], edge.roundTrips[1])
 	s.scheduleEvent(edge.reportDelay, func() {
 		edge.roundTrips = [2]time.Duration{edge.roundTrips[1], s.now - report.Uptime}
