@@ -1,6 +1,9 @@
 package presentation
 
-import "github.com/bolero-sports/spillway/internal/media"
+import (
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
+)
 
 // This file is the one adapter from stored entries to segments. It reads gaps, filler, ends, deferred tracks and tracks with several files.
 
@@ -31,7 +34,7 @@ func (t Track) FindInitSection(entry *media.Entry) (Segment, bool) {
 // describeStorage returns the fields that all segments of the track in entry share, and its stored form.
 func (f *trackFinder) describeStorage(entry *media.Entry) (template Segment, stored media.Track) {
 	template = Segment{Number: entry.Sequence, Period: entry.Discontinuity, Entry: entry, Container: entry.Container, Format: &absentTrack.Rendition}
-	if f.track.TrackID == "" {
+	if f.track.TrackID == "" || f.track.IsKeyframes() {
 		template.StorageIndex = ClampRenditionIndex(entry, f.track.RenditionIndex)
 		template.Format = &entry.Renditions[template.StorageIndex]
 		return template, media.Track{Rendition: *template.Format}
@@ -46,6 +49,11 @@ func (f *trackFinder) describeStorage(entry *media.Entry) (template Segment, sto
 	return template, *track
 }
 
+// HasReadableVideo reports whether a frame can be extracted from a segment of rendition.
+func HasReadableVideo(container media.Container, rendition *media.Rendition) bool {
+	return container != media.ContainerSynthetic && rendition.Height > 0 && !hlstag.EncryptsWholeFile(rendition.Keys)
+}
+
 func (f *trackFinder) appendSegments(segments []Segment, entry *media.Entry) []Segment {
 	segment, stored := f.describeStorage(entry)
 	for offset, file := range stored.ListFiles(entry.Duration) {
@@ -53,7 +61,7 @@ func (f *trackFinder) appendSegments(segments []Segment, entry *media.Entry) []S
 		switch {
 		case entry.IsEnd:
 			segment.Content = ContentEnd
-		case segment.Length == 0:
+		case segment.Length == 0, f.track.IsKeyframes() && !HasReadableVideo(entry.Container, segment.Format):
 			segment.Content = ContentGap
 		case file.IsFiller || stored.IsFiller:
 			segment.Content = ContentFiller

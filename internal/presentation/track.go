@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
-// Track is what a player follows through a stream: the audio or text with TrackID, or else a rendition.
+const keyframePrefix = "iframes-"
+
+// Track is what a player follows through a stream: the audio, text or keyframes with TrackID, or else a rendition.
 type Track struct {
 	RenditionIndex int
 	TrackID        string
@@ -32,11 +35,33 @@ func ClampRenditionIndex(entry *media.Entry, index int) int {
 	return min(index, len(entry.Renditions)-1)
 }
 
+// NewKeyframeTrack returns the track whose segments are the first frames of those of a rendition.
+func NewKeyframeTrack(renditionIndex int) Track {
+	return Track{RenditionIndex: renditionIndex, TrackID: keyframePrefix + strconv.Itoa(renditionIndex)}
+}
+
+// ParseKeyframeTrack returns the result of NewKeyframeTrack that has trackID, or false.
+func ParseKeyframeTrack(trackID string) (Track, bool) {
+	number, hasPrefix := strings.CutPrefix(trackID, keyframePrefix)
+	if !hasPrefix {
+		return Track{}, false
+	}
+	index, _ := strconv.Atoi(number) // After an invalid number the IDs differ.
+	track := NewKeyframeTrack(index)
+	return track, track.TrackID == trackID && index >= 0 && index < media.MaxRenditionCount
+}
+
+// IsKeyframes reports whether t is a result of NewKeyframeTrack.
+func (t Track) IsKeyframes() bool { return strings.HasPrefix(t.TrackID, keyframePrefix) }
+
 // IsAudio reports whether t is an audio track.
 func (t Track) IsAudio() bool { return strings.HasPrefix(t.TrackID, media.TrackAudio.String()) }
 
 // OccursIn reports whether one of entries has the audio or text of t itself, and not only a stand-in.
 func (t Track) OccursIn(entries []*media.Entry) bool {
+	if t.IsKeyframes() {
+		return true
+	}
 	finder := trackFinder{track: t}
 	for _, entry := range slices.Backward(entries) {
 		if index, standInID := finder.findTrack(entry); index >= 0 && standInID == "" {

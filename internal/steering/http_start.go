@@ -157,7 +157,7 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (s *startServer) findBody(header http.Header, request *http.Request, ticket *auth.Ticket) []byte {
 	recent := s.server.listUnexpired(ticket.Channel)
 	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
-	if !isValid || len(recent) == 0 {
+	if !isValid || len(recent) == 0 || file.IsKeyframes() {
 		return nil
 	}
 	if file.Playlist == hlsformat.LivePlaylist {

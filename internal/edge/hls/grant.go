@@ -131,11 +131,8 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.reportQuality()
 	s.followRewind(entry.Sequence, newestSequence)
 	s.recordPlay()
-	now := time.Now()
-	if now.Sub(s.lastSegmentTime) > s.idleTimeout {
-		s.options.Ledger.SetIdle(s.admission, false)
-	}
-	s.requestedSequence, s.lastSegmentTime = entry.Sequence, now
+	s.recordSegmentRequest(time.Now())
+	s.requestedSequence = entry.Sequence
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate
 	s.path.pendingLength = entry.Renditions[renditionIndex].Length
@@ -159,6 +156,14 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	}
 	s.servedIndex = max(s.playlistIndex, renditionIndex)
 	return grantedIndex, isFirst
+}
+
+// recordSegmentRequest ends the idleness that closeIfIdle may have recorded. The caller holds s.mutex.
+func (s *session) recordSegmentRequest(now time.Time) {
+	if now.Sub(s.lastSegmentTime) > s.idleTimeout {
+		s.options.Ledger.SetIdle(s.admission, false)
+	}
+	s.lastSegmentTime = now
 }
 
 // getWireRate returns a whole number, so that sums of rates are exact.

@@ -247,9 +247,9 @@ func (r *mediaRequest) needsGrant() bool {
 	return r.session != nil && r.file.IsRenditionSegment()
 }
 
-// beginSegment does nothing unless r is a viewer's request for a rendition's segment.
+// beginSegment does nothing unless r is a viewer's request for a rendition's segment or its keyframe.
 func (r *mediaRequest) beginSegment() error {
-	if !r.needsGrant() {
+	if !r.needsGrant() && (r.session == nil || !r.file.IsKeyframes() || r.file.Playlist != "") {
 		return nil
 	}
 	r.session.recordActivity(r.getNewestEntry().TargetDuration)

@@ -233,6 +233,9 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		priority = feed.Replay
 	}
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: priority == feed.Live}
+	if r.file.IsKeyframes() && !r.file.IsInit {
+		return h.serveKeyframe(ctx, writer, entry, location, priority)
+	}
 	if r.needsGrant() {
 		if err := writer.chargeSegment(ctx, entry, location.SegmentIndex); err != nil {
 			return err

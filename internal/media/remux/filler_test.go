@@ -281,6 +281,7 @@ func FuzzFillerAndShift(f *testing.F) {
 	f.Fuzz(func(t *testing.T, containerValue uint8, initSection, body []byte, offset int64) {
 		container, original := media.Container(containerValue), bytes.Clone(body)
 		ReadFirstTimestamp(container, initSection, body)
+		_, _ = ExtractKeyframe(container, initSection, body)
 		ShiftSpliceTags(string(body), time.Duration(offset))
 		_, _ = Shift{Offset: time.Duration(offset)}.ShiftSegment(container, initSection, body)
 		if template, err := ParseTemplate(container, initSection, body, 0); err == nil {

@@ -20,7 +20,9 @@ type Multivariant struct {
 	HeadTags string
 	Tracks   []media.Track
 	Variants []Variant
-	Pathways []Pathway
+	// KeyframeVariants describe the I-frame playlists.
+	KeyframeVariants []Variant
+	Pathways         []Pathway
 }
 
 // Variant is a rendition with one audio group, and its peak bitrate, which is 0 if only the nominal one is known.
@@ -35,8 +37,8 @@ type Variant struct {
 // Pathway is one copy of the tracks and variants. Without Content Steering, there is one with an empty ID.
 type Pathway struct {
 	ID string
-	// FormatURI returns the URI of the playlist of track or, if that is nil, of the rendition at renditionIndex.
-	FormatURI func(track *media.Track, renditionIndex int) string
+	// FormatURI returns the URI of the playlist of track or, if that is nil, of video.
+	FormatURI func(track *media.Track, video presentation.Track) string
 }
 
 // Render returns the text of m.
@@ -51,6 +53,9 @@ func (m *Multivariant) Render() []byte {
 		text = m.appendTracks(text, pathway)
 		for _, variant := range m.Variants {
 			text = m.appendVariant(text, pathway, variant)
+		}
+		for _, variant := range m.KeyframeVariants {
+			text = appendKeyframeVariant(text, pathway, variant)
 		}
 	}
 	return text
@@ -84,7 +89,7 @@ func (m *Multivariant) appendTracks(text []byte, pathway Pathway) []byte {
 			}
 		}
 		if !track.IsEmbedded {
-			text = fmt.Appendf(text, ",URI=\"%s\"", pathway.FormatURI(track, 0))
+			text = fmt.Appendf(text, ",URI=\"%s\"", pathway.FormatURI(track, presentation.Track{}))
 		}
 		text = append(text, '\n')
 	}
@@ -117,7 +122,22 @@ func (m *Multivariant) appendVariant(text []byte, pathway Pathway, variant Varia
 	if pathway.ID != "" {
 		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%d\",PATHWAY-ID=\"%s\"", variant.RenditionIndex, pathway.ID)
 	}
-	return fmt.Appendf(text, "\n%s\n", AppendQuery(pathway.FormatURI(nil, variant.RenditionIndex), variant.Query))
+	return fmt.Appendf(text, "\n%s\n", AppendQuery(pathway.FormatURI(nil, presentation.Track{RenditionIndex: variant.RenditionIndex}), variant.Query))
+}
+
+func appendKeyframeVariant(text []byte, pathway Pathway, variant Variant) []byte {
+	text = fmt.Appendf(text, "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d", variant.PeakBitrate, variant.Bitrate, variant.Width, variant.Height)
+	if strings.Trim(variant.Codecs, codecCharacters) == "" {
+		text = fmt.Appendf(text, ",CODECS=\"%s\"", variant.Codecs)
+	}
+	if variant.Attributes != "" {
+		text = append(text, ","+variant.Attributes...)
+	}
+	track := presentation.NewKeyframeTrack(variant.RenditionIndex)
+	if pathway.ID != "" {
+		text = fmt.Appendf(text, ",STABLE-VARIANT-ID=\"%s\",PATHWAY-ID=\"%s\"", track.TrackID, pathway.ID)
+	}
+	return fmt.Appendf(text, ",URI=\"%s\"\n", pathway.FormatURI(nil, track))
 }
 
 // AppendQuery returns uri with further parameters, which can be empty.

@@ -52,6 +52,8 @@ type Playlist struct {
 	OmitsDates bool
 	// IsClip states that the playlist has never changed.
 	IsClip bool
+	// HasOnlyKeyframes marks an I-frame playlist.
+	HasOnlyKeyframes bool
 	Reload
 }
 
@@ -63,6 +65,9 @@ func (p *Playlist) Render() []byte {
 	}
 	text := fmt.Appendf(nil, "%s#EXT-X-VERSION:%d\n#EXT-X-INDEPENDENT-SEGMENTS\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		Header, version, p.TargetDuration/time.Second, p.FirstNumber, p.FirstPeriod)
+	if p.HasOnlyKeyframes {
+		text = append(text, "#EXT-X-I-FRAMES-ONLY\n"...)
+	}
 	if p.IsClip {
 		text = append(text, "#EXT-X-PLAYLIST-TYPE:VOD\n"...)
 	}

@@ -64,6 +64,8 @@ type File struct {
 func ParseFile(directory, name string) (file File, ok bool) {
 	if index, err := strconv.Atoi(directory); err == nil && index >= 0 && index < media.MaxRenditionCount {
 		file.RenditionIndex = index
+	} else if track, isKeyframes := presentation.ParseKeyframeTrack(directory); isKeyframes {
+		file.Track = track
 	} else if file.TrackID, file.Language, _ = strings.Cut(directory, "."); !trackDirectoryPattern.MatchString(directory) {
 		return File{}, false
 	}
@@ -146,6 +148,9 @@ func (f *File) Locate(entry *media.Entry) (Location, bool) {
 		return Location{}, false
 	}
 	location := Location{SegmentIndex: segment.StorageIndex, Start: segment.Offset, End: segment.Offset + segment.Length, isReplaceable: isFiller && !f.IsFiller}
+	if !segment.HasData() && !f.IsInit {
+		location.End = location.Start
+	}
 	if _, location.ContentType = getFileFormat(&segment); f.RepeatsInit {
 		location.Start = 0
 	}

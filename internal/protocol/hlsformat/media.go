@@ -86,6 +86,7 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 	playlist := &hlsplaylist.Playlist{
 		TargetDuration: p.ComputeTargetDuration(segments), FirstNumber: firstNumber + p.CountLaterEnds(p.Track), FirstPeriod: p.Entries[0].Discontinuity,
 		HasEnded: p.HasEnded(), OmitsDates: p.Profile == ProfileChromium && !p.needsDates(), IsClip: p.IsClip, Reload: p.Reload,
+		HasOnlyKeyframes: p.Track.IsKeyframes(),
 	}
 	items := make([]hlsplaylist.Item, 0, len(segments))
 	for index := range segments {

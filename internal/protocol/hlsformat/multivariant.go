@@ -1,6 +1,7 @@
 package hlsformat
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -120,7 +121,7 @@ func (m *Multivariant) SetHeaders(header http.Header) {
 
 // Render returns the playlist.
 func (m *Multivariant) Render() []byte {
-	playlist := hlsplaylist.Multivariant{HeadTags: m.Program.Declarations, Tracks: m.Program.Tracks, Variants: m.listVariants()}
+	playlist := hlsplaylist.Multivariant{HeadTags: m.Program.Declarations, Tracks: m.Program.Tracks, Variants: m.listVariants(), KeyframeVariants: m.listKeyframeVariants()}
 	if m.ReplayOffset > 0 {
 		playlist.HeadTags += FormatStartTag(m.getStartOffset())
 	}
@@ -202,6 +203,9 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 			route.TrackDirectories = append(route.TrackDirectories, formatTrackDirectory(&track, m.Program.Tracks))
 		}
 	}
+	for _, variant := range playlist.KeyframeVariants {
+		route.TrackDirectories = append(route.TrackDirectories, presentation.NewKeyframeTrack(variant.RenditionIndex).TrackID)
+	}
 	primary, firstPathwayID := m.Edges[0], FormatPathwayID(m.Edges[0].ID)
 	if hasStartPathway {
 		firstPathwayID = StartPathwayID
@@ -222,7 +226,7 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 	if hasStartPathway {
 		addPathway(playlist, StartPathwayID, func(directory string) string {
 			switch index, err := strconv.Atoi(directory); {
-			case err == nil && index >= m.StartRenditionCount:
+			case err == nil && index >= m.StartRenditionCount, presentation.Track{TrackID: directory}.IsKeyframes():
 				// Media3 drops a variant whose URL another has, and then rejects the incomplete pathway.
 				return hlsplaylist.AppendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), "pathway="+StartPathwayID)
 			case m.StartPosition != 0:
@@ -235,11 +239,11 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 }
 
 func addPathway(playlist *hlsplaylist.Multivariant, pathwayID string, formatURI func(directory string) string) {
-	playlist.Pathways = append(playlist.Pathways, hlsplaylist.Pathway{ID: pathwayID, FormatURI: func(track *media.Track, variantIndex int) string {
+	playlist.Pathways = append(playlist.Pathways, hlsplaylist.Pathway{ID: pathwayID, FormatURI: func(track *media.Track, video presentation.Track) string {
 		if track != nil {
 			return formatURI(formatTrackDirectory(track, playlist.Tracks))
 		}
-		return formatURI(strconv.Itoa(variantIndex))
+		return formatURI(cmp.Or(video.TrackID, strconv.Itoa(video.RenditionIndex)))
 	}})
 }
 

@@ -58,7 +58,7 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.IgnoresClones = query.Has("clones")
 	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
 	for _, directory := range query["track"] {
-		if trackDirectoryPattern.MatchString(directory) && len(route.TrackDirectories) < media.MaxTrackCount {
+		if _, isKeyframes := presentation.ParseKeyframeTrack(directory); (isKeyframes || trackDirectoryPattern.MatchString(directory)) && len(route.TrackDirectories) < media.MaxTrackCount+media.MaxRenditionCount {
 			route.TrackDirectories = append(route.TrackDirectories, directory)
 		}
 	}
@@ -246,7 +246,11 @@ func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionC
 	clone.Replacement.TrackURIs = map[string]string{}
 	for _, directory := range directories {
 		trackID, _, _ := strings.Cut(directory, ".")
-		clone.Replacement.TrackURIs[trackID] = r.formatPlaylistURL(edge.HTTPSHost, directory)
+		uris := clone.Replacement.TrackURIs
+		if (presentation.Track{TrackID: trackID}).IsKeyframes() {
+			uris = clone.Replacement.VariantURIs
+		}
+		uris[trackID] = r.formatPlaylistURL(edge.HTTPSHost, directory)
 	}
 	return clone
 }

@@ -65,10 +65,14 @@ func parseTags(text string) (map[string][]attributes, error) {
 	}
 	for index, line := range lines {
 		name, list, _ := strings.Cut(line, ":")
+		isIFrames := name == "#EXT-X-I-FRAME-STREAM-INF"
+		if isIFrames {
+			name = "#EXT-X-STREAM-INF"
+		}
 		if requiredAttributes[name] == nil {
 			continue
 		}
-		if name == "#EXT-X-STREAM-INF" {
+		if name == "#EXT-X-STREAM-INF" && !isIFrames {
 			if lines[index+1] == "" || strings.HasPrefix(lines[index+1], "#") {
 				return nil, fmt.Errorf("no URI follows %s", line)
 			}
