@@ -61,6 +61,8 @@ type Options struct {
 	// ReplayStartDelay is for a recording. It postpones the start of a replay, which then begins with the highest
 	// rendition that arrives in that time, instead of the lowest.
 	ReplayStartDelay time.Duration
+	// Download delivers a replay as fast as it is read, within the link and the edge's spare capacity. PlayAt then has no meaning.
+	Download bool
 	// Audio and Subtitles select a track by language or name. Without a match, the stream has the default audio and no subtitles.
 	Audio, Subtitles string
 	// SeparateAudio is for a player that takes a channel's separate audio from Track.Data, all of
@@ -97,7 +99,7 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 		Token:     o.Token, RefreshesToken: o.RefreshToken != nil, RegionHint: o.RegionHint, NetworkHint: o.NetworkHint,
 		MaxBitrate: o.MaxBitrate, KeepsCodecs: o.KeepCodecs, ChooseRegionByRTT: true, PlaysParts: o.Parts, AdjustsSpeed: o.AdjustSpeed, ReadsMarks: socketReadsMarks,
 	}
-	config.StartSequence, config.RequiresStart, config.ReplayStartDelay = o.StartSequence, true, o.ReplayStartDelay
+	config.StartSequence, config.RequiresStart, config.ReplayStartDelay, config.IsDownload = o.StartSequence, true, o.ReplayStartDelay, o.Download
 	if !slices.Contains([]Transport{TransportAuto, TransportUDP, TransportHTTPS}, o.Transport) {
 		return config, nil, fmt.Errorf("transport must be empty, %q or %q, got %q", TransportUDP, TransportHTTPS, o.Transport)
 	}

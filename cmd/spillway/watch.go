@@ -28,8 +28,10 @@ import (
 const watchTokenLifetime = 24 * time.Hour
 
 type watchFlags struct {
-	configFile                               *configFlag
-	options                                  client.Options
+	configFile *configFlag
+	options    client.Options
+	// end has the ReplayOffset or the StartTime of --to.
+	end                                      client.Options
 	settings                                 watch.Settings
 	steering                                 []string
 	tokenPath, caPath, outputPath, transport string
@@ -46,13 +48,14 @@ func newWatchCommand() *cobra.Command {
 			"A viewer passes --steering and a token, in SPILLWAY_TOKEN or --token-file. Without --steering,\n" +
 			"the addresses come from the configuration file, and the token from its secrets.",
 		Example: "  spillway watch final --output - | ffplay -\n" +
-			"  spillway watch final --from 10m --replay-for 30s --output goal.ts\n" +
+			"  spillway watch final --from 10m --to 8m --output goal.ts\n" +
 			"  spillway watch final --steering a.example.com:443,b.example.com:443 --token-file viewer.token",
 		Args: cobra.ExactArgs(1),
 	}
 	f := addStreamFlags(command)
 	flags := command.Flags()
 	flags.Var(startFlag{&f.options}, "from", "start this far behind the live point, or at this time, such as 2027-01-07T20:31:00Z")
+	flags.Var(startFlag{&f.end}, "to", "end at this offset or time, like --from, and download as fast as possible")
 	flags.StringVar(&f.subtitlesPath, "subtitles-output", "", "write the subtitles to `file`")
 	flags.BoolVar(&f.settings.IgnoresEnd, "follow", false, "when the stream ends, wait for the next one instead of exiting")
 	flags.DurationVar(&f.settings.ReplayDuration, "replay-for", 0, "return to live after this much replay")
@@ -63,7 +66,7 @@ func newWatchCommand() *cobra.Command {
 	flags.IntVar(&f.settings.SegmentCount, "segments", 0, "stop after this many segments")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		f.options.Channel = arguments[0]
-		if err := f.completeOptions(); err != nil {
+		if err := cmp.Or(f.selectClip(command.Flags().Changed("to")), f.completeOptions()); err != nil {
 			return newUsageError("%w", err)
 		}
 		return f.runWatch(command)
@@ -188,8 +191,8 @@ func (f *watchFlags) runWatch(command *cobra.Command) (err error) {
 	}
 	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	// A player at the other end of a pipe starts sooner with parts. A file is better without those of a segment that is then skipped.
-	f.options.Parts, f.options.KeepCodecs = f.outputPath == "-", f.outputPath != "" && !f.settings.IsRaw
-	if f.outputPath != "" && f.outputPath != "-" {
+	f.options.Parts, f.options.KeepCodecs = f.outputPath == "-" && !f.options.Download, f.outputPath != "" && !f.settings.IsRaw
+	if f.outputPath != "" && f.outputPath != "-" || f.options.Download {
 		f.options.ReplayStartDelay = 4 * time.Second // A recording needs its quality more than a quick start.
 	}
 	stream, err := client.OpenStream(ctx, f.options)

@@ -4,6 +4,8 @@
 origin:
   # The replay window: a saved segment is kept for at least this long. Restart.
   retention: 2h
+  # Other replay windows for some channels, such as {final: 6h}. Restart.
+  # channel_retention: {}
   # Free disk space below which a replica refuses uploads. Restart.
   min_free_space: 512MiB
   # Pause between two verifications of all of a replica's segment files. Restart.

@@ -84,7 +84,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	s.handler = hls.NewHandler(hls.Options{
 		RadioLinks: &s.shared.Networks.RadioLinks,
 		ID:         shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
-		ReplayWindow: env.GetConfig().Origin.Retention, Metrics: env.Metrics,
+		GetRetention: env.GetConfig().Origin.GetRetention, Metrics: env.Metrics,
 		IsHandingOver: s.isHandingOver.Load,
 		IsAdopted:     func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})

@@ -3,6 +3,7 @@ package media
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 const (
@@ -15,6 +16,20 @@ const (
 
 // TrimMissedSuffix returns the channel whose missed media name is, or else name.
 func TrimMissedSuffix(name string) string { return strings.TrimSuffix(name, MissedSuffix) }
+
+// FindRetention returns the element of retentions for channel or its missed media, in any letter case, or else fallback. No two keys differ only in case.
+func FindRetention(retentions map[string]time.Duration, channel string, fallback time.Duration) time.Duration {
+	channel = TrimMissedSuffix(channel)
+	if retention, isFound := retentions[channel]; isFound {
+		return retention
+	}
+	for name, retention := range retentions {
+		if strings.EqualFold(name, channel) {
+			return retention
+		}
+	}
+	return fallback
+}
 
 // ValidateChannelName accepts the names that a viewer can play.
 func ValidateChannelName(name string) error {

@@ -221,6 +221,24 @@ func TestExpiredEntriesAreReportedAsExpired(t *testing.T) {
 	}
 }
 
+func TestEachChannelExpiresByItsOwnRetention(t *testing.T) {
+	t.Parallel()
+	kept, expiring := newTestStream(), newTestStream()
+	kept.Channel, expiring.Channel = "final", "studio"
+	c := startCluster(t, func(settings *config.OriginSettings) {
+		settings.Retention, settings.ChannelRetention = time.Second, map[string]time.Duration{"Final": time.Hour}
+	})
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), kept, 2)
+	c.saveSequences(c.startPublisher(t.TempDir(), c.members[0]), expiring, 2)
+	for _, m := range c.members {
+		testutil.WaitUntil(t, "the later channel expires", func() bool {
+			_, err := m.feed.FindEntry(t.Context(), expiring.Channel, 0)
+			return errors.Is(err, media.ErrExpired)
+		})
+	}
+	c.requireStreamEverywhere(kept, 2)
+}
+
 func TestSegmentWithoutAnyCopyIsReportedAsLost(t *testing.T) {
 	t.Parallel()
 	c, stream := startCluster(t), newTestStream()

@@ -98,7 +98,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	}
 
 	replicaConfig := replica.Config{
-		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, CompactionLength: compactionLength,
+		ID: getReplicaID(env.GetNode().Index), Retention: s.settings.Retention, ChannelRetention: s.settings.ChannelRetention, CompactionLength: compactionLength,
 		SuspensionDelay: replica.SuspensionDelay, Logger: env.Logger,
 	}
 	rand.Read(replicaConfig.Seed[:])

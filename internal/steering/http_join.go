@@ -234,7 +234,7 @@ func (s *server) listPathwayEdges(candidates []wire.Candidate) []wire.Candidate 
 }
 
 func (s *server) listUnexpired(channel string) []*media.Entry {
-	return s.relay.GetWindow().ClipExpired(s.relay.ListRecent(channel), s.env.GetConfig().Origin.Retention)
+	return s.relay.GetWindow().ClipExpired(s.relay.ListRecent(channel), s.env.GetConfig().Origin.GetRetention(channel))
 }
 
 // findNewestEntry asks a shield only while this node has no current timeline.

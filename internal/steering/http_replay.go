@@ -53,7 +53,7 @@ func (s *server) resolveInterval(request *http.Request, newest *media.Entry, pla
 			return parameterError(fmt.Sprintf("%s must be a duration such as 30m, got %q", hlsformat.RewindParameter, text))
 		}
 		if playlist.ReplayOffset == 0 {
-			playlist.RewindDuration = hlsformat.RoundRewindDuration(min(duration, s.env.GetConfig().Origin.Retention))
+			playlist.RewindDuration = hlsformat.RoundRewindDuration(min(duration, s.env.GetConfig().Origin.GetRetention(newest.Channel)))
 		}
 	}
 	if query.Get("to") == "" {

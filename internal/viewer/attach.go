@@ -123,6 +123,7 @@ func (v *Viewer) sendAttach(now time.Duration, candidate int) {
 		Ticket: a.ticket.sealed, Cookie: a.cookies[candidate], IsMove: v.lastEdge != 0 || v.playhead.isStarted && v.search.wasRefused,
 		Replay: v.config.IsReplay(), SharesAddress: v.config.SharesAddress, PlaysParts: v.config.PlaysParts, MaxBitrate: v.config.MaxBitrate, Tracks: v.config.Tracks,
 		Position: v.getPosition(now), Bitrate: v.playhead.bitrate, Link: v.link, KeepsCodecs: v.config.KeepsCodecs, Renewal: a.ticket.renewal,
+		IsDownload: v.config.IsDownload,
 	}
 	if attach.Cookie == nil {
 		attach.Cookie = wire.EncodeInitialCookie(a.ticket.candidates[candidate].id)

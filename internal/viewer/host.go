@@ -100,6 +100,8 @@ type Config struct {
 	KeepsCodecs bool
 	// ReplayStartDelay postpones the start of a replay, whose first segment then has the highest rendition that arrives in that time.
 	ReplayStartDelay time.Duration
+	// IsDownload says that the application takes a replay as fast as it arrives.
+	IsDownload bool
 	// PlaysParts says that the application plays EventPart, and so can start with a quarter of a segment.
 	PlaysParts bool
 	// AdjustsSpeed says that it follows Event.Speed, by which a viewer that started at a segment's beginning gains buffer.

@@ -35,6 +35,8 @@ const (
 	partLeadDivisor = 8
 	// Playback starts with 1/startBufferDivisor of a segment beyond its start position.
 	startBufferDivisor = 4
+	// A download counts at most downloadBufferCount segments as buffered. It then continues in real time on an edge without spare capacity, and notices a dead one.
+	downloadBufferCount = 3
 	// maxDeadline is the deadline of a paused playhead. Each probe renews it.
 	maxDeadline = time.Minute
 )
@@ -256,6 +258,9 @@ func (p *playhead) scheduleMedia(now time.Duration, segment *wire.Announcement, 
 	}
 	p.partial.length, p.isStarted, p.hasEnded = endOffset, true, false
 	p.bufferEnd, p.bufferEndTime = segment.Start+media.duration, playAt+media.getPlayDuration(media.duration-startOffset)
+	if p.config.IsDownload && p.config.IsReplay() {
+		p.bufferEndTime = min(p.bufferEndTime, now+downloadBufferCount*max(p.live.targetDuration, segment.Duration))
+	}
 	return event
 }
 

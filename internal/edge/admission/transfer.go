@@ -11,10 +11,12 @@ import (
 type TransferKind uint8
 
 // TransferToPeer forwards a segment to another edge. The pulls are those of the CDN.
+// TransferDownload sends a viewer a segment ahead of its time, and gets only what nobody else demands.
 const (
 	TransferToPeer TransferKind = iota
 	TransferLivePull
 	TransferReplayPull
+	TransferDownload
 )
 
 const (
@@ -30,8 +32,8 @@ const (
 
 // transferBudget is the state of ReserveTransfer.
 type transferBudget struct {
-	// totalBits, livePullBits and replayPullBits are leaky buckets.
-	totalBits, livePullBits, replayPullBits float64
+	// totalBits, livePullBits, replayPullBits and downloadBits are leaky buckets.
+	totalBits, livePullBits, replayPullBits, downloadBits float64
 	// livePullRate is an exponential moving average in bit/s. maxLivePullRate is the argument of SetMaxLivePullRate.
 	livePullRate, maxLivePullRate float64
 }
@@ -68,21 +70,33 @@ func (l *Ledger) getSessionCapacity() float64 {
 	return l.load.Capacity - min(l.transfers.livePullRate, l.computePullReserve(l.load.Capacity))
 }
 
+// getSpareRate returns what neither viewers nor live pulls demand. It can be negative.
+func (l *Ledger) getSpareRate() float64 {
+	return grantFraction*l.load.Capacity - l.load.Demand - l.transfers.livePullRate
+}
+
 func (l *Ledger) advanceTransfers(interval time.Duration) {
 	t, seconds := &l.transfers, interval.Seconds()
-	replayRate := max(replayPullFraction*l.getUnreservedRate(), grantFraction*l.load.Capacity-l.load.Demand-t.livePullRate)
+	replayRate := max(replayPullFraction*l.getUnreservedRate(), l.getSpareRate())
+	t.downloadBits = max(t.downloadBits-max(l.getSpareRate()-t.replayPullBits/maxTransferLead.Seconds(), 0)*seconds, 0)
 	t.totalBits = max(t.totalBits-l.getUnreservedRate()*seconds, 0)
 	t.livePullBits = max(t.livePullBits-l.getLivePullLimit()*seconds, 0)
 	t.replayPullBits = max(t.replayPullBits-replayRate*seconds, 0)
 	t.livePullRate *= math.Exp(-seconds / livePullAveragingTime.Seconds())
 }
 
-// ReserveTransfer reports whether the edge has room for bitCount bits. If so, the viewers' renditions give way.
+// ReserveTransfer reports whether the edge has room for bitCount bits. If so, the viewers' renditions give way, except to a download.
 func (l *Ledger) ReserveTransfer(kind TransferKind, bitCount float64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	t, limit := &l.transfers, l.getUnreservedRate()*maxTransferLead.Seconds()
 	switch kind {
+	case TransferDownload:
+		if t.downloadBits >= l.getSpareRate()*ObservationInterval.Seconds() {
+			return false
+		}
+		t.downloadBits += bitCount
+		return true
 	case TransferToPeer:
 		// The peer can ask a shield, whereas the CDN must get a segment of any length from an edge.
 		if t.totalBits+bitCount >= limit {

@@ -154,7 +154,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
-		allowanceTime: minTime, startAllowanceTime: minTime,
+		allowanceTime: minTime, startAllowanceTime: minTime, isDownload: e.attach.Replay && e.attach.IsDownload, downloadTime: minTime,
 	}
 	for slot := range s.transfers {
 		s.transfers[slot].id = wire.TransferID(slot)

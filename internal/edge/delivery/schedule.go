@@ -50,7 +50,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	if s.pendingPushCount > 0 && s.pushTime <= now {
 		e.pushStatus(now, s)
 	}
-	if s.findSendable() == nil && e.getStartTime(s) <= now {
+	if s.findSendable() == nil && e.getStartTime(s) <= now && e.admitTransfer(now, s) {
 		if reason := e.startNextTransfer(now, s); reason != 0 {
 			e.endSession(now, s, reason)
 			return
@@ -125,6 +125,10 @@ func (e *Engine) getStartTime(s *session) time.Duration {
 	if s.isFetching {
 		return s.fetchRetryTime
 	}
+	return min(s.getRegularStartTime(recent), s.getDownloadTime())
+}
+
+func (s *session) getRegularStartTime(recent []*Segment) time.Duration {
 	return max(s.predictStartTime(recent), s.startAllowanceTime)
 }
 

@@ -70,6 +70,8 @@ type session struct {
 	attachTime, lastHeardTime, lastBurstTime time.Duration
 	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
 	allowanceTime, startAllowanceTime time.Duration
+	// downloadTime is when a download may next ask for spare capacity.
+	downloadTime time.Duration
 	// lastDeliveryTime is when the viewer last reported the arrival of symbols.
 	lastDeliveryTime time.Duration
 	// reminderTime is when open transfers are announced again, for lack of feedback.
@@ -115,8 +117,8 @@ type session struct {
 	phase          sessionPhase
 	hadCorruptPart bool
 	// isConfirmed is set by the first feedback.
-	isConfirmed                                                                bool
-	isReplay, isFetching, isIdle, isMove, playsParts, sharesAddress, needsTags bool
+	isConfirmed                                                                            bool
+	isReplay, isDownload, isFetching, isIdle, isMove, playsParts, sharesAddress, needsTags bool
 }
 
 // channelState is a Channel and the sessions of one Engine that wait for its next entry.

@@ -146,7 +146,7 @@ func startTestEdge(t *testing.T, source *feedtest.Source, capacity float64) *tes
 func startEdgeWithID(t *testing.T, source *feedtest.Source, capacity float64, id wire.EdgeID) *testEdge {
 	edge := &testEdge{t: t, startTime: time.Now(), cipher: newTestCipher(t), pacer: pacing.NewPacer(capacity), otherEdges: []wire.Candidate{spareEdge}}
 	edge.Handler = NewHandler(Options{
-		ID: id, Edge: edge, Timeline: relaytest.Start(t, source), ReplayWindow: testReplayWindow,
+		ID: id, Edge: edge, Timeline: relaytest.Start(t, source), GetRetention: func(string) time.Duration { return testReplayWindow },
 		Ledger: admission.NewLedger(capacity, testMaxViewers), Meter: edge, Metrics: prometheus.NewRegistry(),
 	})
 	go edge.Run(t.Context())

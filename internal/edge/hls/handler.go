@@ -92,7 +92,7 @@ type Options struct {
 	Timeline     Timeline
 	Ledger       *admission.Ledger
 	Meter        Meter
-	ReplayWindow time.Duration
+	GetRetention func(channel string) time.Duration
 	Metrics      prometheus.Registerer
 	// RadioLinks is optional.
 	RadioLinks *congestion.RadioLinks

@@ -44,7 +44,7 @@ func (h *Handler) waitForBacklog(r *mediaRequest, timeout time.Duration) {
 
 // buildLivePlaylist returns the live playlist of the track of r. If a lookup fails, it has fewer entries.
 func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) hlsformat.MediaPlaylist {
-	entries := h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.ReplayWindow)
+	entries := h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.GetRetention(r.getNewestEntry().Channel))
 	playlist := hlsformat.NewLivePlaylist(entries, r.file.Track, r.file.Profile)
 	if len(entries) < feed.WindowLength || !playlist.NeedsEarlierEntry {
 		return playlist

@@ -33,6 +33,9 @@ type Settings struct {
 	SegmentCount int
 	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
 	ReplayDuration time.Duration
+	// EndTime, unless zero, ends playback before the first segment from that time on. ClipDuration, unless 0, ends it after that much media.
+	EndTime      time.Time
+	ClipDuration time.Duration
 	// RequestedTracks holds the names or languages that the stream has asked for.
 	RequestedTracks map[client.TrackKind]string
 
@@ -65,8 +68,9 @@ func Run(ctx context.Context, stream Stream, settings Settings) error {
 
 func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 	startTime, recorder := time.Now(), newRecorder(&settings)
-	var playedDuration time.Duration
-	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
+	var playedDuration, skippedDuration time.Duration
+	var playedUntil time.Time
+	for segmentCount := 0; (settings.SegmentCount == 0 || segmentCount < settings.SegmentCount) && !settings.endsClip(playedUntil, playedDuration+skippedDuration); {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			if errors.Is(err, context.DeadlineExceeded) && segmentCount == 0 {
@@ -77,6 +81,10 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			}
 			return err
 		}
+		// The clip can end in a gap, or between two streams.
+		if segment, isSegment := event.(client.Segment); isSegment && settings.endsClip(segment.ProgramTime, 0) {
+			return nil
+		}
 		if err := settings.PrintEvent(time.Since(startTime), event); err != nil {
 			return fmt.Errorf("print event: %w", err)
 		}
@@ -85,12 +93,12 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			err = recorder.writePart(&event)
 		case client.Segment:
 			err = recorder.writeSegment(&event)
-			segmentCount++
+			segmentCount, playedUntil = segmentCount+1, event.ProgramTime.Add(event.Duration)
 			if playedDuration += event.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
 				stream.ReturnToLive()
 			}
 		case client.Skip:
-			err = recorder.writeRemainder(event.Remainder)
+			skippedDuration, err = skippedDuration+event.Duration, recorder.writeRemainder(event.Remainder)
 		case client.End:
 			if settings.stopsAt(event) {
 				return nil
@@ -101,6 +109,11 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 		}
 	}
 	return nil
+}
+
+// endsClip reports whether the clip is complete at programTime, or after duration.
+func (s *Settings) endsClip(programTime time.Time, duration time.Duration) bool {
+	return !s.EndTime.IsZero() && !programTime.Before(s.EndTime) || s.ClipDuration > 0 && duration >= s.ClipDuration
 }
 
 // stopsAt reports whether end ends the playback. A replay that is to return to live passes the end of an earlier stream.

@@ -79,6 +79,32 @@ func TestSegmentCountAndReplayDuration(t *testing.T) {
 	}
 }
 
+func TestClipEndsWithoutWaitingForALaterSegment(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	for _, test := range []struct {
+		settings       Settings
+		expected       string
+		remainingCount int
+	}{
+		{Settings{EndTime: start.Add(4 * time.Second)}, "ab", 2}, {Settings{EndTime: start.Add(5 * time.Second)}, "ab", 0}, {Settings{EndTime: start.Add(7 * time.Second)}, "abd", 0},
+		{Settings{ClipDuration: 3 * time.Second}, "ab", 2}, {Settings{ClipDuration: 6 * time.Second}, "ab", 1},
+	} {
+		stream := &fakeStream{}
+		for index, data := range []string{"a", "b", "", "d"} {
+			segment := createSegment(uint64(1+index), data)
+			segment.ProgramTime = start.Add(time.Duration(index) * segment.Duration)
+			if stream.events = append(stream.events, segment); data == "" {
+				stream.events[index] = client.Skip{First: 3, Last: 3, Duration: segment.Duration}
+			}
+		}
+		var media bytes.Buffer
+		test.settings.Events, test.settings.Media = io.Discard, &media
+		if err := Run(t.Context(), stream, test.settings); err != nil || media.String() != test.expected || len(stream.events) != test.remainingCount {
+			t.Errorf("%v, %v: wrote %q with %d events left, error %v", test.settings.EndTime, test.settings.ClipDuration, &media, len(stream.events), err)
+		}
+	}
+}
+
 func TestBlockedPipeDoesNotPreventExit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, writer := io.Pipe()

@@ -26,8 +26,9 @@ type Config struct {
 	ID uint64
 	// Seed determines the incarnation's nonces. It must differ on every start.
 	Seed [32]byte
-	// Retention is the length of the replay window.
-	Retention time.Duration
+	// Retention is the length of the replay window, unless ChannelRetention has another.
+	Retention        time.Duration
+	ChannelRetention map[string]time.Duration
 	// CompactionLength is the least number of log bytes between two snapshots.
 	CompactionLength int
 	// IgnoredSnapshotLength is the part of a snapshot that does not postpone the next one. It is 0 except in simulations.

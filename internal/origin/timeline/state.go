@@ -62,6 +62,8 @@ type Command struct {
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`
 	Retention time.Duration `json:"retention,omitempty"`
+	// ChannelRetention replaces Retention for some channels. It needs version 6 on all replicas.
+	ChannelRetention map[string]time.Duration `json:"channel_retention,omitempty"`
 }
 
 // NewCommand returns a Command of the current version that saves entries.
@@ -72,6 +74,17 @@ func NewCommand(id uint64, entries []upload.Entry, retention time.Duration) Comm
 // NewClockStep returns a leader's periodic Command. savedAt is that of the held candidates that it appends.
 func NewClockStep(id uint64, retention time.Duration, savedAt time.Time) Command {
 	return Command{ID: id, Elapsed: ClockStep, Retention: retention, SavedAt: savedAt}
+}
+
+// SetChannelRetention sets that of a clock step. A replica of an earlier version would expire other entries, so before commonVersion has it, all channels get the longest.
+func (c *Command) SetChannelRetention(retentions map[string]time.Duration, commonVersion int) {
+	if commonVersion >= candidateCommandVersion {
+		c.ChannelRetention = retentions
+		return
+	}
+	for _, retention := range retentions {
+		c.Retention = max(c.Retention, retention)
+	}
 }
 
 // Change is the effect of one Command.
@@ -209,8 +222,8 @@ func (s *State) Apply(command *Command) Change {
 	change := Change{Result: upload.Result{Outcome: upload.Saved}}
 	if command.Elapsed > 0 {
 		s.Clock += command.Elapsed
-		for _, channel := range s.ListChannels() {
-			channel.expireEntries(s.Clock-command.Retention, &change)
+		for _, name := range slices.Sorted(maps.Keys(s.Channels)) {
+			s.Channels[name].expireEntries(s.Clock-media.FindRetention(command.ChannelRetention, name, command.Retention), &change)
 		}
 	}
 	for _, end := range command.ShieldEnds {

@@ -20,6 +20,8 @@ type Attach struct {
 	SharesAddress bool
 	// KeepsCodecs asks only for renditions with the codecs of the lowest.
 	KeepsCodecs bool
+	// IsDownload asks for the segments of a replay ahead of their deadlines, within the edge's spare capacity.
+	IsDownload bool
 	// Position has the first segment to send. With sequence number 0 the edge chooses it: the live start,
 	// or with Replay the segment at StartTime on the wall clock, or else the one Offset behind the live point.
 	Position
@@ -57,7 +59,7 @@ func ParseAttachTicket(datagram []byte) ([]byte, error) {
 func (*Attach) getType() Type { return TypeAttach }
 
 func (a *Attach) appendFields(buffer []byte) []byte {
-	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay, a.IsMove, a.PlaysParts, a.SharesAddress, a.KeepsCodecs))
+	buffer = append(AppendPrefixed(buffer, a.Cookie), packFlags(a.Replay, a.IsMove, a.PlaysParts, a.SharesAddress, a.KeepsCodecs, a.IsDownload))
 	buffer = AppendDuration(a.Position.appendFields(buffer), a.Offset)
 	for _, value := range [...]int64{max(a.StartTime.UnixMilli(), 0), int64(a.HeldTag), a.MaxBitrate, a.Bitrate} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
@@ -68,7 +70,7 @@ func (a *Attach) appendFields(buffer []byte) []byte {
 func (a *Attach) parseFields(plaintext []byte) error {
 	reader := NewReader(plaintext)
 	a.Cookie = reader.ReadPrefixed()
-	reader.readFlags(&a.Replay, &a.IsMove, &a.PlaysParts, &a.SharesAddress, &a.KeepsCodecs)
+	reader.readFlags(&a.Replay, &a.IsMove, &a.PlaysParts, &a.SharesAddress, &a.KeepsCodecs, &a.IsDownload)
 	a.readFields(&reader)
 	a.Offset, a.StartTime = reader.ReadDuration(), time.Time{}
 	if milliseconds := reader.ReadUvarint(math.MaxInt64); milliseconds > 0 {
