@@ -33,19 +33,20 @@ func newLongSource(duration time.Duration) *feedtest.Source {
 	return source
 }
 
-// checkDelta requires that delta is the end of whole, from over six target durations before it.
-func checkDelta(t *testing.T, whole, delta string) {
+// checkDelta requires that delta is the end of whole, from over six target durations before it. It
+// returns how many discontinuities of whole are missing in delta.
+func checkDelta(t *testing.T, whole, delta string) (skippedPeriodCount int) {
 	t.Helper()
 	match := skipPattern.FindStringSubmatch(delta)
 	if match == nil {
 		if delta != whole {
 			t.Fatalf("a response without EXT-X-SKIP is\n%s\ninstead of\n%s", delta, whole)
 		}
-		return
+		return 0
 	}
 	expected, actual := parsePlaylist(whole), parsePlaylist(delta)
 	tail := expected.files[testutil.RequireValue(strconv.Atoi(match[1])):]
-	skippedPeriodCount := tail[0].period - actual.files[0].period
+	skippedPeriodCount = tail[0].period - actual.files[0].period
 	for index := range actual.files {
 		actual.files[index].period += skippedPeriodCount
 	}
@@ -53,6 +54,7 @@ func checkDelta(t *testing.T, whole, delta string) {
 		tail[len(tail)-1].end.Sub(tail[0].start) <= 6*feedtest.SegmentDuration {
 		t.Fatalf("the delta update\n%s\ndoes not complete\n%s", delta, whole)
 	}
+	return skippedPeriodCount
 }
 
 func TestRewindPlaylistsOfRandomTimelinesOnlySlide(t *testing.T) {
@@ -70,7 +72,9 @@ func TestRewindPlaylistsOfRandomTimelinesOnlySlide(t *testing.T) {
 					target := directory + "/dvr-1.m3u8"
 					for index, origin := range origins {
 						whole := first.getText(tickets[index], target, "Origin", origin)
-						checkDelta(t, whole, first.getText(tickets[index], target+"?_HLS_skip=YES", "Origin", origin))
+						if count := checkDelta(t, whole, first.getText(tickets[index], target+"?_HLS_skip=YES", "Origin", origin)); count > 0 && origin != "" {
+							t.Fatalf("a script's delta update lacks %d discontinuities of\n%s", count, whole)
+						}
 						current := parsePlaylist(whole)
 						if other := parsePlaylist(second.getText(tickets[index], target, "Origin", origin)); other.firstNumber != current.firstNumber || !slices.Equal(other.files, current.files) {
 							t.Fatalf("%s is\n%+v\non one edge, and\n%+v\non another", target, current, other)

@@ -2,6 +2,7 @@ package hlsplaylist
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -14,6 +15,9 @@ type Reload struct {
 	OffersDelta, OffersBlocking bool
 	// IsDelta replaces the segments before the skip boundary by EXT-X-SKIP, unless the playlist has ended.
 	IsDelta bool
+	// KeepsDiscontinuities leaves the EXT-X-DISCONTINUITY tags of the skipped segments in a delta
+	// update. video.js numbers its timelines by the tags that it sees, and stalls when one disappears.
+	KeepsDiscontinuities bool
 }
 
 func (p *Playlist) appendServerControl(text []byte) []byte {
@@ -37,10 +41,22 @@ func (p *Playlist) countSkippedItems() int {
 	return count
 }
 
+// countDiscontinuities returns how many EXT-X-DISCONTINUITY tags the first count of p.Items have in the whole playlist.
+func (p *Playlist) countDiscontinuities(count int) (tagCount int) {
+	period := p.FirstPeriod
+	for index := range count {
+		tagCount, period = tagCount+int(min(max(p.Items[index].Period, period)-period, maxDiscontinuityCount)), p.Items[index].Period
+	}
+	return tagCount
+}
+
 // appendSkip appends what stands for the first count of p.Items. The next item repeats its
 // EXT-X-MAP and its keys, because Shaka Player does not take them from the skipped segments.
 func (p *Playlist) appendSkip(text []byte, count int) []byte {
 	lastKeys := ""
+	if p.KeepsDiscontinuities {
+		text = append(text, strings.Repeat("#EXT-X-DISCONTINUITY\n", p.countDiscontinuities(count))...)
+	}
 	for _, item := range p.Items[:count] {
 		if text = p.appendTags(text, filterTags(item.Tags, true)); item.HasData() {
 			lastKeys = item.Keys

@@ -88,6 +88,7 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 		HasEnded: p.HasEnded(), OmitsDates: p.Profile == ProfileChromium && !p.needsDates(), IsClip: p.IsClip, Reload: p.Reload,
 		HasOnlyKeyframes: p.Track.IsKeyframes(),
 	}
+	playlist.KeepsDiscontinuities = p.Profile == ProfileScript || p.Profile == ProfileBlocking
 	items := make([]hlsplaylist.Item, 0, len(segments))
 	for index := range segments {
 		switch segment := &segments[index]; {

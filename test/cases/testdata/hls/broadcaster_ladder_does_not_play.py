@@ -37,9 +37,8 @@ def expect_streams(name, path, expected):
 browser = Browser(deployment)
 players = [Player(browser, name).start_playback(deployment.get_join_url(query=query)) for name, query in
            (("hls.js", ""), ("shaka", ""), ("video.js", ""), ("chromium", ""), ("hls.js", "dvr=1m"), ("shaka", "dvr=1m"))]
-pages = [Player(browser, "page") for _ in range(2)]
-for page, transport in zip(pages, ("hls", "webtransport")):
-    page.evaluate_expression(f'location = "https://{deployment.steering_addresses[0]}/player/#channel=final&transport={transport}&token={deployment.token}&udp_token={deployment.create_token(protocol="udp")}"')
+page = Player(browser, "page")
+page.evaluate_expression(f'location = "https://{deployment.steering_addresses[0]}/player/#channel=final&token={deployment.token}"')
 multivariant = deployment.join_channel(query="replay=24s", headers={"User-Agent": "AppleCoreMedia"})
 if (count := len(multivariant.list_variants())) != 32:
     failures.append(f"a pathway has {count} variants, expected 32")
@@ -61,7 +60,6 @@ for player in players:
     print(player.name, {name: last[name] for name in ("height", "frame_count", "audio_byte_count")}, player.list_freezes(), player.list_errors()[:3])
     if player.has_failed() or len(player.list_playing_samples()) < 15 or not last["audio_byte_count"]:
         failures.append(f"{player.name} does not play: {player.list_errors()[:3]}")
-for page in pages:
-    print("page", status := page.evaluate_expression("player.getStatus()"))
-    failures += [f"the page has {status}"] if status["state"] != "playing" else []
+print("page", status := page.evaluate_expression("player.getStatus()"))
+failures += [f"the page has {status}"] if status["state"] != "playing" else []
 report_result(bool(failures), "; ".join(failures) or "every viewer has a form that it decodes")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With dvr=, players at their default settings must keep their position in a pause, rewind, survive their edge while rewound, and return to live.
 
-They must do so with one join and with delta updates, also after a discontinuity has passed the skip boundary. --full pauses for 60 s instead of 16.
+They must do so with one join and with delta updates, also after discontinuities have passed the skip boundary. --full pauses for 60 s instead of 16.
 """
 from hls_harness import *
 
@@ -11,7 +11,7 @@ deployment.start_ingest()
 deployment.start_cdn()
 container = "mpegts" if "--mpegts" in sys.argv else "fmp4"
 encoder = Encoder(deployment, encode_media("media", 2 * HISTORY_COUNT + PAUSE_SECONDS + 100, container, videos=((96, 54, "40k"), (160, 90, "100k")), languages=("en",)))
-encoder.get_tags = lambda track, index, first_index: "#EXT-X-DISCONTINUITY\n" if index == HISTORY_COUNT + 4 else ""
+encoder.get_tags = lambda track, index, first_index: "#EXT-X-DISCONTINUITY\n" if index - HISTORY_COUNT in (-20, 4, 9) else ""
 encoder.start_push(history_count=HISTORY_COUNT)
 browser = Browser(deployment)
 players = {(name, query): Player(browser, name) for name, query in (("hls.js", ""), ("shaka", ""), ("video.js", ""), ("hls.js", "&start=cdn"), ("shaka", "&start=cdn"))}
@@ -46,8 +46,9 @@ time.sleep(2)
 paused_positions, paused_sequence = run_everywhere("video.pause(); video.currentTime"), page.evaluate_expression("video.pause(); player.getStatus().sequence")
 time.sleep(PAUSE_SECONDS)
 run_everywhere("video.play(); 0")
-page.evaluate_expression("playButton.click()")
 expect_playback("pause", paused_positions)
+page.evaluate_expression("playButton.click()")
+time.sleep(2)
 status, label = page.evaluate_expression("player.getStatus()"), page.evaluate_expression("position.innerText")
 print("page:", status, label)
 if status["state"] != "playing" or not 0 <= status["sequence"] - paused_sequence <= 4 or status["behindLiveSeconds"] < PAUSE_SECONDS or not label.startswith("\u2212"):
