@@ -61,7 +61,7 @@ func (h *Handler) RestoreSession(state []byte) (subject string) {
 	h.waitForTimeline(ticket.Channel)
 	if recent, err := h.store.listRecent(ticket.Channel); err == nil {
 		newest := recent[len(recent)-1]
-		created := newSession(&h.options, h.pacer, &ticket, newest.TargetDuration)
+		created := newSession(&h.options, h.pacer, &ticket, newest)
 		if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) < created.idleTimeout {
 			created.mergeSaved(&saved)
 			if s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, saved.isReplay, time.Now()); s == created {
