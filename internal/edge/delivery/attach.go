@@ -118,18 +118,19 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 	newest := getNewest(recent)
 	prior := choosePrior(e.shared.Networks.GetPrior(ticket.Network), &e.attach, newest)
 	decoders := decoders{channel: selectedChannel{channel, e.attach.Tracks}, keepsCodecs: e.attach.KeepsCodecs}
+	floorRendition := decoders.getLowestRendition(newest)
+	if !e.attach.Replay {
+		floorRendition = decoders.findFloorRendition(recent)
+	}
 	request := admission.Request{
 		Viewer: admission.NewViewer(ticket, admission.TransportUDP), Rendition: findPlayedRendition(newest, &e.attach),
-		Floor: e.computeWireRate(newest, decoders.getLowestRendition(newest), prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
+		Floor: e.computeWireRate(newest, floorRendition, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
 	}
 	if !e.attach.IsMove {
 		request.SegmentDuration = newest.TargetDuration
 	}
 	if request.Demand == 0 {
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
-	}
-	if !e.attach.Replay {
-		request.Floor = e.computeWireRate(newest, decoders.findFloorRendition(recent), prior.Loss)
 	}
 	if request.IsRebalanced && ticket.Candidates[0] != e.shared.EdgeID {
 		if e.shared.Epoch.Add(now).Sub(ticket.IssuedAt) < rebalanceAttemptDuration {
@@ -145,12 +146,9 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		return wire.RefusalFull
 	}
 
-	// Multiples of an irrational number spread the positions evenly for any number of viewers.
-	e.admittedCount++
-	_, spreadPosition := math.Modf(float64(e.admittedCount) * math.Sqrt2)
 	s := &session{
 		id: ticket.Session, sealer: sealer, viewerCounter: nonce.Counter, decoders: decoders, network: ticket.Network,
-		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: float32(spreadPosition),
+		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: e.takeSpreadPosition(),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
 		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
@@ -217,4 +215,11 @@ func (e *Engine) sendChallenge(now time.Duration, sealer *wire.Sealer, id wire.S
 // newRefusal takes its jitter from the session ID, which is random.
 func newRefusal(reason wire.RefusalReason, id wire.SessionID) *wire.Refusal {
 	return &wire.Refusal{Reason: reason, RetryAfter: minRetryAfter + time.Duration(uint64(id)%uint64(2*minRetryAfter))}
+}
+
+// takeSpreadPosition returns the next multiple of an irrational number, modulo 1, which spreads the positions evenly for any number of viewers.
+func (e *Engine) takeSpreadPosition() float32 {
+	e.admittedCount++
+	_, position := math.Modf(float64(e.admittedCount) * math.Sqrt2)
+	return float32(position)
 }

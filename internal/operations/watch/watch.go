@@ -73,13 +73,7 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 	for segmentCount := 0; (settings.SegmentCount == 0 || segmentCount < settings.SegmentCount) && !settings.endsClip(playedUntil, playedDuration+skippedDuration); {
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
-			if errors.Is(err, context.DeadlineExceeded) && segmentCount == 0 {
-				return ErrNoSegment
-			}
-			if errors.Is(err, ctx.Err()) {
-				return nil
-			}
-			return err
+			return convertReadError(ctx, err, segmentCount)
 		}
 		// The clip can end in a gap, or between two streams.
 		if segment, isSegment := event.(client.Segment); isSegment && settings.endsClip(segment.ProgramTime, 0) {
@@ -109,6 +103,17 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 		}
 	}
 	return nil
+}
+
+// convertReadError returns the result of a playback whose stream has failed with err after segmentCount segments.
+func convertReadError(ctx context.Context, err error, segmentCount int) error {
+	if errors.Is(err, context.DeadlineExceeded) && segmentCount == 0 {
+		return ErrNoSegment
+	}
+	if errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
 }
 
 // endsClip reports whether the clip is complete at programTime, or after duration.
