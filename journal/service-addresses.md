@@ -63,6 +63,7 @@ An owner without state first asks the whole region five times. That fails only i
 The simulation now restarts owners, loses unsaved writes, and reassigns the address while the former owner keeps an old configuration. Its first 3,000 seeds had no two holders, but 21 ended with the wrong one:
 a former owner outside the group never heard the new owner's request. Replies now name the holder.
 10,000 seeds with 125,613 acquisitions then had no two holders. In 4, the new owner did not yet hold the address 18 s after the last fault; in the one that was traced, a former owner had taken a turn first.
+It had an owner's priority at a release. With a successor's delay instead, all 10,000 seeds, with 126,463 acquisitions, end with the new owner.
 The checker finds each of seven broken rules.
 150 seeds also showed an older fault: after an outage of the whole link, a successor beat the owner in 7. A successor now waits one further probe, which adds 50 ms to a takeover.
 

@@ -108,6 +108,10 @@ func initLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploym
 }
 
 func startLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeployment {
+	return startLinkDeploymentWithRendition(t, machineCount, maxViewers, "100kbps")
+}
+
+func startLinkDeploymentWithRendition(t *testing.T, machineCount, maxViewers int, bitrate string) *linkDeployment {
 	d := initLinkDeployment(t, machineCount, maxViewers)
 	t.Cleanup(func() {
 		if log := d.readFile("cluster.log"); t.Failed() || strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic: ") {
@@ -120,7 +124,7 @@ func startLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploy
 	}
 	d.waitUntilReady()
 	go d.watchScheduler()
-	d.startInside(d.router, "publish", "--channel", testChannel, "--renditions", "100kbps", "--history", "6s")
+	d.startInside(d.router, "publish", "--channel", testChannel, "--renditions", bitrate, "--history", "6s")
 	return d
 }
 

@@ -33,6 +33,9 @@ func (s *httpsService) newCheckpointOptions(ctx context.Context) viewerhttp.Chec
 		s.env.Logger.Info("continuing the connections of the previous process", "connection_count", len(s.inherited))
 	}
 	options.Stores, options.Continuations = []checkpoint.Store{s.connections}, s.continuations
+	if s.env.GetNode().HasServiceAddress() {
+		options.Stores = append(options.Stores, s.startResumer(ctx))
+	}
 	go func(inherited []checkpoint.Continuation) {
 		for _, continuation := range inherited {
 			s.continueConnection(ctx, continuation)

@@ -94,10 +94,15 @@ func (l *supervisorLink) receiveNotices() {
 			l.returnedClients.SetValue(notice.ReturnedClient, struct{}{})
 		}
 		if socket == nil {
+			l.orphans.handleNotice(&notice, nil)
 			continue
 		}
 		connection, err := net.FileConn(socket)
 		if socket.Close(); err != nil {
+			continue
+		}
+		if notice.Orphan != nil {
+			l.orphans.handleNotice(&notice, connection)
 			continue
 		}
 		select {

@@ -24,6 +24,7 @@ type supervisorLink struct {
 	// inheritedListeners are those of the node's previous process, until ListenForViewers.
 	inheritedListeners []net.Listener
 	adopted            adoptedListener
+	orphans            orphanLink
 	addressStatus      atomic.Pointer[loadreport.AddressStatus]
 	returnedClients    *expiring.Map[netip.Addr, struct{}]
 	addressCallback    atomic.Pointer[func()]
@@ -84,7 +85,7 @@ func (e *Environment) ListenForViewers(ctx context.Context, listenConfig *net.Li
 		}
 		return isObsolete
 	})
-	listener, err := dualstack.ListenTCP(ctx, inheritingOpener{link, listenConfig}, e.GetNode().ViewerListenAddress)
+	listener, err := dualstack.ListenTCP(ctx, inheritingOpener{link, e.exposeSequenceNumbers(ctx, listenConfig)}, e.GetNode().ViewerListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
 	}
@@ -109,7 +110,7 @@ func (o inheritingOpener) Listen(ctx context.Context, network, address string) (
 		// The previous process may have been another version, with other socket options.
 		socket, _ := listener.(syscall.Conn).SyscallConn() // It fails only for a nil listener.
 		// The supervisor shuts the listener down if this process starts slowly.
-		err = errors.Join(supervision.SetListening(listener.(syscall.Conn), true), o.listenConfig.Control(network, address, socket))
+		err = errors.Join(o.listenConfig.Control(network, address, socket), supervision.SetListening(listener.(syscall.Conn), true))
 	}
 	if err == nil && o.link.channel != nil {
 		_ = o.link.channel.SendMessage(supervision.Heartbeat{}, listener.(syscall.Conn)) // If the supervisor has exited, the kernel kills this process.

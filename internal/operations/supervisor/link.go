@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/connkeeper"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
@@ -61,17 +60,21 @@ func (l *nodeLink) attachProcess(command *exec.Cmd) (childFiles []*os.File, err 
 }
 
 func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
-	var sentStatus *loadreport.AddressStatus
+	var sentNotice supervision.Notice
 	for {
 		var heartbeat supervision.Heartbeat
 		listener, err := channel.ReceiveMessage(&heartbeat)
 		if err != nil {
 			return
 		}
+		if l.handleTakeoverRequest(&heartbeat, listener) {
+			continue
+		}
 		l.recordHeartbeat(heartbeat, listener)
 		if agent := l.agent.Load(); agent != nil {
-			if status := agent.GetStatus(); !reflect.DeepEqual(status, sentStatus) && channel.SendMessage(supervision.Notice{Addresses: status}, nil) == nil {
-				sentStatus = status
+			notice := supervision.Notice{Addresses: agent.GetStatus(), Replicas: agent.ListReplicas()}
+			if !reflect.DeepEqual(notice, sentNotice) && channel.SendMessage(notice, nil) == nil {
+				sentNotice = notice
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
@@ -19,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
 
@@ -32,6 +34,8 @@ type Node interface {
 	PassConnection(ctx context.Context, connection *net.TCPConn) error
 	// ReturnClient tells the node that client has connected to the owner of an adopted address again.
 	ReturnClient(client netip.Addr)
+	// ReportOrphan asks the node for a verdict on a connection of another machine. With restored, it passes a duplicate of its new socket.
+	ReportOrphan(orphan *supervision.Orphan, restored syscall.Conn)
 }
 
 // Agent represents one node in the leases of its own and other nodes' service addresses. Its methods are safe for concurrent use.

@@ -2,18 +2,17 @@ package takeover
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
-	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
@@ -21,7 +20,9 @@ const (
 	replicationInterval = 20 * time.Millisecond
 	// maxPendingRecordCount per replicationInterval keeps a flood of forged packets from displacing the replicas' renewals.
 	maxPendingRecordCount = 2048
-	acceptRetryInterval   = 100 * time.Millisecond
+	// probingPeriod exceeds the sum of repetitionPauses.
+	probingPeriod       = 15 * time.Second
+	acceptRetryInterval = 100 * time.Millisecond
 )
 
 // Announcements and probes are repeated after each of these pauses, for lost packets and for servers that were not yet prepared.
@@ -32,10 +33,12 @@ var repetitionPauses = []time.Duration{
 
 // endpoint is one service address on this machine, with the goroutines that work for it.
 type endpoint struct {
-	member                   *member
-	address                  netip.AddrPort
-	binding                  *dataplane.Binding
-	applied                  order
+	member  *member
+	address netip.AddrPort
+	binding *dataplane.Binding
+	applied order
+	// orphanDeadline ends the orphanPeriod of the latest takeover.
+	orphanDeadline           time.Time
 	cancel, cancelRepetition context.CancelFunc
 	tasks                    sync.WaitGroup
 }
@@ -48,7 +51,7 @@ func (e *endpoint) open() (err error) {
 		return err
 	}
 	if !m.isOwn {
-		listener, err := viewerhttp.Listen(ctx, e.address.String(), slog.New(slog.DiscardHandler)) // The node has logged the same warnings.
+		listener, err := newListenConfig().Listen(ctx, "tcp", e.address.String())
 		if err != nil {
 			return err
 		}
@@ -100,14 +103,19 @@ func (e *endpoint) applyOrder(next *order) error {
 			return err
 		}
 	}
-	state, previous := e.buildState(next), e.applied
+	previous := e.applied
+	isTakeover := (next.Holder != previous.Holder || next.Assignment != previous.Assignment) && next.Holder != 0 && next.IsServing
+	if isTakeover && e.member.entry.Role == pki.RoleEdge { // A steering node speaks HTTP/2, and has no checkpoints.
+		e.orphanDeadline = time.Now().Add(orphanPeriod)
+	}
+	state := e.buildState(next)
 	if err := e.binding.SetState(state); err != nil {
 		return err
 	}
 	if e.applied = *next; state.IsHolder != (previous.Holder == e.member.id) {
 		e.member.commands.setHolding(e.address.Addr(), state.IsHolder)
 	}
-	if next.Holder == previous.Holder && next.Assignment == previous.Assignment || next.Holder == 0 || !next.IsServing {
+	if !isTakeover {
 		return nil
 	}
 	e.cancelRepetition()
@@ -117,8 +125,34 @@ func (e *endpoint) applyOrder(next *order) error {
 		// A virtual machine whose clock stood still in a pause can answer one more request, so a successor never stops.
 		e.repeatAction(ctx, !e.member.isOwn, func() error { return e.member.link.Announce(e.address.Addr()) })
 	}
+	return e.probeConnections(ctx, state.HoldsOrphans)
+}
+
+// probeConnections makes the clients of the former machine send a packet, which ends or continues their connections.
+func (e *endpoint) probeConnections(ctx context.Context, holdsOrphans bool) error {
+	m := e.member
+	sender, err := dataplane.OpenSender(e.address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probingPeriod)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		sender.Close()
+	})
+	if holdsOrphans {
+		capture, err := e.binding.CaptureOrphans()
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { capture.Close() })
+		resolver := &orphanResolver{member: m, sender: sender, address: e.address}
+		m.receivers.Go(func() { resolver.reportOrphans(capture) })
+		m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
+	}
 	e.repeatAction(ctx, false, func() error {
-		return dataplane.ProbeConnections(ctx, e.address, slices.Concat(e.member.handshakes.ListValues(), e.member.requests.ListValues()))
+		sender.ProbeConnections(ctx, slices.Concat(m.handshakes.ListValues(), m.requests.ListValues()))
+		return nil
 	})
 	return nil
 }
@@ -128,7 +162,7 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 		return state
 	}
 	state.Expiry, state.IsHolder = e.member.startTime.Add(next.Expiry), next.Holder == e.member.id
-	state.IsReturning = state.IsHolder && next.IsReturning
+	state.IsReturning, state.HoldsOrphans = state.IsHolder && next.IsReturning, time.Now().Before(e.orphanDeadline)
 	for bucket := range lease.BucketCount {
 		if server := next.Assignment.GetServer(bucket); server.ID != e.member.id {
 			state.Servers[bucket] = server.HardwareAddress

@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
+	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -53,6 +54,7 @@ type member struct {
 	alarm       *timerfd.Alarm
 	latestOrder atomic.Pointer[order]
 	hasNewOrder chan struct{}
+	verdicts    chan *supervision.Verdict
 	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
 	clients *expiring.Map[netip.Addr, struct{}]
 	// backoffEnd is a time of the participant's clock.
@@ -71,6 +73,7 @@ func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 		participant: lease.NewParticipant(agent.id, rand.Uint64()|1, 0, agent.store.getState(address)),
 		clients:     expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
 		inbox:       make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1),
+		verdicts: make(chan *supervision.Verdict, maxPendingVerdictCount),
 	}
 	initial := &order{}
 	if m.isOwn {

@@ -43,13 +43,20 @@ func (m *Map[Key, Value]) SetValue(key Key, value Value) {
 	}
 }
 
-// HasKey reports whether the map has an element with key.
-func (m *Map[Key, Value]) HasKey(key Key) bool {
+// GetValue does not renew the element.
+func (m *Map[Key, Value]) GetValue(key Key) (value Value, isKnown bool) {
 	m.lockAndRotate()
 	defer m.mutex.Unlock()
-	_, isCurrent := m.current[key]
-	_, isPrevious := m.previous[key]
-	return isCurrent || isPrevious
+	if value, isKnown = m.current[key]; !isKnown {
+		value, isKnown = m.previous[key]
+	}
+	return value, isKnown
+}
+
+// HasKey reports whether the map has an element with key.
+func (m *Map[Key, Value]) HasKey(key Key) bool {
+	_, isKnown := m.GetValue(key)
+	return isKnown
 }
 
 // IsEmpty reports whether the map has no element.

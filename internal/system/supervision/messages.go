@@ -22,6 +22,9 @@ type Heartbeat struct {
 	Headroom int `json:"headroom,omitempty"`
 	// ReloadCount counts the process's attempts to reload its configuration and secrets.
 	ReloadCount int64 `json:"reload_count,omitempty"`
+	// A message with Verdict or NeedsSequenceNumbers is no heartbeat. The latter asks for tcprepair.ExposeSequenceNumbers on its socket.
+	Verdict              *Verdict `json:"verdict,omitempty"`
+	NeedsSequenceNumbers bool     `json:"needs_sequence_numbers,omitempty"`
 }
 
 // Notice is the supervisor's message. A socket that accompanies one is a viewer's connection to an adopted address.
@@ -30,4 +33,8 @@ type Notice struct {
 	Addresses *loadreport.AddressStatus `json:"addresses,omitempty"`
 	// ReturnedClient, if valid, has connected to the owner of an adopted address again.
 	ReturnedClient netip.Addr `json:"returned_client,omitzero"`
+	// Replicas is nil if it is unchanged.
+	Replicas Replicas `json:"replicas,omitzero"`
+	// Orphan asks for a Verdict, unless a socket accompanies it. That is the restored connection.
+	Orphan *Orphan `json:"orphan,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"syscall"
 
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 	"github.com/bolero-sports/spillway/internal/transport/tlsrecord"
 )
 
@@ -88,6 +89,7 @@ type Continuation struct {
 // ResetOnClose makes the last close of socket send a reset, after which a player retries at once.
 func ResetOnClose(socket syscall.Conn) {
 	if raw, err := socket.SyscallConn(); err == nil {
+		tcprepair.SetCloseWithheld(raw, false)
 		_ = raw.Control(func(descriptor uintptr) { // Only a closed socket fails.
 			_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
 		})

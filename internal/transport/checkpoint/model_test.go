@@ -25,7 +25,7 @@ type modelState struct {
 }
 
 // modelRules turns off one rule of the package's documentation at a time.
-type modelRules struct{ sealsBeforeBarrier, streamsWithoutBarrier, continuesCopies, replacesUnfinished bool }
+type modelRules struct{ sealsBeforeBarrier, streamsWithoutBarrier, continuesCopies, copiesBeforeBarrier, replacesUnfinished bool }
 
 // listSuccessors returns every state after one step, and whether a step seals a record with a second plaintext.
 func (s modelState) listSuccessors(rules modelRules) (successors []modelState, isViolated bool) {
@@ -55,6 +55,7 @@ func (s modelState) listSuccessors(rules modelRules) (successors []modelState, i
 	})
 	addStep(s.sentCount < s.cursor, func(next *modelState) { next.sentCount++ })
 	addStep(s.stored.isValid, func(next *modelState) { next.copied = s.stored })
+	addStep(s.current.isValid && rules.copiesBeforeBarrier, func(next *modelState) { next.copied = s.current })
 	for index := s.copied.start; index < s.copied.end; index++ {
 		successors = append(successors, sealRecord(s, index, s.copied.plaintext))
 	}
@@ -69,7 +70,7 @@ func (s modelState) listSuccessors(rules modelRules) (successors []modelState, i
 }
 
 func TestModelSealsNoRecordTwiceOnlyWithEveryRule(t *testing.T) {
-	for _, rules := range []modelRules{{}, {sealsBeforeBarrier: true}, {streamsWithoutBarrier: true}, {continuesCopies: true}, {replacesUnfinished: true}} {
+	for _, rules := range []modelRules{{}, {sealsBeforeBarrier: true}, {streamsWithoutBarrier: true}, {continuesCopies: true}, {copiesBeforeBarrier: true}, {replacesUnfinished: true}} {
 		initial := modelState{stored: modelCheckpoint{isValid: true}, isSaved: true}
 		isVisited, isViolated := map[modelState]bool{initial: true}, false
 		for queue := []modelState{initial}; len(queue) > 0 && !isViolated; queue = queue[1:] {

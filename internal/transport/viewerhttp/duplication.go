@@ -66,7 +66,7 @@ func (c *viewerConnection) limitDuplication(length int) {
 		c.meter.chargeCopy(length)
 	}
 	if isPassing(lossyJoinLength) {
-		c.setPriority(0)
+		c.endDuplication()
 	}
 	if !isPassing(joinLength) {
 		return
@@ -74,7 +74,7 @@ func (c *viewerConnection) limitDuplication(length int) {
 	info := c.getTCPInfo()
 	// The viewer reports each copy with a DSACK, of which the last may be under way.
 	if state.isLossy.Store(info.Dsack_dups+1 < info.Delivered); !state.isLossy.Load() || state.isMetered {
-		c.setPriority(0)
+		c.endDuplication()
 	}
 	state.metrics.all.Inc()
 	if state.initialWindow > defaultInitialWindow {
@@ -90,6 +90,15 @@ func (c *viewerConnection) duplicateTail(info *unix.TCPInfo) {
 	if info.Notsent_bytes < tailLength && (c.duplication.isLossy.Load() || info.Total_retrans > 0) && c.handshake != nil {
 		c.setPriority(tcptuning.DuplicatePriority)
 	}
+}
+
+// endDuplication keeps the priority of tcprepair.SetCloseWithheld.
+func (c *viewerConnection) endDuplication() {
+	_ = c.socket.Control(func(descriptor uintptr) {
+		if priority, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY); priority == tcptuning.DuplicatePriority {
+			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, 0)
+		}
+	})
 }
 
 func (c *viewerConnection) setPriority(priority int) {

@@ -28,6 +28,8 @@ type State struct {
 	IsReturning bool
 	// Replicas get a copy of each SYN-ACK.
 	Replicas []HardwareAddress
+	// HoldsOrphans sends the packets of unknown connections to CaptureOrphans, instead of resetting them.
+	HoldsOrphans bool
 }
 
 // Binding is a service address that is local to this machine, behind an nftables table. Both outlive a process that is
@@ -38,9 +40,9 @@ type Binding struct {
 	batch   *nftables.Conn
 	table   *nftables.Table
 	// leases has an element with a timeout for each renewal. The rules look up that of generation.
-	leases, servers, newConnections *nftables.Set
-	generation                      uint32
-	state                           State
+	leases, servers, newConnections, orphans *nftables.Set
+	generation                               uint32
+	state                                    State
 }
 
 // formatTablePrefix returns what precedes the address in a table's name, which has "_" for each ":" so that the nft program can parse it.
@@ -54,6 +56,7 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 		return nil, err
 	}
 	table := &nftables.Table{Family: nftables.TableFamilyNetdev, Name: formatTablePrefix(nodeName) + strings.ReplaceAll(address.Addr().String(), ":", "_")}
+	connectionType := nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService)
 	// Without IDs, the library would number the sets with a global counter that has no lock.
 	b := &Binding{
 		link: link, address: address, batch: batch, table: table,
@@ -61,11 +64,12 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 		servers: &nftables.Set{Table: table, ID: 2, Name: "servers", KeyType: nftables.TypeMark, IsMap: true, DataType: nftables.TypeEtherAddr},
 		newConnections: &nftables.Set{
 			Table: table, ID: 3, Name: "new_connections", Dynamic: true, Size: maxNewConnectionCount, HasTimeout: true, Timeout: newConnectionLifetime,
-			KeyType: nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService),
+			KeyType: connectionType,
 		},
+		orphans: &nftables.Set{Table: table, ID: 4, Name: "orphans", Dynamic: true, Size: maxOrphanCount, HasTimeout: true, Timeout: orphanLifetime, KeyType: connectionType},
 	}
 	b.addFence(isOwner)
-	if err = errors.Join(batch.AddSet(b.leases, nil), batch.AddSet(b.servers, nil), batch.AddSet(b.newConnections, nil), batch.Flush()); err != nil {
+	if err = errors.Join(batch.AddSet(b.leases, nil), batch.AddSet(b.servers, nil), batch.AddSet(b.newConnections, nil), batch.AddSet(b.orphans, nil), batch.Flush()); err != nil {
 		return nil, errors.Join(fmt.Errorf("add the nftables table %s, which needs Linux 5.16: %w", table.Name, err), batch.CloseLasting())
 	}
 	if err := errors.Join(setAddress(loopbackIndex, address.Addr(), true), setAddress(link.Index, address.Addr(), false)); err != nil {
@@ -85,6 +89,9 @@ func (b *Binding) SetState(state State) error {
 	}
 	if !slices.Equal(state.Replicas, previous.Replicas) {
 		b.addMirrors(state.Replicas)
+	}
+	if state.HoldsOrphans != previous.HoldsOrphans {
+		b.addOrphanRules(state.HoldsOrphans)
 	}
 	var err error
 	if state.Servers != previous.Servers || state.IsReturning != previous.IsReturning || state.IsHolder != previous.IsHolder {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/net/ipv4"
@@ -14,12 +15,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 )
 
 const (
-	tcpHeaderLength = 20
-	// captureLength covers the longest IPv4 header and a TCP header.
-	captureLength                          = 60 + tcpHeaderLength
+	// captureLength covers the longest IPv4 and TCP headers.
+	captureLength                          = 60 + tcprepair.MaxHeaderLength
 	captureBufferSize                      = 4 << 20
 	ipv4ProtocolOffset, ipv6ProtocolOffset = 9, 6
 )
@@ -40,19 +41,26 @@ type Capture struct {
 
 // CaptureRequests returns the last packet of each write that a client makes to address, except those that a Binding forwards.
 func (l *Link) CaptureRequests(address netip.AddrPort) (*Capture, error) {
+	return l.capturePort(address, requireValue(bpf.LoadIndirect{Off: tcpFlags.offset, Size: 1}, bpf.JumpBitsSet, tcprepair.FlagPSH))
+}
+
+// requireValue returns the instructions that drop a packet unless the result of load and value meet condition.
+func requireValue(load bpf.Instruction, condition bpf.JumpTest, value uint32) []bpf.Instruction {
+	return []bpf.Instruction{load, bpf.JumpIf{Cond: condition, Val: value, SkipTrue: 1}, bpf.RetConstant{}}
+}
+
+// capturePort returns the TCP packets to address that pass condition, for which bpf.RegX holds the offset of the TCP header.
+func (l *Link) capturePort(address netip.AddrPort, condition []bpf.Instruction) (*Capture, error) {
 	family := getFamily(address.Addr())
 	program, protocolOffset := []bpf.Instruction{bpf.LoadMemShift{}}, uint32(ipv4ProtocolOffset)
 	if family == &familyIPv6 {
 		program, protocolOffset = []bpf.Instruction{bpf.LoadConstant{Dst: bpf.RegX, Val: ipv6.HeaderLen}}, ipv6ProtocolOffset
 	}
-	requireValue := func(load bpf.Instruction, condition bpf.JumpTest, value uint32) {
-		program = append(program, load, bpf.JumpIf{Cond: condition, Val: value, SkipTrue: 1}, bpf.RetConstant{})
-	}
-	requireValue(bpf.LoadAbsolute{Off: protocolOffset, Size: 1}, bpf.JumpEqual, unix.IPPROTO_TCP)
-	requireValue(bpf.LoadIndirect{Off: tcpFlags.offset, Size: 1}, bpf.JumpBitsSet, flagPSH)
-	requireValue(bpf.LoadIndirect{Off: destinationPort.offset, Size: 2}, bpf.JumpEqual, uint32(address.Port()))
+	program = slices.Concat(program, requireValue(bpf.LoadAbsolute{Off: protocolOffset, Size: 1}, bpf.JumpEqual, unix.IPPROTO_TCP), condition,
+		requireValue(bpf.LoadIndirect{Off: destinationPort.offset, Size: 2}, bpf.JumpEqual, uint32(address.Port())))
 	for offset := uint32(0); offset < family.destination.length; offset += 4 {
-		requireValue(bpf.LoadAbsolute{Off: family.destination.offset + offset, Size: 4}, bpf.JumpEqual, binary.BigEndian.Uint32(address.Addr().AsSlice()[offset:]))
+		word := binary.BigEndian.Uint32(address.Addr().AsSlice()[offset:])
+		program = append(program, requireValue(bpf.LoadAbsolute{Off: family.destination.offset + offset, Size: 4}, bpf.JumpEqual, word)...)
 	}
 	return l.openCapture(family.etherType, program)
 }
@@ -71,7 +79,7 @@ func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction) (*Cap
 		return nil, fmt.Errorf("open a packet socket: %w", err)
 	}
 	if err := errors.Join(
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, captureBufferSize),
+		setBufferSize(descriptor, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF),
 		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}),
 		unix.Bind(descriptor, l.newSocketAddress(etherType)),
 	); err != nil {
@@ -80,15 +88,34 @@ func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction) (*Cap
 	return &Capture{file: os.NewFile(uintptr(descriptor), l.Name), isFromServer: etherType == mirrorEtherType}, nil
 }
 
-// ReadConnections calls handle for each packet, until Close. It continues while the link is down.
+// setBufferSize exceeds the machine's limit with forcedOption, which the kernel refuses in a user namespace.
+func setBufferSize(descriptor, forcedOption, limitedOption int) error {
+	if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, forcedOption, captureBufferSize) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, limitedOption, captureBufferSize)
+}
+
+// ReadConnections is ReadSegments for the packets of either direction.
 func (c *Capture) ReadConnections(handle func(Connection)) {
+	c.ReadSegments(func(segment tcprepair.Segment) {
+		if c.isFromServer {
+			handle(Connection{segment.Client.Addr(), segment.Server, segment.Sequence, segment.Acknowledgment})
+		} else {
+			handle(Connection{segment.Server.Addr(), segment.Client, segment.Acknowledgment, segment.Sequence})
+		}
+	})
+}
+
+// ReadSegments calls handle for each packet, until Close. It continues while the link is down.
+func (c *Capture) ReadSegments(handle func(tcprepair.Segment)) {
 	for reader, buffer := rawsocket.NewReader(c.file), make([]byte, captureLength); ; {
 		message, err := reader.ReadMessage(buffer, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if connection, isValid := parsePacket(buffer[:message.Length], c.isFromServer); isValid {
-			handle(connection)
+		if segment, isValid := parsePacket(buffer[:message.Length]); isValid {
+			handle(segment)
 		}
 	}
 }
@@ -96,27 +123,19 @@ func (c *Capture) ReadConnections(handle func(Connection)) {
 // Close takes an RCU grace period.
 func (c *Capture) Close() error { return c.file.Close() }
 
-func parsePacket(packet []byte, isFromServer bool) (Connection, bool) {
-	if len(packet) == 0 {
-		return Connection{}, false
+func parsePacket(packet []byte) (segment tcprepair.Segment, isValid bool) {
+	if len(packet) < ipv4.HeaderLen {
+		return segment, false
 	}
 	family, headerLength := &familyIPv6, ipv6.HeaderLen
 	if packet[0]>>4 == ipv4.Version {
 		family, headerLength = &familyIPv4, 4*int(packet[0]&15)
 	}
-	if len(packet) < headerLength+tcpHeaderLength {
-		return Connection{}, false
+	if len(packet) < headerLength {
+		return segment, false
 	}
-	server, client, clientPort, serverSequence, clientSequence := family.destination, family.source, sourcePort, tcpAcknowledgment, tcpSequence
-	if isFromServer {
-		server, client, clientPort, serverSequence, clientSequence = client, server, destinationPort, clientSequence, serverSequence
-	}
-	segment := packet[headerLength:]
 	// The fields have valid lengths.
-	serverAddress, _ := netip.AddrFromSlice(server.getBytes(packet))
-	clientAddress, _ := netip.AddrFromSlice(client.getBytes(packet))
-	return Connection{
-		Server: serverAddress, Client: netip.AddrPortFrom(clientAddress, binary.BigEndian.Uint16(clientPort.getBytes(segment))),
-		ServerSequence: binary.BigEndian.Uint32(serverSequence.getBytes(segment)), ClientSequence: binary.BigEndian.Uint32(clientSequence.getBytes(segment)),
-	}, true
+	source, _ := netip.AddrFromSlice(family.source.getBytes(packet))
+	destination, _ := netip.AddrFromSlice(family.destination.getBytes(packet))
+	return tcprepair.ParseSegment(source, destination, packet[headerLength:])
 }

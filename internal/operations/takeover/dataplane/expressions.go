@@ -28,7 +28,6 @@ var (
 	sourcePort          = field{expr.PayloadBaseTransportHeader, 0, 2}
 	destinationPort     = field{expr.PayloadBaseTransportHeader, 2, 2}
 	tcpSequence         = field{expr.PayloadBaseTransportHeader, 4, 4}
-	tcpAcknowledgment   = field{expr.PayloadBaseTransportHeader, 8, 4}
 	tcpFlags            = field{expr.PayloadBaseTransportHeader, 13, 1}
 	icmpType            = field{expr.PayloadBaseTransportHeader, 0, 1}
 	icmpTypeAndCode     = field{expr.PayloadBaseTransportHeader, 0, 2}
@@ -36,8 +35,7 @@ var (
 )
 
 const (
-	arpRequest                         = 1
-	flagSYN, flagRST, flagPSH, flagACK = 0x02, 0x04, 0x08, 0x10
+	arpRequest = 1
 	// valueRegister is the operand of every expression. The first 4 of its 16 bytes are also unix.NFT_REG32_00.
 	valueRegister, savedRegister = unix.NFT_REG_1, unix.NFT_REG_3
 )

@@ -10,6 +10,8 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 )
 
 const (
@@ -42,7 +44,7 @@ func (b *Binding) flushChains(names ...string) {
 func (b *Binding) addFence(isOwner bool) {
 	b.batch.DelTable(b.batch.AddTable(b.table))
 	b.batch.AddTable(b.table)
-	for _, name := range []string{servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain} {
+	for _, name := range []string{servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain, orphanInboundChain, orphanOutboundChain} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
 	}
 	for name, hook := range map[string]*nftables.ChainHook{"ingress": nftables.ChainHookIngress, "egress": nftables.ChainHookEgress} {
@@ -57,6 +59,7 @@ func (b *Binding) addFence(isOwner bool) {
 	b.addRule("ingress", isInbound, jumpToChain(inboundChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(servingChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(forwardingChain))
+	b.addRule(inboundChain, isTCP, jumpToChain(orphanInboundChain))
 	b.addRule(inboundChain, isICMP, icmpTypeAndCode.matchValue(family.packetTooBig...), limitRate(maxCopyRate), jumpToChain(pathMTUChain))
 	if !isOwner {
 		b.addRule(inboundChain, matchProtocol(unix.IPPROTO_UDP), drop)
@@ -65,8 +68,12 @@ func (b *Binding) addFence(isOwner bool) {
 	b.addRule("egress", isTCP, isOutbound, etherType.matchValue(encodeUint16(family.etherType)...), jumpToChain(outboundChain))
 	b.addRule(outboundChain, jumpToChain(servingChain))
 	// A refusal has sequence number 0, and would stop a player that reconnects between the supervisor's death and the takeover.
-	b.addRule(outboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), matchTCPFlag(flagRST), tcpSequence.matchValue(0, 0, 0, 0), drop)
-	b.addRule(outboundChain, matchTCPFlag(flagSYN), limitRate(maxCopyRate), jumpToChain(mirrorChain))
+	b.addRule(outboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), matchTCPFlag(tcprepair.FlagRST), tcpSequence.matchValue(0, 0, 0, 0), drop)
+	for _, flag := range []byte{tcprepair.FlagFIN, tcprepair.FlagRST} {
+		b.addRule(outboundChain, matchTCPFlag(flag), matchMetadata(expr.MetaKeyPRIORITY, encodeUint32(tcprepair.WithheldClosePriority)...), drop)
+	}
+	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagSYN), limitRate(maxCopyRate), jumpToChain(mirrorChain))
+	b.addRule(outboundChain, jumpToChain(orphanOutboundChain))
 
 	b.addRule(neighborChain, jumpToChain(holdingChain))
 	if family == &familyIPv4 {
@@ -108,9 +115,9 @@ func (b *Binding) addForwarding(state *State) error {
 		return nil
 	}
 	if state.IsReturning {
-		loadClient := slices.Concat(family.source.loadInto(valueRegister), sourcePort.loadInto(unix.NFT_REG32_00+family.source.length/4))
+		loadClient := loadAddressAndPort(family.source, sourcePort)
 		recordClient := statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}}
-		b.addRule(forwardingChain, matchTCPFlag(flagSYN), loadClient, recordClient)
+		b.addRule(forwardingChain, matchTCPFlag(tcprepair.FlagSYN), loadClient, recordClient)
 		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), recordClient, applyVerdict(expr.VerdictAccept))
 	}
 	// A former holder still gets packets until the announcement. It only drops them: its kernel would reset them, and forwarding could loop.

@@ -1,0 +1,94 @@
+// Package resumption finishes the responses of a failed machine on the edge that takes over their viewers (journal/finishing-responses.md).
+//
+// An edge copies the checkpoint of each response to two other edges before it sends the first byte. A successor seals the
+// same records again, sends the bytes that the client lacks, and closes the connection. It never seals a record that the checkpoint
+// does not list, and a checkpoint is copied only once its records are final. So no record number seals two plaintexts,
+// whichever copies are lost, late or used twice, and no copy needs an acknowledgment.
+package resumption
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/netip"
+
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+)
+
+// maxFrameLength covers the header and session of a segment's response, and a live playlist.
+const maxFrameLength = 4 << 10
+
+// connectionKey has IPv6 or IPv4-mapped addresses.
+type connectionKey struct {
+	Server, Client         [16]byte
+	ServerPort, ClientPort uint16
+}
+
+func newConnectionKey(server, client netip.AddrPort) connectionKey {
+	return connectionKey{server.Addr().As16(), client.Addr().As16(), server.Port(), client.Port()}
+}
+
+// position is the TCP sequence number of a byte that a connection's server sends.
+type position struct {
+	Connection connectionKey
+	Sequence   uint32
+}
+
+// findMissingByte returns the position of the first byte that the sender of segment lacks.
+func findMissingByte(segment *tcprepair.Segment) position {
+	return position{newConnectionKey(segment.Server, segment.Client), segment.Acknowledgment}
+}
+
+// responseHeader is the part of a response that has a fixed size.
+type responseHeader struct {
+	Start position
+	// WireLength counts the response's TLS records.
+	WireLength uint32
+	Parameters tcprepair.Parameters
+}
+
+// response is the copy of a connection's latest response.
+type response struct {
+	responseHeader
+	// checkpoint is an encoded checkpoint.Checkpoint without receive keys.
+	checkpoint []byte
+}
+
+// findOffset returns the bytes of the response that precede sequence, which may be its end.
+func (r *response) findOffset(sequence uint32) (offset uint32, isWithin bool) {
+	offset = sequence - r.Start.Sequence
+	return offset, offset <= r.WireLength
+}
+
+// appendFrame appends a 16-bit length, header, and the result of appendCheckpoint. It returns nil beyond maxFrameLength.
+func appendFrame(data []byte, header *responseHeader, appendCheckpoint func([]byte) []byte) []byte {
+	start := len(data) + 2
+	data, _ = binary.Append(append(data, 0, 0), binary.BigEndian, header) // The type has a fixed size.
+	if data = appendCheckpoint(data); len(data)-start > maxFrameLength {
+		return nil
+	}
+	binary.BigEndian.PutUint16(data[start-2:], uint16(len(data)-start))
+	return data
+}
+
+// readFrame returns io.EOF at the end of a frame.
+func readFrame(reader io.Reader) (*response, error) {
+	var prefix [2]byte
+	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint16(prefix[:])
+	if length > maxFrameLength {
+		return nil, fmt.Errorf("a frame must have at most %d bytes, got %d", maxFrameLength, length)
+	}
+	frame, result := make([]byte, length), &response{}
+	if _, err := io.ReadFull(reader, frame); err != nil {
+		return nil, err
+	}
+	headerLength, err := binary.Decode(frame, binary.BigEndian, &result.responseHeader)
+	if err != nil {
+		return nil, fmt.Errorf("frame of %d bytes: %w", length, err)
+	}
+	result.checkpoint = frame[headerLength:]
+	return result, nil
+}

@@ -1,0 +1,119 @@
+package resumption
+
+import (
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
+)
+
+const (
+	// maxCopyDelay is the longest that a response waits for its copies to reach the kernel.
+	maxCopyDelay = 5 * time.Millisecond
+	// A response of up to maxAtomicLength bytes enters the kernel in one write, so the death of the process cannot cut it.
+	maxAtomicLength = 16 << 10
+)
+
+// connectionLog implements checkpoint.Log.
+type connectionLog struct {
+	resumer *Resumer
+	server  netip.Addr
+	// origin is the position of the byte at offset 0.
+	origin     position
+	parameters tcprepair.Parameters
+	// isReadable is set if the kernel has stated origin and parameters.
+	isReadable bool
+	socket     syscall.RawConn
+	// isCloseWithheld is the last argument of tcprepair.SetCloseWithheld.
+	isCloseWithheld bool
+}
+
+func getAddressAndPort(address net.Addr) netip.AddrPort {
+	result := address.(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(result.Addr().Unmap(), result.Port())
+}
+
+// OpenLog implements checkpoint.Store.
+func (r *Resumer) OpenLog(socket checkpoint.Socket, offsets checkpoint.Offsets) checkpoint.Log {
+	server := getAddressAndPort(socket.LocalAddr())
+	log := &connectionLog{resumer: r, server: server.Addr(), origin: position{Connection: newConnectionKey(server, getAddressAndPort(socket.RemoteAddr()))}}
+	log.socket, _ = socket.SyscallConn() // It fails only for a nil connection.
+	var err error
+	log.origin.Sequence, log.parameters, err = tcprepair.ReadState(log.socket)
+	if log.origin.Sequence -= uint32(offsets.Sent); err != nil {
+		r.reportError("cannot read the state of a connection, so a takeover will reset it", err)
+	}
+	log.isReadable = err == nil
+	return log
+}
+
+// Save implements checkpoint.Log. It never fails.
+func (l *connectionLog) Save(saved *checkpoint.Checkpoint, isBarrier bool) error {
+	if isBarrier {
+		l.setCloseWithheld(saved != nil && l.copyResponse(saved) > maxAtomicLength)
+	}
+	return nil
+}
+
+// Close keeps the copies, because the kernel may still be sending the response.
+func (l *connectionLog) Close() { l.setCloseWithheld(false) }
+
+func (l *connectionLog) setCloseWithheld(isWithheld bool) {
+	if l.isCloseWithheld != isWithheld {
+		l.isCloseWithheld = isWithheld
+		tcprepair.SetCloseWithheld(l.socket, isWithheld)
+	}
+}
+
+// copyResponse returns 0 if no replica gets a copy. It omits a response that fits one packet, because a client has all of it or none.
+func (l *connectionLog) copyResponse(saved *checkpoint.Checkpoint) (wireLength uint32) {
+	if wireLength = uint32(saved.GetEndOffset() - saved.Offsets.Sent); wireLength <= uint32(l.parameters.MSS) {
+		return 0
+	}
+	header := responseHeader{position{l.origin.Connection, l.origin.Sequence + uint32(saved.Offsets.Sent)}, wireLength, l.parameters}
+	if !l.isReadable || !sendFrame(encodeResponse(&header, saved), (*l.resumer.routes.Load())[l.server]) {
+		l.resumer.uncopiedResponses.Inc()
+		return 0
+	}
+	l.resumer.copiedResponses.Inc()
+	return wireLength
+}
+
+// encodeResponse returns nil for a response whose text is too long.
+func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte {
+	for _, output := range saved.Outputs {
+		if len(output.Prefix) > maxFrameLength {
+			return nil
+		}
+	}
+	stripped := saved.GetResponse()
+	stripped.Session = saved.Session
+	return appendFrame(make([]byte, 0, maxFrameLength/4), header, stripped.Encode)
+}
+
+// sendFrame waits so that frame leaves the machine before the response does.
+func sendFrame(frame []byte, streams []*stream) (hasCopy bool) {
+	if frame == nil {
+		return false
+	}
+	var batches []<-chan struct{}
+	for _, replica := range streams {
+		written, isAccepted := replica.addFrame(frame)
+		if hasCopy = hasCopy || isAccepted; written != nil {
+			batches = append(batches, written)
+		}
+	}
+	timer := time.NewTimer(maxCopyDelay)
+	defer timer.Stop()
+	for _, written := range batches {
+		select {
+		case <-written:
+		case <-timer.C:
+			return hasCopy
+		}
+	}
+	return hasCopy
+}

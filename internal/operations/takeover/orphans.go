@@ -1,0 +1,181 @@
+package takeover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/system/supervision"
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
+)
+
+const (
+	// orphanPeriod after a takeover, the connections of other machines can be continued. The last probes follow it, and reset the rest.
+	orphanPeriod = 6 * time.Second
+	// orphanRetryInterval merges the answers to the probes of several machines.
+	orphanRetryInterval = 90 * time.Millisecond
+	// maxOrphanCount bounds the connections that one takeover tracks.
+	maxOrphanCount         = 1 << 17
+	maxPendingVerdictCount = 4096
+)
+
+// ApplyVerdict takes the node's answer to Node.ReportOrphan. It never blocks.
+func (a *Agent) ApplyVerdict(verdict *supervision.Verdict) {
+	a.mutex.Lock()
+	m := a.membersByAddress[verdict.Orphan.Server.Addr()]
+	a.mutex.Unlock()
+	if m != nil {
+		select {
+		case m.verdicts <- verdict:
+		default: // The next probe reports the orphan again.
+		}
+	}
+}
+
+// ListReplicas returns the edges that should get copies of the node's responses. Each machine omits itself from the same
+// order of candidates, so these are among any successor and its replicaCount replicas.
+func (a *Agent) ListReplicas() supervision.Replicas {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	replicas := supervision.Replicas{}
+	for address, m := range a.membersByAddress {
+		if addresses := m.listReplicaAddresses(); addresses != nil {
+			replicas[address] = addresses[:min(len(addresses), replicaCount-1)]
+		}
+	}
+	return replicas
+}
+
+func (m *member) listReplicaAddresses() (addresses []string) {
+	for _, replica := range m.latestOrder.Load().replicas {
+		addresses = append(addresses, m.plan.Load().addresses[replica.ID])
+	}
+	return addresses
+}
+
+// newListenConfig has the node's socket options, and lets it read the sequence numbers of its connections.
+func newListenConfig() *net.ListenConfig {
+	listenConfig := viewerhttp.NewListenConfig(slog.New(slog.DiscardHandler)) // The node has logged the same warnings.
+	setOptions := listenConfig.Control
+	listenConfig.Control = func(network, address string, socket syscall.RawConn) error {
+		_ = tcprepair.ExposeSequenceNumbers(socket) // The node reports a connection whose state it cannot read.
+		return setOptions(network, address, socket)
+	}
+	return listenConfig
+}
+
+// orphanAction is what a captured segment calls for.
+type orphanAction int
+
+const (
+	orphanIgnore orphanAction = iota
+	orphanProbe
+	orphanReport
+)
+
+// orphanFilter selects the segments that state a client's final position. The acknowledgments of data that the former
+// machine still has in flight do not: a socket that is restored too early can never catch up with its client.
+type orphanFilter struct {
+	orphans map[netip.AddrPort]orphanState
+}
+
+func newOrphanFilter() *orphanFilter { return &orphanFilter{map[netip.AddrPort]orphanState{}} }
+
+type orphanState struct {
+	acknowledgment uint32
+	window         uint16
+	// A segment with reportedAcknowledgment was last reported at reportTime.
+	reportedAcknowledgment uint32
+	reportTime, probeTime  time.Time
+}
+
+func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (action orphanAction) {
+	state, isKnown := f.orphans[segment.Client]
+	if segment.Flags&tcprepair.FlagRST != 0 || !isKnown && len(f.orphans) >= maxOrphanCount {
+		return orphanIgnore
+	}
+	// A probe queues behind the former machine's packets. A client without duplicate SACK repeats itself in the answer.
+	// One that sends a request, or closes, needs no more of the previous response.
+	isFinal := segment.AnswersProbe || segment.Flags&(tcprepair.FlagPSH|tcprepair.FlagFIN) != 0 ||
+		isKnown && segment.Acknowledgment == state.acknowledgment && segment.Window == state.window
+	switch {
+	case isFinal && (segment.Acknowledgment != state.reportedAcknowledgment || now.Sub(state.reportTime) >= orphanRetryInterval):
+		state.reportedAcknowledgment, state.reportTime, action = segment.Acknowledgment, now, orphanReport
+	case !isFinal && now.Sub(state.probeTime) >= orphanRetryInterval:
+		state.probeTime, action = now, orphanProbe
+	}
+	state.acknowledgment, state.window = segment.Acknowledgment, segment.Window
+	f.orphans[segment.Client] = state
+	return action
+}
+
+// orphanResolver asks the local node about the connections that reach this machine after a takeover, and applies its verdicts.
+type orphanResolver struct {
+	member  *member
+	sender  *dataplane.Sender
+	address netip.AddrPort
+
+	failureLog sync.Once
+}
+
+// reportOrphans returns when capture is closed.
+func (o *orphanResolver) reportOrphans(capture *dataplane.Capture) {
+	filter := newOrphanFilter()
+	capture.ReadSegments(func(segment tcprepair.Segment) {
+		switch filter.selectAction(time.Now(), &segment) {
+		case orphanProbe:
+			o.sender.SendSegment(segment.Client.Addr(), segment.BuildProbe())
+		case orphanReport:
+			o.member.node.ReportOrphan(&supervision.Orphan{Segment: segment, Replicas: o.member.listReplicaAddresses()}, nil)
+		case orphanIgnore:
+		}
+	})
+}
+
+func (o *orphanResolver) applyVerdicts(ctx context.Context) {
+	for {
+		select {
+		case verdict := <-o.member.verdicts:
+			if verdict.Orphan.Server == o.address { // The node is not privileged to use another port.
+				o.applyVerdict(verdict)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// applyVerdict fills a hole with raw segments, because tcprepair.RestoreConnection needs a client without one.
+func (o *orphanResolver) applyVerdict(verdict *supervision.Verdict) {
+	orphan, client := &verdict.Orphan, verdict.Orphan.Client.Addr()
+	switch {
+	case verdict.Parameters == nil || verdict.Parameters.MSS == 0 || orphan.Flags&tcprepair.FlagFIN != 0:
+		o.sender.SendSegment(client, orphan.BuildReset())
+	case len(verdict.Data) > 0:
+		for offset, length := 0, int(verdict.Parameters.MSS); offset < len(verdict.Data); offset += length {
+			o.sender.SendSegment(client, orphan.BuildData(offset, verdict.Data[offset:min(offset+length, len(verdict.Data))]))
+		}
+		o.sender.SendSegment(client, orphan.BuildProbe())
+	default:
+		o.restoreConnection(orphan, *verdict.Parameters)
+	}
+}
+
+func (o *orphanResolver) restoreConnection(orphan *tcprepair.Segment, parameters tcprepair.Parameters) {
+	connection, err := tcprepair.RestoreConnection(context.Background(), orphan, parameters, newListenConfig().Control)
+	switch {
+	case err == nil:
+		o.member.node.ReportOrphan(&supervision.Orphan{Segment: *orphan}, connection)
+		connection.Close()
+	case !errors.Is(err, syscall.EADDRNOTAVAIL): // An earlier verdict has restored it.
+		o.failureLog.Do(func() { o.member.logger.Warn("cannot restore a connection", "address", orphan.Server, "error", err) })
+		o.sender.SendSegment(orphan.Client.Addr(), orphan.BuildReset())
+	}
+}

@@ -1,0 +1,59 @@
+# Finishing a failed machine's responses
+
+## Problem
+
+A takeover of a service address reset every connection. Between requests that costs a player one reconnection. In the middle of an fMP4 segment,
+VLC and mpv stopped in 3 of 4 trials and GStreamer in 1 of 4, and in MPEG-TS they showed damaged pictures.
+
+## How much of a connection a successor continues
+
+| Option | Result |
+|---|---|
+| The whole connection, with further requests | Rejected on paper, see below. |
+| Ciphertext copied to a successor | Rejected. It doubles an edge's traffic. |
+| The response in progress, and then a FIN | Chosen. |
+
+To answer a further request, a successor must know that the failed edge has sealed nothing after its copy. The client cannot prove that: its
+acknowledgments are not authenticated, and a response that it never got may still have been recorded on the path. A new key does not help, because the
+KeyUpdate itself takes the disputed record number. So the edge would wait for an acknowledgment before each response, and before it went on without a slow
+successor it would have to revoke that one's copies through the lease's quorum. Each connection would also need one owner at a time across second deaths.
+
+A successor that only repeats saved records needs none of this. Its bytes are a function of the copy, so any number of machines may send them, at any time.
+It sends no `close_notify`, which would be a new plaintext, and gets no receive key. The price is one handshake for each connection, as before.
+
+The one rule is that a copy leaves only after the supervisor has saved the same checkpoint. Otherwise the edge's next process could answer the request again,
+with another date. The model in `internal/transport/checkpoint` finds that violation in 329 states, and none in the 13,095 with every rule.
+
+## Where the copies go
+
+| Option | Result |
+|---|---|
+| To the future server of each client's bucket | Rejected. Buckets are assigned by the headroom at the takeover, and a second death would lose a share. |
+| To the first two candidates, which each server asks about the clients that reach it | Chosen. No node needs the kernel's hash, and either replica may die. |
+
+A response waits until its copies are in the kernel, for at most 5 ms, and not at all while an earlier write is blocked. So a paused replica delays one response.
+A response of one packet has no copy, because its client has all of it or none.
+
+## The sequence numbers
+
+Only `TCP_REPAIR` shows them, which needs a capability, and breaks a socket that another process is using. Capturing each SYN-ACK would cost a message
+for each connection, and loses some. But the selected repair queue outlasts the repair mode, and accepted sockets inherit it. So the supervisor selects it
+once on the listener, and the edge then reads `TCP_QUEUE_SEQ` without privileges. On a kernel that ends this, the edge logs a warning and takeovers reset.
+
+## Restoring the socket
+
+For 6 s after a takeover, the kernel's reset for an unknown connection is dropped and enters an nftables set. The client's further packets then go to the
+supervisor, which reads the position, window and timestamps from them. The first packet of the restored socket removes the entry.
+
+Linux discards an acknowledgment of bytes that it has not sent, so a socket that starts too far behind its client never advances. That has two causes.
+
+- Data of the former machine is still in flight, above all in a planned handover. Only the answer to a probe counts, because the probe queues behind that data.
+- The client holds data beyond a hole. Queueing all of it as already sent would wait for a first timeout of 1 to 3 s. The supervisor instead sends each hole in raw segments, one round trip each, and restores the socket once no SACK block remains.
+
+A killed supervisor takes its edge with it, and the kernel then ends each response with a FIN, before the lease does. A socket has a priority while it sends
+over 16 KiB, and the fence drops a FIN or reset with that priority. Delaying every FIN by a lease would have needed no mark, but costs each close five packets.
+
+## Wrong guesses
+
+- The list of replicas first reached the edge with the next heartbeat, up to 100 ms after the first client. A server that was no replica itself reset 1 to 3 of 12 connections. Each question now names the replicas.
+- `shutdown` on a socket that does not listen yet fails, but still ends the input of every connection that it later accepts.
