@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -9,14 +10,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
 func newTuneCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "tune [SELECTOR...]",
-		Short: "Set up this machine's kernel for fast HLS joins",
+		Short: "Set up this machine's kernel for HLS",
 		Long: "Raise the initial congestion window of this machine's routes, send the first packets from its viewer ports twice, and enable MTU probing.\n" +
+			"On a machine with an edge, also allow longer TCP bursts.\n" +
 			"It needs root, and lasts until the network is configured again. The package's service runs it before the nodes start.\n\n" + selectorHelp,
 	}
 	configFile := addConfigFlag(command)
@@ -40,6 +44,10 @@ func newTuneCommand() *cobra.Command {
 			return err
 		}
 		deviceNames, err := tcptuning.TuneHost(ports)
+		if slices.ContainsFunc(nodes.Local, func(node config.Node) bool { return node.Role == pki.RoleEdge }) {
+			_, burstErr := tcptuning.AllowLargeBursts()
+			err = errors.Join(err, burstErr)
+		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "tuned TCP ports %v on %s\n", ports, strings.Join(deviceNames, ", "))
 		}

@@ -95,6 +95,13 @@ func Run(ctx context.Context, options Options) (partial *Partial, err error) {
 	if err := loadgen.CheckMemory(r.Scenario, r.cluster.Layout.GetViewerShares(r.Cluster.MachineIndex)); err != nil {
 		return nil, err
 	}
+	if r.Scenario.HasHLSViewers() {
+		restore, tuningErr := r.cluster.AllowLargeBursts()
+		if tuningErr != nil {
+			r.reportStep("the edges lack a kernel setting of spillway tune, so HLS takes more CPU time: %v", tuningErr)
+		}
+		defer func() { err = errors.Join(err, restore()) }()
+	}
 	if r.isDistributed() {
 		if r.server, err = r.publishObservations(ctx); err != nil {
 			return nil, err

@@ -135,6 +135,7 @@ func (c *Cluster) configureMachine() error {
 	}
 	if !c.options.HasDefaultTCP {
 		_ = tcptuning.TuneDevice(device, nil) // The generator meets the same error on its own device, and reports it.
+		_, _ = c.AllowLargeBursts()
 	}
 	return netlink.AddrDel(loopback, address)
 }

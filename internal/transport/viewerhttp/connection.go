@@ -34,6 +34,7 @@ type viewerListener struct {
 	secure        *httpsconn.Server
 	tuning        *tuningMetrics
 	continuations *prometheus.CounterVec
+	bursts        burstSetting
 }
 
 func (l *viewerListener) Accept() (net.Conn, error) {
@@ -42,6 +43,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter, use: &connectionUse{}}
+	connection.bursts = l.bursts.newBurstState()
 	if continued, isContinued := accepted.(*connlimit.Conn).Conn.(*continuedConn); isContinued {
 		return l.continueConnection(connection, continued), nil
 	}
@@ -63,6 +65,7 @@ type viewerConnection struct {
 	handshake   *handshakeTimer
 	duplication duplicationState
 	use         *connectionUse
+	bursts      *burstState
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
@@ -125,7 +128,7 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 		c.meter.markActive(c)
 		defer c.meter.markActive(c)
 	}
-	return c.Conn.Write(data)
+	return c.writeBursts(data)
 }
 
 func (c *viewerConnection) Close() error {
