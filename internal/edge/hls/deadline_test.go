@@ -105,6 +105,22 @@ func TestRadioLinkGetsWhatTheSlowRadioLinksDeliverWithinTheLagLimit(t *testing.T
 	}
 }
 
+func TestOverflowInASlowStartIsForgottenAfterASegmentWithoutLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := joinBroadcast(t, 150*time.Millisecond)
+		for id := range wire.SessionID(20) {
+			v.options.RadioLinks.RecordRate(id, 3e6)
+		}
+		v.playEntry4(20e6, 0.2)
+		v.observePath(10, viewerhttp.PathMeasurement{AcknowledgedLength: 125_000, DeliveryRate: 20e6, BacklogDuration: time.Second / 20})
+		time.Sleep(time.Second)
+		v.saveEntry()
+		if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, "\n5.ts\n") {
+			t.Errorf("expected the variant's own segment at the end of\n%s", text)
+		}
+	})
+}
+
 func TestOnlyARadioLinksReloadWaitsForTheNextEntry(t *testing.T) {
 	const delay = 600 * time.Millisecond
 	for name, test := range map[string]struct {

@@ -21,6 +21,8 @@ const (
 	minPacingFraction = 0.5
 	// minQualityPacketCount is the fewest packets in one sample of a network's loss.
 	minQualityPacketCount = 32
+	// Random loss of 1% spares minCleanPacketCount consecutive packets with a probability of 0.2%.
+	minCleanPacketCount = 600
 	// HeaderLoss needs minLossPacketCount packets, and the weight of each falls by lossDecay with every later sample.
 	minLossPacketCount, lossDecay = 100, 0.8
 )
@@ -35,6 +37,8 @@ type PathEstimator struct {
 	silence   silenceDetector
 	// pendingLength is the part of the latest requested segment that is not acknowledged yet.
 	pendingLength int
+	// cleanPacketCount counts the acknowledged packets since the latest loss.
+	cleanPacketCount float64
 	// The next fields cover the measurements without a queue since the last report of the network's quality.
 	sentCount, lostCount float64
 	lowestRTT            time.Duration
@@ -58,6 +62,9 @@ func (p *PathEstimator) AddMeasurement(measurement *viewerhttp.PathMeasurement) 
 		p.lowestRTT = measurement.RTT
 	}
 	isBulk, hasTimeout := isBulk(measurement), acknowledged == 0 && retransmitted > 0
+	if p.cleanPacketCount += acknowledged / float64(measurement.PacketLength); measurement.RetransmittedLength > measurement.SpuriousLength {
+		p.cleanPacketCount = 0
+	}
 	if isBulk {
 		p.bestRate = max(bestRateDecay*p.bestRate, measurement.DeliveryRate)
 	}
@@ -136,8 +143,9 @@ func (p *PathEstimator) getLoss() (loss float64, isKnown bool) {
 }
 
 // hasLoss reports whether the goodput is known, and at least half of congestion.RadioLoss is lost at random or in a queue.
+// A slow start overflows a short queue once, with so many packets that an average would remember it for half a minute.
 func (p *PathEstimator) hasLoss() bool {
-	return p.goodput.isMeasured() && p.silence.lostLength > congestion.RadioLoss/2*p.silence.acknowledgedLength
+	return p.goodput.isMeasured() && p.cleanPacketCount < minCleanPacketCount && p.silence.lostLength > congestion.RadioLoss/2*p.silence.acknowledgedLength
 }
 
 func (p *PathEstimator) isRadioLink() bool {
