@@ -145,3 +145,24 @@ func TestViewerWhoseOwnLinkIsTheLimitIsNotRebalanced(t *testing.T) {
 		})
 	}
 }
+
+func TestViewersThatHaveLeftAreNoSharedSilence(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
+			for range 3 {
+				edge.getNewViewerText("0/live.m3u8")
+			}
+			time.Sleep(testIdleTimeout/idleSegmentCount + overdueMargin + sweepInterval)
+			sessions := edge.sessions.listSessions()
+			for _, s := range sessions {
+				s.mutex.Lock()
+				s.presence.isConnectionClosed = func() bool { return isClosed }
+				s.mutex.Unlock()
+			}
+			if isShared := detectSharedSilence(time.Now(), sessions); isShared == isClosed {
+				t.Errorf("isClosed is %t, and the silence is shared: %t", isClosed, isShared)
+			}
+		})
+	}
+}

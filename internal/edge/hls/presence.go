@@ -21,6 +21,10 @@ type presence struct {
 	hasReturned bool
 }
 
+func (p *presence) hasClosedConnection() bool {
+	return p.isConnectionClosed != nil && p.isConnectionClosed()
+}
+
 // beginResponse counts request as active until the caller calls endResponse.
 func (s *session) beginResponse(request *http.Request) (endResponse func()) {
 	s.mutex.Lock()
@@ -37,7 +41,7 @@ func (s *session) beginResponse(request *http.Request) (endResponse func()) {
 // vacateIfDeparted requires s.mutex.
 func (s *session) vacateIfDeparted(now time.Time) {
 	timeout := max(s.idleTimeout/2, s.idleTimeout/idleSegmentCount+2*overdueMargin)
-	if s.presence.isConnectionClosed != nil && s.presence.isConnectionClosed() {
+	if s.presence.hasClosedConnection() {
 		timeout = reconnectTimeout
 	}
 	if s.activeRequestCount == 0 && !s.presence.hasReturned && !s.presence.isVacant && min(now.Sub(s.lastRequestTime), now.Sub(s.lastSendTime)) > timeout {

@@ -42,12 +42,13 @@ func (d *silenceDetector) isViewerLost(now time.Time, isShared bool) bool {
 }
 
 // detectSharedSilence updates the silence of each of sessions, and reports whether so many have just become silent that the edge is at fault.
+// A fault closes no connection, whereas a tenth of the viewers can leave within lossySilenceMargin.
 func detectSharedSilence(now time.Time, sessions []*session) bool {
 	var admittedCount, silentCount float64
 	for _, s := range sessions {
 		s.mutex.Lock()
 		isSilent := !s.isIdle && s.isSilent(now)
-		if s.path.silence.setSilent(now, isSilent); isSilent && now.Sub(s.path.silence.startTime) < lossySilenceMargin {
+		if s.path.silence.setSilent(now, isSilent); isSilent && !s.presence.hasClosedConnection() && now.Sub(s.path.silence.startTime) < lossySilenceMargin {
 			silentCount++
 		}
 		if !s.isIdle {
