@@ -92,3 +92,18 @@ func TestTuningDuplicatesOnlyAJoinAndShowsInMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinOnALongPathHasBothEndsOfItsFirstSegmentSentTwice(t *testing.T) {
+	if !isolateTest(t) {
+		return
+	}
+	const length, expectedCopyLength = 100_000, 32_000 + 20_000
+	_, _, sentLength := fetchSegment(t, 0, length, func(port uint16) {
+		if _, err := tcptuning.TuneHost([]uint16{port}); err != nil {
+			testutil.SkipOutsideCI(t, "the kernel lacks a setting: "+err.Error())
+		}
+	})
+	if sentLength < length+expectedCopyLength || sentLength > 2*length {
+		t.Errorf("%d bytes were sent for a body of %d, expected copies of about %d", sentLength, length, expectedCopyLength)
+	}
+}

@@ -54,6 +54,9 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	if connection.meter != nil {
 		connection.meter.limitUnsentLength(connection, 0)
 	}
+	if l.options.ReceivesJoins {
+		return &frameBatcher{Conn: l.secure.NewConn(connection)}, nil
+	}
 	return l.secure.NewConn(connection), nil
 }
 
@@ -127,6 +130,9 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 		// The first call covers a write that blocks, and the second a reconciliation that came before the kernel had the data.
 		c.meter.markActive(c)
 		defer c.meter.markActive(c)
+	}
+	if c.duplication.firstSegment != nil {
+		return c.writeFirstSegment(data)
 	}
 	return c.writeBursts(data)
 }

@@ -81,7 +81,7 @@ func (l *viewerListener) continueConnection(connection *viewerConnection, contin
 	info := connection.getTCPInfo()
 	connection.account.reconcileCharges(&info)
 	connection.account.sentBytes.pendingLength = 0
-	connection.duplication.writtenLength.Store(lossyJoinLength)
+	connection.duplication.writtenLength.Store(joinLength)
 	connection.setPriority(0)
 	path := &connection.path
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount, path.maxPacingRate = info.Bytes_acked, info.Bytes_retrans, info.Delivered, -1

@@ -15,10 +15,8 @@ import (
 const MinRadioRTT = 30 * time.Millisecond
 
 const (
-	// joinLength covers a connection's handshake and first playlists, and lossyJoinLength the first audio and some video too.
-	joinLength, lossyJoinLength = 12 << 10, 64_000
-	// tailLength is about the last flight of a first segment.
-	tailLength = 25_000
+	// joinLength covers a connection's handshake and first playlists.
+	joinLength = 12 << 10
 	// defaultInitialWindow is that of RFC 6928, in packets.
 	defaultInitialWindow = 10
 )
@@ -43,7 +41,8 @@ type duplicationState struct {
 	metrics       *tuningMetrics
 	initialWindow uint32
 	writtenLength atomic.Int64
-	isLossy       atomic.Bool
+	// firstSegment is nil unless the connection is a join on a long path.
+	firstSegment *firstSegmentWriter
 	// isMetered is set if the Meter is charged for the copies of the first joinLength bytes, which the kernel does not count.
 	isMetered bool
 }
@@ -51,7 +50,10 @@ type duplicationState struct {
 func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
 	info := c.getTCPInfo()
 	c.duplication.metrics, c.duplication.initialWindow = metrics, info.Snd_cwnd
-	c.duplication.isMetered = c.meter != nil && time.Duration(info.Rtt)*time.Microsecond >= MinRadioRTT
+	isLongPath := time.Duration(info.Rtt)*time.Microsecond >= MinRadioRTT
+	if c.duplication.isMetered = c.meter != nil && isLongPath; c.handshake != nil && isLongPath {
+		c.duplication.firstSegment = &firstSegmentWriter{}
+	}
 	if c.handshake != nil || c.duplication.isMetered {
 		c.setPriority(tcptuning.DuplicatePriority)
 	}
@@ -61,34 +63,24 @@ func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
 func (c *viewerConnection) limitDuplication(length int) {
 	state := &c.duplication
 	total := state.writtenLength.Add(int64(length))
-	isPassing := func(limit int64) bool { return total >= limit && total-int64(length) < limit }
 	if state.isMetered && total < joinLength {
 		c.meter.chargeCopy(length)
 	}
-	if isPassing(lossyJoinLength) {
+	if state.firstSegment == nil && total >= joinLength && total-int64(length) < joinLength {
 		c.endDuplication()
+		c.countTuning()
 	}
-	if !isPassing(joinLength) {
-		return
-	}
-	info := c.getTCPInfo()
-	// The viewer reports each copy with a DSACK, of which the last may be under way.
-	if state.isLossy.Store(info.Dsack_dups+1 < info.Delivered); !state.isLossy.Load() || state.isMetered {
-		c.endDuplication()
-	}
+}
+
+// countTuning follows the first playlists. The viewer has reported each copy of the handshake with a DSACK.
+func (c *viewerConnection) countTuning() {
+	state, info := &c.duplication, c.getTCPInfo()
 	state.metrics.all.Inc()
 	if state.initialWindow > defaultInitialWindow {
 		state.metrics.largeWindow.Inc()
 	}
 	if info.Dsack_dups > info.Total_retrans {
 		state.metrics.duplicated.Inc()
-	}
-}
-
-// duplicateTail has the end of the first segment sent twice on a lossy link, and with it the retransmissions.
-func (c *viewerConnection) duplicateTail(info *unix.TCPInfo) {
-	if info.Notsent_bytes < tailLength && (c.duplication.isLossy.Load() || info.Total_retrans > 0) && c.handshake != nil {
-		c.setPriority(tcptuning.DuplicatePriority)
 	}
 }
 

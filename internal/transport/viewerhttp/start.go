@@ -84,9 +84,8 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		for info.Snd_mss != 0 && info.Bytes_acked < writtenLength && time.Since(beginTime) < maxStartTime {
 			time.Sleep(max(time.Since(beginTime)/startPollDivisor, minStartPollInterval))
 			info = connection.getTCPInfo()
-			connection.duplicateTail(&info)
 		}
-		connection.setPriority(0)
+		connection.endFirstSegment()
 		report(time.Since(beginTime))
 	}()
 }

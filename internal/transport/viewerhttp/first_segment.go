@@ -1,0 +1,72 @@
+package viewerhttp
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/tcptuning"
+)
+
+// firstSegmentSchedule selects the bytes of a join on a long path that are sent twice (journal/hls-join-floor.md). A new
+// receiver's window is about 80 kB, so a first segment of 100 kB has two flights. A loss in the first 32 kB would delay the
+// second flight, and a loss in that would need a third. The losses between are repaired meanwhile, and copies would only queue.
+var firstSegmentSchedule = [...]struct {
+	offset   int
+	priority int
+}{{32_000, 0}, {80_000, tcptuning.DuplicatePriority}, {150_000, 0}}
+
+// firstSegmentWriter applies firstSegmentSchedule. Only hasEnded is used outside Write.
+type firstSegmentWriter struct {
+	writtenLength, stepCount int
+	// hasEnded is set once the viewer has acknowledged its first segment.
+	hasEnded atomic.Bool
+}
+
+// writeFirstSegment waits for the kernel at each step of the schedule, because a packet gets its priority when it is sent.
+func (c *viewerConnection) writeFirstSegment(data []byte) (totalLength int, err error) {
+	w := c.duplication.firstSegment
+	for w.stepCount < len(firstSegmentSchedule) && !w.hasEnded.Load() {
+		step := firstSegmentSchedule[w.stepCount]
+		if w.writtenLength+len(data) <= step.offset {
+			break
+		}
+		length, err := c.Conn.Write(data[:step.offset-w.writtenLength])
+		if data, totalLength, w.writtenLength = data[length:], totalLength+length, w.writtenLength+length; err == nil {
+			err = c.waitUntilSent()
+		}
+		if err != nil {
+			return totalLength, err
+		}
+		if c.setPriority(step.priority); w.hasEnded.Load() {
+			c.setPriority(0)
+		}
+		if w.stepCount++; w.stepCount == 1 {
+			c.countTuning()
+		}
+	}
+	length, err := c.Conn.Write(data)
+	w.writtenLength += length
+	return totalLength + length, err
+}
+
+// waitUntilSent returns once the kernel has sent every written byte, or with the error of the write deadline.
+func (c *viewerConnection) waitUntilSent() error {
+	return c.socket.Write(func(descriptor uintptr) (isDone bool) {
+		// These calls fail only for a closed socket. A poll that finds the socket unwritable makes the kernel report when that changes.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 1)
+		if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0); readyCount == 0 && err == nil {
+			return false
+		}
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentLength)
+		return true
+	})
+}
+
+// endFirstSegment follows the acknowledgement of the first segment.
+func (c *viewerConnection) endFirstSegment() {
+	if w := c.duplication.firstSegment; w != nil {
+		w.hasEnded.Store(true)
+	}
+	c.setPriority(0)
+}

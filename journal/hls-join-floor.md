@@ -1,0 +1,1 @@
+# The floor of an HLS join
