@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	pagePort   = 8000
-	pageHTML   = `<!doctype html><video muted autoplay width=128></video><script src="/hls.js"></script><script type="module" src="/page.js"></script>`
-	contentKey = "0123456789abcdef"
+	pagePort    = 8000
+	pageHTML    = `<!doctype html><video muted autoplay width=128></video><script type="module" src="/page.js"></script>`
+	modulesPath = "../../../../node_modules/"
+	contentKey  = "0123456789abcdef"
 	// warmUpJoinCount joins of each browser compete with its start, and are not counted.
 	warmUpJoinCount = 2
 )
@@ -36,7 +37,9 @@ type pageServer struct {
 
 func startPageServer(b *testing.B) *pageServer {
 	s := &pageServer{}
-	for pattern, path := range map[string]string{"/hls.js": "../../../../node_modules/hls.js/dist/hls.min.js", "/page.js": "page.js"} {
+	for pattern, path := range map[string]string{
+		"/hls.js": modulesPath + "hls.js/dist/hls.min.js", "/shaka": modulesPath + "shaka-player/dist/shaka-player.compiled.js", "/page.js": "page.js",
+	} {
 		s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) { http.ServeFile(writer, request, path) })
 	}
 	for pattern, body := range map[string]string{"/{$}": pageHTML, "/key": contentKey} {
@@ -62,7 +65,7 @@ func (s *pageServer) runBrowser(ctx context.Context, b *testing.B, c *cell, n *n
 	finish := sync.OnceFunc(func() { close(done) })
 	s.mux.HandleFunc(fmt.Sprint("GET /joins/", id), func(writer http.ResponseWriter, _ *http.Request) {
 		n.drawLink(0)
-		httpcall.WriteJSON(writer, map[string]any{"source": c.getJoinURL(), "playMilliseconds": playDuration.Milliseconds(), "preconnects": c.player == "hls.js+preconnect"})
+		httpcall.WriteJSON(writer, map[string]any{"source": c.getJoinURL(), "playMilliseconds": playDuration.Milliseconds(), "kind": c.player})
 	})
 	s.mux.HandleFunc(fmt.Sprint("POST /joins/", id), func(writer http.ResponseWriter, request *http.Request) {
 		var observed observation

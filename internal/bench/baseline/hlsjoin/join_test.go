@@ -13,22 +13,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var (
 	executablePath = flag.String("spillway", "", "the absolute path of the spillway program")
-	serverList     = flag.String("servers", "spillway+tune,nginx,nginx+tune", "spillway, backend or nginx, each with +tune for the kernel settings of spillway tune, and with any ?query")
-	playerList     = flag.String("players", "platform,hls.js", "hls.js in Chromium, hls.js+preconnect, or the models: browser and platform")
+	serverList     = flag.String("servers", "spillway+tune,router,router+tune", "spillway, backend, nginx, or router, which redirects to nginx; each with +tune for the kernel settings of spillway tune, and with any ?query")
+	playerList     = flag.String("players", "specification,hls.js", "in Chromium hls.js, hls.js+preconnect, shaka and chromium; ffmpeg; or the models browser, specification, media3 and unsteered")
 	linkName       = flag.String("link", "lossy", "a key of linkClasses")
 	duration       = flag.Duration("duration", time.Minute, "the time in which joins begin")
 	joinRate       = flag.Float64("rate", 20, "joins per second of each model on each server")
-	browserCount   = flag.Int("browsers", 3, "concurrent browsers on each server")
+	instanceCount  = flag.Int("instances", 3, "concurrent real players of each kind on each server")
 	playDuration   = flag.Duration("play", 0, "how long each join plays")
 	loadRate       = flag.Float64("load", 0, "further joins per second on the steering node, over loopback")
 	threadCount    = flag.String("threads", "", "GOMAXPROCS of each node. By default, a steering node has 2.")
 	segmentType    = flag.String("container", "mpegts", "mpegts, fmp4 for hls.js, or without nginx: chunks for hls.js, and synthetic for the models")
+	usesRSA        = flag.Bool("rsa", false, "give all servers an RSA certificate instead of an ECDSA one")
 	isEncrypted    = flag.Bool("encrypt", false, "encrypt with AES-128. The key's request is not delayed.")
 )
 
@@ -75,14 +77,17 @@ func BenchmarkJoin(b *testing.B) {
 	for player := range strings.SplitSeq(*playerList, ",") {
 		for server := range strings.SplitSeq(*serverList, ",") {
 			c := &cell{player: player, server: server, getJoinURL: func() string { return servers.getJoinURL(server) }}
-			if cells = append(cells, c); !strings.HasPrefix(player, "hls.js") {
+			if cells = append(cells, c); player == "browser" || slices.Contains(scenario.PlatformKindNames[:], player) {
 				n := newNetwork(b, server)
 				players.Go(func() { c.runModel(ctx, n) })
 				continue
 			}
-			for range *browserCount {
-				n := newNetwork(b, server)
-				players.Go(func() { pages.runBrowser(ctx, b, c, n) })
+			for range *instanceCount {
+				if n := newNetwork(b, server); player == "ffmpeg" {
+					players.Go(func() { c.runFFmpeg(ctx, n) })
+				} else {
+					players.Go(func() { pages.runBrowser(ctx, b, c, n) })
+				}
 			}
 		}
 	}
@@ -118,7 +123,7 @@ func (c *cell) printFigures() {
 		}
 	}
 	slices.Sort(starts)
-	fmt.Printf("%-10s %-16s %5d joins, start in ms:", c.player, c.server, len(starts))
+	fmt.Printf("%-13s %-16s %5d joins, start in ms:", c.player, c.server, len(starts))
 	for _, percent := range []int{50, 80, 90, 99, 100} {
 		if len(starts) > 0 {
 			fmt.Printf(" p%d %4.0f", percent, starts[(len(starts)-1)*percent/100])

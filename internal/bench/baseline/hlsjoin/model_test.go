@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/bench/hlsplayer"
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -53,11 +55,12 @@ func (c *cell) runModel(ctx context.Context, n *network) {
 func (c *cell) playModel(joinTime time.Time, dial hlsplayer.DialFunc) observation {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	timer, isPlatform := time.AfterFunc(joinTimeout, cancel), c.player == "platform"
+	timer, kind := time.AfterFunc(joinTimeout, cancel), slices.Index(scenario.PlatformKindNames[:], c.player)
 	observed := observation{Start: toMilliseconds(joinTimeout)}
 	var endTime, bufferEndTime time.Time
 	hlsplayer.Play(ctx, hlsplayer.Config{
-		JoinURLs: []string{c.getJoinURL()}, Transport: hlsplayer.NewTransport(ctx, clientTLSConfig, dial, isPlatform), IsPlatform: isPlatform,
+		JoinURLs: []string{c.getJoinURL()}, Transport: hlsplayer.NewTransport(ctx, clientTLSConfig, dial, kind >= 0),
+		IsPlatform: kind >= 0, PlatformKind: scenario.PlatformKind(max(kind, 0)),
 		HandleEvent: func(event hlsplayer.Event) {
 			if event.Duration == 0 {
 				return
@@ -110,8 +113,9 @@ func (s *servers) generateLoad(ctx context.Context) {
 			},
 		})
 	})
-	fmt.Printf("load: %d of %d joins started on steering, which used %.2f cores and sent %.2f Gbit/s\n", startCount.Load(), joinCount.Load(),
-		(s.deployment.ReadCPUSeconds()["steering"]-earlierSeconds)/duration.Seconds(), 8e-9*float64(byteCount.Load())/duration.Seconds())
+	cpuSeconds := s.deployment.ReadCPUSeconds()["steering"] - earlierSeconds
+	fmt.Printf("load: %d of %d joins started on steering, which used %.2f cores, or %.2f ms for each, and sent %.2f Gbit/s\n", startCount.Load(), joinCount.Load(),
+		cpuSeconds/duration.Seconds(), 1000*cpuSeconds/float64(joinCount.Load()), 8e-9*float64(byteCount.Load())/duration.Seconds())
 }
 
 type countingSocket struct {

@@ -60,7 +60,7 @@ func newNetwork(b *testing.B, server string) *network {
 	}))
 	// nginx has the congestion control of its route.
 	for _, route := range testutil.RequireValue(netlink.RouteList(nil, netlink.FAMILY_V4)) {
-		if route.Congctl = map[string]string{"nginx": "cubic", "nginx+tune": "bbr"}[server]; route.Congctl != "" && route.Dst.Contains(addresses[0].IP) {
+		if route.Congctl = map[string]string{"nginx": "cubic", "nginx+tune": "bbr", "router": "cubic", "router+tune": "bbr"}[server]; route.Congctl != "" && route.Dst.Contains(addresses[0].IP) {
 			testutil.RequireSuccess(b, netlink.RouteChange(&route))
 		}
 	}

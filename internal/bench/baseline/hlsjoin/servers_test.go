@@ -1,7 +1,11 @@
 package hlsjoin
 
 import (
+	"cmp"
 	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
@@ -35,7 +39,7 @@ import (
 
 const (
 	liveEntryCount = 5
-	// extensionLength stands for a public certificate's policies, URLs and transparency proofs, and makes the chain 3 kB.
+	// extensionLength stands for a public certificate's policies, URLs and transparency proofs, and makes an RSA chain 3 kB.
 	extensionLength = 800
 )
 
@@ -82,16 +86,9 @@ func startServers(b *testing.B) *servers {
 		startEncoder(b, s.deployment.GetIngestURL())
 	}
 	for server := range strings.SplitSeq(*serverList, ",") {
-		if !strings.HasPrefix(server, "nginx") {
-			continue
+		if strings.HasPrefix(server, "nginx") || strings.HasPrefix(server, "router") {
+			s.nginxURLs[server] = s.startNginx(b, server, certificate)
 		}
-		// A listener keeps the minimum timeout that was the default at its creation.
-		isTuned, address := server == "nginx+tune", s.deployment.GetSpareAddress(uint16(len(s.nginxURLs)))
-		setKernelParameter(b, "tcp_rto_min_us", map[bool]string{false: "200000", true: "50000"}[isTuned])
-		peer := testutil.RequireValue(nginx.Start(b.Context(), nginx.Options{Address: address, Certificate: certificate, IsLive: true, OffersHTTP2: isTuned}))
-		b.Cleanup(peer.Close)
-		startEncoder(b, peer.GetFileDirectory())
-		s.nginxURLs[server] = "https://" + address.String() + "/master.m3u8"
 	}
 	testutil.WaitUntil(b, "a live playlist is full", func() bool {
 		entries, _ := s.deployment.ListSavedEntries(b.Context()) // An error is a channel without a segment.
@@ -100,22 +97,42 @@ func startServers(b *testing.B) *servers {
 	return s
 }
 
+// startNginx returns the join URL of server. A router is a second nginx, which only redirects.
+func (s *servers) startNginx(b *testing.B, server string, certificate *tls.Certificate) string {
+	isTuned, index := strings.HasSuffix(server, "+tune"), uint16(2*len(s.nginxURLs))
+	// A listener keeps the minimum timeout that was the default at its creation.
+	setKernelParameter(b, "tcp_rto_min_us", map[bool]string{false: "200000", true: "50000"}[isTuned])
+	options := nginx.Options{Address: s.deployment.GetSpareAddress(index), Certificate: certificate, IsLive: true, OffersHTTP2: isTuned}
+	peer := testutil.RequireValue(nginx.Start(b.Context(), options))
+	b.Cleanup(peer.Close)
+	startEncoder(b, peer.GetFileDirectory())
+	if strings.HasPrefix(server, "router") {
+		options.Address, options.Directives = s.deployment.GetSpareAddress(index+1), fmt.Sprintf("return 302 https://%s$request_uri;", options.Address)
+		b.Cleanup(testutil.RequireValue(nginx.Start(b.Context(), options)).Close)
+	}
+	return "https://" + options.Address.String() + "/master.m3u8"
+}
+
 func (s *servers) getJoinURL(server string) string {
 	if address, isNginx := s.nginxURLs[server]; isNginx {
 		return address
 	}
+	// The nodes have no service addresses, with which start=steering would be the default.
 	_, query, _ := strings.Cut(server, "?")
 	if !strings.HasPrefix(server, "backend") {
-		return s.deployment.JoinURL + "?" + query
+		return s.deployment.JoinURL + "?" + cmp.Or(query, "start=steering")
 	}
 	credential := testutil.RequireValue(s.deployment.MintToken(auth.AudienceBackend, video.Channel))
 	target := strings.Replace(s.deployment.JoinURL, "index.m3u8", "placement", 1) + "?address=192.0.2.1&" + query
 	return testutil.RequireValue(hlsplayer.RequestPlacement(context.Background(), backendClient, target, credential))[0]
 }
 
-// createCertificateChain returns an RSA certificate and an intermediate one, of the sizes that public authorities issue.
+// createCertificateChain returns a certificate and an intermediate one, of the sizes that public authorities issue.
 func createCertificateChain() *tls.Certificate {
-	key := testutil.RequireValue(rsa.GenerateKey(rand.Reader, 2048))
+	var key crypto.Signer = testutil.RequireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	if *usesRSA {
+		key = testutil.RequireValue(rsa.GenerateKey(rand.Reader, 2048))
+	}
 	chain := &tls.Certificate{PrivateKey: key}
 	for _, name := range []string{"leaf", "intermediate"} {
 		template := &x509.Certificate{
