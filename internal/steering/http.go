@@ -35,7 +35,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 		s.serveHLSJoin(writer, request, start)
 	})
 	mux.HandleFunc(hlsformat.PlacementPattern, s.servePlacement)
-	mux.HandleFunc(hlsformat.FirstManifestPattern, s.serveFirstManifest)
+	mux.HandleFunc(hlsformat.FirstManifestPattern, start.serveFirstManifest)
 	mux.HandleFunc(hlsformat.MediaPattern, func(writer http.ResponseWriter, request *http.Request) {
 		// A join URL with another file name matches too, and its token is no invalid ticket.
 		if _, isFile := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); !isFile {

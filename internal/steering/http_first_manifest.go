@@ -7,16 +7,21 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
-func (s *server) serveFirstManifest(writer http.ResponseWriter, request *http.Request) {
-	ticket, isValid := s.openHLSTicket(writer, request)
+func (s *startServer) serveFirstManifest(writer http.ResponseWriter, request *http.Request) {
+	ticket, isValid := s.server.openHLSTicket(writer, request)
 	if !isValid {
 		return
 	}
-	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, (*s.configuredPeers.Load())[listed[len(listed)-1]].HTTPSHost, s.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
-		return s.isEdgeReady(request.Context(), listed[0])
+	if hlsformat.IsMedia3(request.Header) {
+		s.steered.addSession(time.Now(), ticket.Session, struct{}{})
+	}
+	listed, cdns := ticket.Candidates, s.server.listWorkingCDNs().RankCDNs(ticket.Session)
+	hasLongPath := viewerhttp.GetMinRTT(request) >= viewerhttp.MinRadioRTT
+	hlsformat.ServeFirstManifest(writer, request, listed, (*s.server.configuredPeers.Load())[listed[len(listed)-1]].HTTPSHost, cdns, hasLongPath, func() bool {
+		return s.server.isEdgeReady(request.Context(), listed[0])
 	})
 }
 

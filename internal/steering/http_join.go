@@ -43,6 +43,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		if !playlist.IsBlocking && !player.IsApple() {
 			playlist.StartRenditionCount = countStartRenditions(playlist.Renditions)
 			start.setStartPosition(request, playlist)
+			playlist.ListsStartFirst = start.shouldListFirst(request, playlist)
 		}
 	}
 	playlist.SetHeaders(writer.Header())

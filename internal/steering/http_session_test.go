@@ -38,6 +38,7 @@ type hlsFixture struct {
 	tokenExpiry  time.Time
 	// origin is empty, or makes the viewer a script player.
 	origin string
+	source *feedtest.Source
 }
 
 func startHLSFixture(t *testing.T) *hlsFixture { return startHLSFixtureWithEdges(t, 1) }
@@ -53,7 +54,7 @@ func startHLSFixtureWithSource(t *testing.T, edgeCount int, source *feedtest.Sou
 	t.Parallel()
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount})
 	deployment.Start("shield-1", relaytest.ServeSource(source))
-	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour), ""}
+	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour), "", source}
 }
 
 // sendJoin requests file, which replaces the name of the multivariant playlist in the join URL.

@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// startLifetime after a join, steering serves the start pathway. It covers a steering manifest that a lossy link delays.
-	startLifetime = 12 * time.Second
 	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
 	startByteRate = 250_000_000
 	// minBudgetFraction of a second's budget stays for players that have begun.
@@ -43,7 +41,8 @@ type startServer struct {
 	budget, climbBudget *rate.Limiter
 
 	playlists hlsformat.Cache[viewerhttp.Text]
-	started   recentSessions[struct{}]
+	// started holds the sessions that have had a segment, and steered those of Media3 that have had a steering manifest.
+	started, steered recentSessions[struct{}]
 	// An entry can be saved between a player's first playlists of a rendition and of a track, so each has its own start.
 	renditionStarts, trackStarts recentSessions[playlistStart]
 }
@@ -136,7 +135,11 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if !isValid {
 		return
 	}
-	if now.Sub(ticket.IssuedAt) < startLifetime && s.server.maySendMedia(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
+	if s.mustLeaveByError(now, request, &ticket) {
+		http.Error(writer, "the start pathway has ended; the other variants continue", http.StatusGone)
+		return
+	}
+	if now.Sub(ticket.IssuedAt) < hlsformat.StartLifetime && s.server.maySendMedia(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
 			writeBody(writer, request, body)
 			s.recordStart(now, request, &ticket)

@@ -12,10 +12,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
-// maxRecentSessionCount is above the joins that startByteRate allows in startLifetime with segments of 25 kB.
+// maxRecentSessionCount is above the joins that startByteRate allows in hlsformat.StartLifetime with segments of 25 kB.
 const maxRecentSessionCount = 1 << 17
 
-// recentSessions remembers a value for each session for at least startLifetime, in two generations.
+// recentSessions remembers a value for each session for at least hlsformat.StartLifetime, in two generations.
 type recentSessions[Value any] struct {
 	mutex             sync.Mutex
 	current, previous map[wire.SessionID]Value
@@ -27,7 +27,7 @@ func (r *recentSessions[Value]) addSession(now time.Time, id wire.SessionID, val
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if now.After(r.rotationTime) {
-		r.current, r.previous, r.rotationTime = map[wire.SessionID]Value{}, r.current, now.Add(startLifetime)
+		r.current, r.previous, r.rotationTime = map[wire.SessionID]Value{}, r.current, now.Add(hlsformat.StartLifetime)
 	}
 	for _, generation := range [...]map[wire.SessionID]Value{r.current, r.previous} {
 		if stored, isKnown := generation[id]; isKnown {
@@ -39,6 +39,14 @@ func (r *recentSessions[Value]) addSession(now time.Time, id wire.SessionID, val
 	}
 	r.current[id] = value
 	return value, true
+}
+
+func (r *recentSessions[Value]) hasSession(id wire.SessionID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isCurrent := r.current[id]
+	_, isPrevious := r.previous[id]
+	return isCurrent || isPrevious
 }
 
 // recordStart counts the start of playback if the response to request was the viewer's first segment.

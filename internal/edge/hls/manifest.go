@@ -34,8 +34,9 @@ type manifestRequest struct {
 	*http.Request
 	ticket auth.Ticket
 	route  hlsformat.Route
-	// newest is the channel's newest entry, or nil.
-	newest *media.Entry
+	// newest is the channel's newest entry, or nil. It was due at dueTime.
+	newest  *media.Entry
+	dueTime time.Time
 	// self is this edge, and server the edge that serves the next manifest.
 	self, server wire.Candidate
 	// moveReason is set if the viewer moves. After a failover, its edge may never answer its open requests.
@@ -72,11 +73,18 @@ func (r *manifestRequest) newPendingMove() pendingMove {
 
 // getHandoverDelay is 0 off the start pathway, and otherwise ends a whole number of target durations after the join. A player reloads when its pathway
 // changes, and then once per target duration. Any later phase than that of its join would cost it as much of its buffer (journal/hls-start-position.md).
+//
+// On a long path it is half a target duration later if that is sooner after a save. The edge's cold connections, which can
+// lose a SYN, then have at least that much more time for their first segment (journal/hls-join-floor.md).
 func (r *manifestRequest) getHandoverDelay() time.Duration {
 	if r.route.Pathway != hlsformat.StartPathwayID {
 		return 0
 	}
-	return r.getTargetDuration() - time.Since(r.ticket.IssuedAt)%r.getTargetDuration()
+	target, age := r.getTargetDuration(), time.Since(r.ticket.IssuedAt)
+	if joinPhase := (r.ticket.IssuedAt.Sub(r.dueTime)%target + target) % target; r.route.HasLongPath && r.newest != nil && joinPhase > target/2+saveJitter {
+		age -= target / 2
+	}
+	return target - age%target
 }
 
 func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
@@ -94,6 +102,7 @@ func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestReques
 	}
 	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
 		r.newest = recent[len(recent)-1]
+		r.dueTime = h.options.Timeline.GetDueTime(r.newest)
 	}
 	return r, nil
 }
@@ -134,12 +143,13 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	// A player stays on the start pathway until a hold can end at its handover time. That pathway has its high renditions on the primary edge, which must work.
 	status, _ := h.peers.watchPeer(r.route.Primary.ID)
 	handoverDelay, ttl := r.getHandoverDelay(), manifestTTL
-	isStarting := handoverDelay > manifestHoldDuration+peerPollInterval && (status == nil || status.Reason == wire.ReasonJoin)
+	awaitsFirstSegment := r.route.AwaitsFirstSegment() && time.Since(r.ticket.IssuedAt) < hlsformat.StartLifetime
+	isStarting := (awaitsFirstSegment || handoverDelay > manifestHoldDuration+peerPollInterval) && (status == nil || status.Reason == wire.ReasonJoin)
 	switch {
 	case r.isOnWorkingCDN():
 		ttl = overflowTTL
 	case isStarting:
-		ttl = handoverDelay - manifestTTL
+		ttl = max(handoverDelay-manifestTTL, manifestTTL)
 	default:
 		h.updatePrimary(r, isFirst)
 		if !isFirst && r.moveReason == wire.ReasonJoin && r.route.Primary.ID == r.self.ID && h.GetStatus().IsFull && !h.IsAdmitted(r.route.Ticket) {

@@ -183,6 +183,42 @@ func TestStartPathwayEndsInThePhaseOfTheJoin(t *testing.T) {
 	}
 }
 
+func TestLongPathLeavesTheStartPathwayInTheFirstHalfOfASegmentInterval(t *testing.T) {
+	for joinPhase, expectedAge := range map[time.Duration]time.Duration{500 * time.Millisecond: 2 * time.Second, 1500 * time.Millisecond: 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			backup := startEdgeWithID(t, source, ampleCapacity, backupID)
+			source.AppendRandom(testChannel, testBitrates[0])
+			time.Sleep(joinPhase)
+			ticket, joinTime := backup.issueTicket(), time.Now()
+			time.Sleep(1300 * time.Millisecond)
+			manifest := backup.getManifest(ticket, "path=long&_HLS_pathway=start")
+			if age := time.Since(joinTime); (age-expectedAge).Abs() > time.Millisecond || manifest.Priority[0] != hlsformat.FormatPathwayID(primaryID) {
+				t.Errorf("joinPhase %s: priority %v after %s, expected the primary first after %s", joinPhase, manifest.Priority, age, expectedAge)
+			}
+		})
+	}
+}
+
+func TestStartPathwayLastsUntilAScriptPlayerHasAppendedASegment(t *testing.T) {
+	for estimate, expectedAge := range map[string]time.Duration{"3000000": 2 * time.Second, "500000": hlsformat.StartLifetime + 2*time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			source := feedtest.NewSource()
+			source.AppendRandom(testChannel, testBitrates[0])
+			backup := startEdgeWithID(t, source, ampleCapacity, backupID)
+			ticket, joinTime := backup.issueTicket(), time.Now()
+			manifest := hlsformat.Manifest{Priority: []string{hlsformat.StartPathwayID}, TTLSeconds: 1, ReloadURI: "?estimate=500000"}
+			for manifest.Priority[0] == hlsformat.StartPathwayID && manifest.TTLSeconds > 0 {
+				time.Sleep(time.Duration(manifest.TTLSeconds) * time.Second)
+				manifest = backup.getManifest(ticket, getReloadQuery(manifest)+"&_HLS_pathway=start&_HLS_throughput="+estimate)
+			}
+			if age := time.Since(joinTime); (age - expectedAge).Abs() > time.Millisecond {
+				t.Errorf("estimate %s: priority %v after %s, expected a handover after %s", estimate, manifest.Priority, age, expectedAge)
+			}
+		})
+	}
+}
+
 func TestPlayerWithOneRetrySendsItToTheReserve(t *testing.T) {
 	const reserveID = wire.EdgeID(7)
 	pathwayQuery := "&_HLS_pathway=" + hlsformat.FormatPathwayID(primaryID)

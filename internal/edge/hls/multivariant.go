@@ -89,7 +89,7 @@ func (h *Handler) serveFirstManifest(writer http.ResponseWriter, request *http.R
 	}
 	viewerhttp.SetOwner(request, ticket.Subject)
 	listed := ticket.Candidates
-	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.listWorkingCDNs().RankCDNs(ticket.Session), func() bool {
+	hlsformat.ServeFirstManifest(writer, request, listed, h.options.Edge.GetViewerAddress(listed[len(listed)-1]), h.listWorkingCDNs().RankCDNs(ticket.Session), false, func() bool {
 		ctx, cancel := context.WithTimeout(request.Context(), hlsformat.FirstManifestTimeout)
 		defer cancel()
 		return h.peers.waitForCurrentStatus(ctx, listed[0]).Reason == wire.ReasonJoin && ctx.Err() == nil

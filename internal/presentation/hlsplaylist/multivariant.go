@@ -39,6 +39,8 @@ type Pathway struct {
 	ID string
 	// FormatURI returns the URI of the playlist of track or, if that is nil, of video.
 	FormatURI func(track *media.Track, video presentation.Track) string
+	// HasFirstVariants lists the variants, but not the tracks, before those of the other pathways.
+	HasFirstVariants bool
 }
 
 // Render returns the text of m.
@@ -50,13 +52,24 @@ func (m *Multivariant) Render() []byte {
 		}
 	}
 	for _, pathway := range m.Pathways {
-		text = m.appendTracks(text, pathway)
-		for _, variant := range m.Variants {
-			text = m.appendVariant(text, pathway, variant)
+		if pathway.HasFirstVariants {
+			text = m.appendVariants(text, pathway)
 		}
-		for _, variant := range m.KeyframeVariants {
-			text = appendKeyframeVariant(text, pathway, variant)
+	}
+	for _, pathway := range m.Pathways {
+		if text = m.appendTracks(text, pathway); !pathway.HasFirstVariants {
+			text = m.appendVariants(text, pathway)
 		}
+	}
+	return text
+}
+
+func (m *Multivariant) appendVariants(text []byte, pathway Pathway) []byte {
+	for _, variant := range m.Variants {
+		text = m.appendVariant(text, pathway, variant)
+	}
+	for _, variant := range m.KeyframeVariants {
+		text = appendKeyframeVariant(text, pathway, variant)
 	}
 	return text
 }

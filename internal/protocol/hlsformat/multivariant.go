@@ -54,6 +54,8 @@ type Multivariant struct {
 	StartRenditionCount int
 	// StartPosition, if not 0, is the media time at which that pathway starts. It excludes IsBlocking.
 	StartPosition time.Duration
+	// ListsStartFirst makes Media3 begin on that pathway, which it otherwise ignores. See IsMedia3.
+	ListsStartFirst bool
 	// IsBlocking makes live playlists offer blocking reload.
 	IsBlocking bool
 	// CDNs are the last pathways. With one, Edges may be empty.
@@ -223,6 +225,7 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 		addPathway(playlist, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}
 	// A player without Content Steering takes the variants in order, so this pathway is last.
+	// Its tracks always are, because Media3 before 1.10 stays on the first playlist of a language even after an error.
 	if hasStartPathway {
 		addPathway(playlist, StartPathwayID, func(directory string) string {
 			switch index, err := strconv.Atoi(directory); {
@@ -235,6 +238,7 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 				return route.formatPlaylistPath(directory)
 			}
 		})
+		playlist.Pathways[len(playlist.Pathways)-1].HasFirstVariants = m.ListsStartFirst
 	}
 }
 

@@ -49,12 +49,26 @@ func TestMedia3AcceptsEveryMultivariantPlaylist(t *testing.T) {
 			playlist.ReplayOffset, playlist.LiveEnd = time.Minute, time.Hour
 		} else {
 			playlist.StartRenditionCount = rapid.IntRange(0, len(playlist.Renditions)).Draw(t, "startRenditionCount")
+			playlist.ListsStartFirst = rapid.Bool().Draw(t, "listsStartFirst")
 		}
 		playlist.SetPlayer(ClassifyPlayer(http.Header{"User-Agent": {"Dalvik/2.1.0 (Linux; U; Android 14)"}}))
 		if err := media3test.CheckMultivariant(string(playlist.Render())); err != nil {
 			t.Fatalf("%v:\n%s", err, playlist.Render())
 		}
 	})
+}
+
+func TestMedia3TakesVideoFromSteeringAndAudioFromTheEdge(t *testing.T) {
+	playlist := Multivariant{
+		Ticket: "T", Edges: pathwayEdges, StartRenditionCount: 1, ListsStartFirst: true, Renditions: []media.Rendition{{Bitrate: 1e6, AudioGroup: "audio"}},
+		Program: media.Program{Tracks: []media.Track{{Kind: media.TrackAudio, Group: "audio", Name: "English"}}},
+	}
+	text := string(playlist.Render())
+	_, variants, _ := strings.Cut(text, "#EXT-X-STREAM-INF")
+	_, tracks, _ := strings.Cut(text, ",URI=")
+	if !strings.HasPrefix(strings.Split(variants, "\n")[1], PathPrefix) || !strings.HasPrefix(tracks, `"https://`+pathwayEdges[0].HTTPSHost) {
+		t.Errorf("expected the first variant on steering and the first track on the primary edge in\n%s", text)
+	}
 }
 
 func TestPlayerThatOpensEveryVariantGetsOnePathway(t *testing.T) {

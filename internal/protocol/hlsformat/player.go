@@ -12,6 +12,15 @@ import (
 // libavformatAgents matches ffmpeg, mpv and Kodi.
 var libavformatAgents = regexp.MustCompile(`^(Lavf|(lib)?mpv|Kodi/)`)
 
+// media3Agents matches Android's default, which Media3 leaves in place, and the one that its Util.getUserAgent builds.
+var media3Agents = regexp.MustCompile(`^Dalvik/|\b(ExoPlayerLib|AndroidXMedia3)/`)
+
+// IsMedia3 reports whether Android's player has sent header. It begins with the first variant, whatever PATHWAY-ID
+// says. Before version 1.11 it has no Content Steering, and leaves a variant only after a status such as 410.
+func IsMedia3(header http.Header) bool {
+	return ClassifyPlayer(header) == PlayerUnknown && media3Agents.MatchString(header.Get("User-Agent"))
+}
+
 // Player is a kind of stock player (journal/stock-players.md).
 type Player uint8
 

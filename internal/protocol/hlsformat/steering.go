@@ -41,6 +41,11 @@ type Route struct {
 	// HasOneRetry is set for Shaka Player, which tries each request on the first two pathways and then fails.
 	// Its first request for a manifest is the only one of any player without a Pathway.
 	HasOneRetry bool
+	// Estimate is the bandwidth estimate that the player reports in its request. FirstEstimate is that of a script
+	// player's first request on StartPathwayID. They are equal until the player has appended a segment.
+	Estimate, FirstEstimate string
+	// HasLongPath is set on StartPathwayID if the player's round trip to steering is that of a radio link.
+	HasLongPath bool
 	// IgnoresClones is set once the player has taken a listed pathway although its manifest preferred a clone.
 	IgnoresClones bool
 	// TrackDirectories are those of the viewer's multivariant playlist, which a restarted encoder does not change.
@@ -56,6 +61,7 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
 	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
 	route.IgnoresClones = query.Has("clones")
+	route.Estimate, route.FirstEstimate, route.HasLongPath = query.Get("_HLS_throughput"), query.Get("estimate"), query.Get("path") == "long"
 	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
 	for _, directory := range query["track"] {
 		if _, isKeyframes := presentation.ParseKeyframeTrack(directory); (isKeyframes || trackDirectoryPattern.MatchString(directory)) && len(route.TrackDirectories) < media.MaxTrackCount+media.MaxRenditionCount {
@@ -164,6 +170,12 @@ func (r *Route) formatManifestURL(hostPort, fileName string) string {
 	}
 	if r.HasOneRetry {
 		query.Set("retries", "1")
+	}
+	if r.AwaitsFirstSegment() {
+		query.Set("estimate", r.FirstEstimate)
+	}
+	if r.HasLongPath && r.Pathway == StartPathwayID {
+		query.Set("path", "long")
 	}
 	if r.IgnoresClones {
 		query.Set("clones", "0")
