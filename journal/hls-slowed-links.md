@@ -50,3 +50,10 @@ The same debt delays viewers when the uplink does narrow. These are 80 viewers o
 [Renditions by their deadlines](hls-deadlines.md) replace the fixed fractions of a slowed link. Single runs then had 21 violations, 12 with held reloads, 8 with BBR's restart and the corrected model,
 and 2 once the abandoned segment got a deadline too. The stall ratio fell from 0.010 to 0.0025. The five traced violations of the run with 8 had all abandoned a download, and then waited 0.9 to 1.7 s for a playlist.
 A later run had one violation, of another kind: 300 kB took 4.7 s. That run also had one false cut of an uplink. Whether the cut was the cause is not traced.
+
+## After a policer
+
+BBR keeps a policer's rate for 48 rounds. At 5 kB/s, with 30 lost packets to resend, that outlasts the policer by far, and the restart above did not apply: nothing was unsent, and the goodput had decayed too.
+A connection with a backlog now also restarts when it is paced below one packet per round trip, which no window-based sender is.
+
+Forty connections fetched 120 kB through a policer of 5 kB/s with a bucket of 40 kB, which ended after 3 s. Before, 30 of them finished after 6.8 to 12.5 s. Now the last does after 3.9 s.

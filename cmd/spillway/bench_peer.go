@@ -10,7 +10,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/baseline/egress"
 	"github.com/bolero-sports/spillway/internal/bench/baseline/hlsmodel"
-	"github.com/bolero-sports/spillway/internal/bench/baseline/hlsthroughput"
 	"github.com/bolero-sports/spillway/internal/bench/baseline/joinrate"
 	"github.com/bolero-sports/spillway/internal/bench/baseline/lossylinks"
 	"github.com/bolero-sports/spillway/internal/bench/baseline/shieldfill"
@@ -28,7 +27,6 @@ func newPeerCommand() *cobra.Command {
 	command.AddCommand(
 		newCorePeerCommand(),
 		newEgressPeerCommand(),
-		newHLSPeerCommand(),
 		newModelPeerCommand(),
 		newOverloadPeerCommand(),
 		newReadyPeerCommand(),
@@ -68,17 +66,6 @@ func newEgressPeerCommand() *cobra.Command {
 		}
 		return nil
 	})
-	return command
-}
-
-func newHLSPeerCommand() *cobra.Command {
-	var options hlsthroughput.Options
-	command := newComparisonCommand("hls", "HLS throughput of one edge core against nginx with TLS",
-		"Needs nginx and taskset.", &options, hlsthroughput.Run)
-	command.Flags().IntVar(&options.RoundCount, "rounds", 5, "runs of each server")
-	command.Flags().IntVar(&options.ConnectionCount, "connections", 500, "concurrent connections")
-	command.Flags().DurationVar(&options.Duration, "duration", 3*time.Second, "measured time of each run")
-	requirePositiveFlags(command, "rounds", "connections", "duration")
 	return command
 }
 

@@ -11,7 +11,7 @@ func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 	w.expectFailure(exitUsage, `got "x"`, "bench", "peer", "egress", "--parts", "Peer, Flood,x")
 	w.expectFailure(exitUsage, "[channel token-file] were all set", "publish", "--channel", "final", "--token-file", "ingest.token")
 	w.expectFailure(exitUsage, "--stop-timeout must not be negative, got -1s", "cluster", "--stop-timeout", "-1s")
-	w.expectFailure(exitUsage, "--rounds must be positive, got 0", "bench", "peer", "hls", "--rounds", "0")
+	w.expectFailure(exitUsage, "--rounds must be positive, got 0", "bench", "peer", "core", "--rounds", "0")
 	w.expectFailure(exitUsage, "--segments must not be negative, got -1", "watch", "final", "--segments", "-1")
 	w.requireCommand("init", "--hosts", "127.0.0.1")
 	w.requireCommand("token", "final", "--lifetime", "30 M")

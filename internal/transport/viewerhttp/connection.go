@@ -73,6 +73,8 @@ type viewerConnection struct {
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
 	isActive atomic.Bool
+	// unsentLimit is the socket's TCP_NOTSENT_LOWAT.
+	unsentLimit atomic.Int64
 	// bypassesCut is that of the latest PathLimits.
 	bypassesCut atomic.Bool
 	account     account

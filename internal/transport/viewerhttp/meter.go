@@ -66,7 +66,10 @@ func (m *Meter) SetUnsentLimit(request *http.Request, length int) {
 }
 
 func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
-	pacing.LimitUnsentLength(connection.socket, max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length)))
+	limit := max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length))
+	if connection.unsentLimit.Swap(int64(limit)) != int64(limit) {
+		pacing.LimitUnsentLength(connection.socket, limit)
+	}
 }
 
 // WaitUntilWritable is the first part of WaitToWrite.

@@ -133,7 +133,14 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, uncharg
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount = acknowledgedLength, info.Bytes_retrans, info.Delivered
 	path.pacingRate = 8 * float64(info.Pacing_rate)
 	path.observer.ObservePath(measurement)
-	if limits := c.applyLimits(); info.Notsent_bytes > 0 && path.pacingRate < bbrDrainGain*limits.MinRate {
+	if limits := c.applyLimits(); info.Notsent_bytes > 0 && path.pacingRate < bbrDrainGain*limits.MinRate ||
+		hasBacklog && limits.MaxRate == 0 && measurement.isPacedBelowOnePacket(path.pacingRate) {
 		c.restartCongestionControl()
 	}
+}
+
+// isPacedBelowOnePacket reports whether a path that delivers gets under one packet per round trip at pacingRate, in bit/s. No window
+// is that small. BBR keeps the rate of a policer for 48 rounds, which at that rate outlast the policer by tens of seconds.
+func (m *PathMeasurement) isPacedBelowOnePacket(pacingRate float64) bool {
+	return m.AcknowledgedLength > 0 && pacingRate*max(m.RTT, reconcileInterval).Seconds() < 8*float64(m.PacketLength)
 }

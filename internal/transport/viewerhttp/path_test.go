@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -88,5 +90,30 @@ func TestBBRRestartsOnlyBelowTheObserversRate(t *testing.T) {
 		if estimate := getEstimate(minRate); (estimate.Bw_lo|estimate.Bw_hi == 0) != (minRate > 1) {
 			t.Errorf("got %+v with minRate %d, expected no bandwidth only after a restart", *estimate, minRate)
 		}
+	}
+}
+
+func TestBBRRestartsWhenItPacesABacklogBelowOnePacketPerRoundTrip(t *testing.T) {
+	for name, test := range map[string]struct {
+		change    func(*unix.TCPInfo, *summingObserver)
+		isRestart bool
+	}{
+		"rate of a policer":   {func(*unix.TCPInfo, *summingObserver) {}, true},
+		"one packet":          {func(info *unix.TCPInfo, _ *summingObserver) { info.Pacing_rate = 16_000 }, false},
+		"long queue":          {func(info *unix.TCPInfo, _ *summingObserver) { info.Rtt = 400_000 }, false},
+		"no backlog":          {func(info *unix.TCPInfo, _ *summingObserver) { info.Lost = 0 }, false},
+		"nothing arrives":     {func(info *unix.TCPInfo, _ *summingObserver) { info.Bytes_acked = 0 }, false},
+		"limited by the edge": {func(_ *unix.TCPInfo, observer *summingObserver) { observer.maxRate.Store(40e3) }, false},
+	} {
+		listener := testutil.RequireValue(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		connection, observer := &viewerConnection{socket: testutil.RequireValue(listener.SyscallConn())}, &summingObserver{}
+		info := unix.TCPInfo{Snd_mss: 1448, Unacked: 40, Lost: 36, Bytes_acked: 1448, Rtt: 100_000, Pacing_rate: 5000}
+		test.change(&info, observer)
+		connection.path.observer = observer
+		connection.reportPath(time.Now(), &info, 0)
+		if isRestart := connection.path.pacingRate == 0; isRestart != test.isRestart {
+			t.Errorf("%s: the restart is %t, expected %t", name, isRestart, test.isRestart)
+		}
+		listener.Close()
 	}
 }
