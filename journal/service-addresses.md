@@ -126,3 +126,10 @@ That would delay the failover from a lost region, so it does not wait if three o
 After a takeover, several edges send from one address. Each namespace has its own TTL, by which the generator charges the right uplink. Reading it from every packet
 reported 15 moves from healthy edges in one run, because the probes come from edges that do not serve the viewer. Only the SYN-ACK counts now.
 The generator records a return as a rebalancing move, so the checker forbids it a stall, a skip and a lower rendition.
+
+## Probes that froze working connections
+
+On links with up to 7.5% loss, about one viewer in 40 waited 8 to 10 s after a takeover, on a connection that the successor itself had accepted. A lost reset was the wrong guess.
+A packet trace showed the client repeating only the second of two packets: a probe had acknowledged the first, which the server had never received.
+The probe's acknowledgment came from the captured request, and the capture sees a packet that arrives after a lost one too.
+A probe now acknowledges 32 KiB less, and its bytes end before the client's position. The list of connections to probe is also fixed 130 ms after the takeover.

@@ -115,7 +115,7 @@ func (r *Resumer) answerIfKnown(reported *supervision.Orphan) (isKnown bool) {
 	case found == nil:
 		return false
 	case orphan.HoleLength == 0:
-		r.options.SendVerdict(&supervision.Verdict{Orphan: orphan, Parameters: &found.Parameters})
+		r.options.SendVerdict(&supervision.Verdict{Orphan: orphan, Parameters: &found.Parameters, IsComplete: offset == found.WireLength})
 	default:
 		go func() { // The body may have to be fetched.
 			if data := r.sealHole(&orphan, int(min(orphan.HoleLength, found.WireLength-offset, supervision.MaxRepairLength))); len(data) > 0 {

@@ -3,6 +3,7 @@ package takeover
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
@@ -14,6 +15,8 @@ const (
 	requestLifetime = 30 * time.Second
 	// handshakeLifetime covers a takeover. A connection that lasts longer is known from its requests.
 	handshakeLifetime = 5 * time.Second
+	// A request that is further than maxHandshakeDistance from a handshake may be of an earlier connection with the same port.
+	maxHandshakeDistance = 1 << 24
 	// maxConnectionCount bounds one generation of a connectionTable.
 	maxConnectionCount = 1 << 19
 
@@ -38,6 +41,15 @@ func newConnectionTable(lifetime time.Duration) connectionTable {
 
 func (t connectionTable) addConnection(connection dataplane.Connection) {
 	t.SetValue(connectionKey{connection.Server, connection.Client}, connection)
+}
+
+// listConnections returns each known connection to server once, with its latest record.
+func (a *Agent) listConnections(server netip.Addr) []dataplane.Connection {
+	handshakes := slices.DeleteFunc(a.handshakes.ListValues(), func(c dataplane.Connection) bool {
+		request, isKnown := a.requests.GetValue(connectionKey{c.Server, c.Client})
+		return isKnown && request.ServerSequence-c.ServerSequence < maxHandshakeDistance
+	})
+	return slices.DeleteFunc(slices.Concat(a.requests.ListValues(), handshakes), func(c dataplane.Connection) bool { return c.Server != server })
 }
 
 func appendRecord(data []byte, connection dataplane.Connection) []byte {

@@ -20,6 +20,8 @@ const (
 	replicationInterval = 20 * time.Millisecond
 	// maxPendingRecordCount per replicationInterval keeps a flood of forged packets from displacing the replicas' renewals.
 	maxPendingRecordCount = 2048
+	// The first maxListingCount rounds of probes cover the former machine's last records. Later records are of working connections.
+	maxListingCount = 3
 	// probingPeriod exceeds the sum of repetitionPauses.
 	probingPeriod       = 15 * time.Second
 	acceptRetryInterval = 100 * time.Millisecond
@@ -150,8 +152,13 @@ func (e *endpoint) probeConnections(ctx context.Context, holdsOrphans bool) erro
 		m.receivers.Go(func() { resolver.reportOrphans(capture) })
 		m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
 	}
+	var connections []dataplane.Connection
+	listingCount := 0
 	e.repeatAction(ctx, false, func() error {
-		sender.ProbeConnections(ctx, slices.Concat(m.handshakes.ListValues(), m.requests.ListValues()))
+		if listingCount++; listingCount <= maxListingCount {
+			connections = m.listConnections(e.address.Addr())
+		}
+		sender.ProbeConnections(ctx, connections)
 		return nil
 	})
 	return nil

@@ -59,8 +59,8 @@ type member struct {
 	clients *expiring.Map[netip.Addr, struct{}]
 	// backoffEnd is a time of the participant's clock.
 	backoffEnd atomic.Int64
-	// messageTime is that of the latest message in either direction, and quorumTime is when no voter was last missing.
-	messageTime, quorumTime time.Time
+	// messageTime is that of the latest message in either direction, and silenceTime is when missing voters were first seen or last reported.
+	messageTime, silenceTime time.Time
 
 	// kernelMutex guards endpoint, which is nil while the machine does not have the address.
 	kernelMutex sync.Mutex
@@ -69,7 +69,7 @@ type member struct {
 
 func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 	m := &member{
-		Agent: agent, alarm: alarm, address: address, isOwn: slices.Contains(agent.entry.ServiceAddresses.List(), address), messageTime: time.Now(), quorumTime: time.Now(),
+		Agent: agent, alarm: alarm, address: address, isOwn: slices.Contains(agent.entry.ServiceAddresses.List(), address), messageTime: time.Now(),
 		participant: lease.NewParticipant(agent.id, rand.Uint64()|1, 0, agent.store.getState(address)),
 		clients:     expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
 		inbox:       make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1),
@@ -151,10 +151,13 @@ func (m *member) reportSilentVoters(now time.Duration) {
 	for _, id := range m.participant.ListSilentVoters(now) {
 		addresses = append(addresses, m.plan.Load().addresses[id])
 	}
-	if addresses == nil {
-		m.quorumTime = time.Now()
-	} else if time.Since(m.quorumTime) > silenceReportInterval {
-		m.quorumTime = time.Now()
+	switch {
+	case addresses == nil:
+		m.silenceTime = time.Time{}
+	case m.silenceTime.IsZero(): // A pause of this machine does not count.
+		m.silenceTime = time.Now()
+	case time.Since(m.silenceTime) > silenceReportInterval:
+		m.silenceTime = time.Now()
 		m.logger.Error("too few voters of a service address answer; if they are gone for good, stop the others and delete each takeover.state_directory",
 			"address", m.address, "silent_voters", addresses)
 	}

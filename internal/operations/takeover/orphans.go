@@ -164,7 +164,10 @@ func (o *orphanResolver) applyVerdict(verdict *supervision.Verdict) {
 		}
 		o.sender.SendSegment(client, orphan.BuildProbe())
 	default:
-		o.restoreConnection(orphan, *verdict.Parameters)
+		if o.restoreConnection(orphan, *verdict.Parameters); verdict.IsComplete {
+			// The socket has no sample of the round trip, so it would repeat a lost FIN only after 1 s.
+			o.sender.SendSegment(client, orphan.BuildFIN())
+		}
 	}
 }
 

@@ -26,4 +26,6 @@ type Verdict struct {
 	Parameters *tcprepair.Parameters `json:"parameters,omitempty"`
 	// Data is the start of the orphan's hole, if it has one. Otherwise the supervisor restores the connection.
 	Data []byte `json:"data,omitempty"`
+	// IsComplete is set if the client has the whole response.
+	IsComplete bool `json:"complete,omitempty"`
 }

@@ -93,13 +93,17 @@ func (s *Segment) parseOption(kind byte, value []byte) {
 }
 
 // BuildProbe returns a segment with bytes that the client of s already has. It answers with its present sequence numbers.
-// A working connection is unaffected. A NAT drops a probe with arbitrary numbers.
+// A NAT drops a probe with arbitrary numbers. The bytes end before s.Acknowledgment, so that Linux ignores the rest of the
+// segment. Other kernels take it as an acknowledgment of s.Sequence.
 func (s *Segment) BuildProbe() []byte {
-	return s.buildReply(s.Acknowledgment-ProbeLength, FlagACK, make([]byte, ProbeLength))
+	return s.buildReply(s.Acknowledgment-2*ProbeLength, FlagACK, make([]byte, ProbeLength))
 }
 
 // BuildReset returns the segment that aborts the connection of s.
 func (s *Segment) BuildReset() []byte { return s.buildReply(s.Acknowledgment, FlagRST, nil) }
+
+// BuildFIN returns the segment that ends the server's stream at s.Acknowledgment.
+func (s *Segment) BuildFIN() []byte { return s.buildReply(s.Acknowledgment, FlagFIN|FlagACK, nil) }
 
 // BuildData returns a segment with data, which belongs offset bytes after s.Acknowledgment.
 func (s *Segment) BuildData(offset int, data []byte) []byte {

@@ -20,8 +20,10 @@ import (
 
 const (
 	// captureLength covers the longest IPv4 and TCP headers.
-	captureLength                          = 60 + tcprepair.MaxHeaderLength
-	captureBufferSize                      = 4 << 20
+	captureLength     = 60 + tcprepair.MaxHeaderLength
+	captureBufferSize = 4 << 20
+	// maxRequestLength bounds the bytes before a captured packet that may have been lost. It is within the window that a NAT accepts.
+	maxRequestLength                       = 32 << 10
 	ipv4ProtocolOffset, ipv6ProtocolOffset = 9, 6
 )
 
@@ -29,7 +31,7 @@ const (
 type Connection struct {
 	Server netip.Addr
 	Client netip.AddrPort
-	// The client has received the server's bytes before ServerSequence, and has sent its own before ClientSequence.
+	// The client has received the server's bytes before ServerSequence, and the server the client's before ClientSequence.
 	ServerSequence, ClientSequence uint32
 }
 
@@ -102,7 +104,7 @@ func (c *Capture) ReadConnections(handle func(Connection)) {
 		if c.isFromServer {
 			handle(Connection{segment.Client.Addr(), segment.Server, segment.Sequence, segment.Acknowledgment})
 		} else {
-			handle(Connection{segment.Server.Addr(), segment.Client, segment.Acknowledgment, segment.Sequence})
+			handle(Connection{segment.Server.Addr(), segment.Client, segment.Acknowledgment, segment.Sequence - maxRequestLength})
 		}
 	})
 }

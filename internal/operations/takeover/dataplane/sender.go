@@ -50,12 +50,12 @@ func (s *Sender) SendSegment(client netip.Addr, segment []byte) {
 	_, _ = s.socket.WriteToIP(segment, &net.IPAddr{IP: client.AsSlice()})
 }
 
-// ProbeConnections makes each client of the Sender's address state its sequence numbers. A kernel without the connection
+// ProbeConnections makes the clients of connections, which are to the Sender's address, state its sequence numbers. A kernel without the connection
 // answers that with a valid reset.
 func (s *Sender) ProbeConnections(ctx context.Context, connections []Connection) {
 	limiter := rate.NewLimiter(maxProbeRate, maxProbeBurst)
 	for _, connection := range connections {
-		if connection.Server == s.server.Addr() && limiter.Wait(ctx) == nil {
+		if limiter.Wait(ctx) == nil {
 			request := tcprepair.Segment{Server: s.server, Client: connection.Client, Sequence: connection.ClientSequence, Acknowledgment: connection.ServerSequence}
 			s.SendSegment(connection.Client.Addr(), request.BuildProbe())
 		}
