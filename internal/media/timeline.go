@@ -92,6 +92,8 @@ type Entry struct {
 	Container     Container `json:"container,omitempty"`
 	// ContainerChange is the latest up to and including this entry, or zero. It outlasts the entries that show it.
 	ContainerChange ContainerChange `json:"container_change,omitzero"`
+	// TimeOrigin is that of the entry's period. It is zero until a rendition of that period has had a timestamp in fMP4.
+	TimeOrigin TimeOrigin `json:"time_origin,omitzero"`
 	// Renditions is in ascending order of Bitrate, and is never empty.
 	Renditions []Rendition `json:"renditions"`
 	Program
@@ -102,6 +104,16 @@ type ContainerChange struct {
 	// End and Discontinuity are those of the last entry before the change.
 	End           time.Duration `json:"end"`
 	Discontinuity uint32        `json:"discontinuity"`
+}
+
+// TimeOrigin relates the media time of a period to its timestamps. It describes the period's first entry, and outlasts it.
+type TimeOrigin struct {
+	Sequence uint64 `json:"sequence"`
+	// SavedUnixMicros distinguishes that entry from another with its number, which a restored origin can save.
+	SavedUnixMicros int64 `json:"saved_unix_micros"`
+	// The decode time of the video is Timestamp at the media time Start.
+	Start     time.Duration `json:"start"`
+	Timestamp time.Duration `json:"timestamp"`
 }
 
 // Program is what the encoder says about an Entry besides its renditions. It passes unchanged from the publisher to viewers.

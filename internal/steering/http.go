@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/player"
@@ -34,12 +35,14 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.HandleFunc(hlsformat.JoinPattern, func(writer http.ResponseWriter, request *http.Request) {
 		s.serveHLSJoin(writer, request, start)
 	})
+	mux.HandleFunc(dashformat.JoinPattern, s.serveDASHJoin)
+	mux.HandleFunc("GET "+dashformat.PathPrefix+"{token}/{channel}/{rendition}/{file}", redirectDASHFile)
 	mux.HandleFunc(hlsformat.PlacementPattern, s.servePlacement)
 	mux.HandleFunc(hlsformat.FirstManifestPattern, start.serveFirstManifest)
 	mux.HandleFunc(hlsformat.MediaPattern, func(writer http.ResponseWriter, request *http.Request) {
 		// A join URL with another file name matches too, and its token is no invalid ticket.
 		if _, isFile := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file")); !isFile {
-			http.Error(writer, "no such file; a channel's playlist is "+hlsformat.MultivariantFileName, http.StatusNotFound)
+			http.Error(writer, "no such file; a channel's playlist is "+hlsformat.MultivariantFileName+", and its MPD is "+dashformat.PathPrefix+"TOKEN/CHANNEL/"+dashformat.JoinFileName, http.StatusNotFound)
 			return
 		}
 		start.ServeHTTP(writer, request)

@@ -188,6 +188,9 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 		playlist.LiveEnd = newest.GetEnd()
 		playlist.SetReplayStream(replayEntries, newest)
 	}
+	if !checkDASHFormat(writer, request, playlist, newest, replayEntries) {
+		return nil
+	}
 	return playlist
 }
 

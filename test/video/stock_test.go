@@ -30,6 +30,7 @@ const stockPage = `<!doctype html>
 <script src="hls.js/dist/hls.min.js"></script>
 <script src="shaka-player/dist/shaka-player.compiled.js"></script>
 <script src="video.js/dist/video.min.js"></script>
+<script src="dashjs/dist/modern/umd/dash.all.min.js"></script>
 <link rel="stylesheet" href="video.js/dist/video-js.min.css">
 <body style="transform: scale(0.2); transform-origin: 0 0"><script>
 performance.setResourceTimingBufferSize(1000);

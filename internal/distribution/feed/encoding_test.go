@@ -13,6 +13,7 @@ var sampleEntry = &media.Entry{
 	Channel: "final", Sequence: 1 << 40, Revision: 2, Duration: 2_005_333_333, Start: 1000 * time.Hour, HoldDuration: time.Second,
 	TargetDuration: 2 * time.Second, SavedAt: time.Unix(1_800_000_000, 123).UTC(), Discontinuity: 3, Container: media.ContainerFMP4,
 	ContainerChange: media.ContainerChange{End: time.Hour, Discontinuity: 1},
+	TimeOrigin:      media.TimeOrigin{Sequence: 3, SavedUnixMicros: 1_800_000_000_000_000, Start: time.Minute, Timestamp: 1_800_000_000 * time.Second},
 	Renditions: []media.Rendition{
 		{
 			Bitrate: 400_000, Codecs: "avc1.42c015,mp4a.40.2", Width: 426, Height: 240, FrameRate: 29.97, AudioGroup: "stereo",

@@ -7,11 +7,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// A frame ends in one extension for each of its entries, with the change of container, the timestamps and the filler marks.
+// A frame ends in one extension for each of its entries, with the change of container, the time origin, the timestamps and the filler marks.
 // Nodes before 0.6.0 ignore these bytes and send none, so both versions share the feed during a rolling upgrade.
 
 func appendExtension(buffer []byte, entry *media.Entry) []byte {
 	buffer = appendUvarints(buffer, uint64(entry.ContainerChange.End), uint64(entry.ContainerChange.Discontinuity))
+	origin := &entry.TimeOrigin
+	buffer = appendUvarints(buffer, origin.Sequence, uint64(origin.SavedUnixMicros), uint64(origin.Start), uint64(origin.Timestamp))
 	for index := range entry.CountSegments() {
 		segment := entry.GetSegment(index)
 		buffer = appendUvarints(appendSegmentExtension(buffer, segment, getFiles(entry, index)), encodeFlag(segment.ReplacedFiller != nil))
@@ -27,6 +29,9 @@ func readExtension(reader *wire.Reader, entry *media.Entry) {
 		return
 	}
 	entry.ContainerChange = media.ContainerChange{End: readDuration(reader), Discontinuity: uint32(reader.ReadUvarint(math.MaxUint32))}
+	entry.TimeOrigin = media.TimeOrigin{
+		Sequence: reader.ReadUvarint(math.MaxUint64), SavedUnixMicros: int64(reader.ReadUvarint(math.MaxUint64)), Start: readDuration(reader), Timestamp: readDuration(reader),
+	}
 	for index := range entry.CountSegments() {
 		segment := entry.GetSegment(index)
 		if readSegmentExtension(reader, segment, getFiles(entry, index)); readFlag(reader) {

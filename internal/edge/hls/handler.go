@@ -1,4 +1,4 @@
-// Package hls serves a channel's timeline from an edge as HTTP Live Streaming.
+// Package hls serves a channel's timeline from an edge as HTTP Live Streaming, and with the same sessions as DASH.
 package hls
 
 import (
@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node/clientmap"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -154,6 +155,8 @@ func NewHandler(options Options) *Handler {
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
 	h.addRoute(hlsformat.FirstManifestPattern, h.serveFirstManifest)
 	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
+	h.addRoute(dashformat.FilePattern, h.serveMedia)
+	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+dashformat.TimeFileName, h.serveTime)
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{rendition}/{file}", h.servePull)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{file}", h.servePull)
@@ -230,6 +233,7 @@ type mediaRequest struct {
 	writer  http.ResponseWriter
 	session *session
 	file    hlsformat.File
+	dash    dashFile
 	player  hlsformat.Player
 	// recent is the channel's newest entries on arrival.
 	recent []*media.Entry
@@ -256,8 +260,15 @@ func (r *mediaRequest) beginSegment() error {
 	return r.withholdBacklog()
 }
 
+// recordTrackRequest notes the request for a segment of a track. One of DASH has no number before resolveDASHSegment.
+func (r *mediaRequest) recordTrackRequest() {
+	if r.session.hasRequestedTrack.Store(true); r.file.IsAudio() && r.file.Number != 0 {
+		r.session.requestedAudio.Store(new(r.file))
+	}
+}
+
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
-	file, isValid := hlsformat.ParseFile(request.PathValue("rendition"), request.PathValue("file"))
+	file, dash, isValid := parseRequestFile(request)
 	if !isValid {
 		return errNotFound
 	}
@@ -266,7 +277,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file, player: hlsformat.GetPlayer(&ticket, request.Header)}
+	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.GetPlayer(&ticket, request.Header)}
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
 	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
 	if !mustStay && ((h.options.Edge.ShouldViewersMove() || h.isHandingOver()) && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket)) && h.redirectRequest(writer, request, &file, r.player) {
@@ -306,17 +317,21 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		limiter = r.session.metadataLimiter
 		defer h.observeRequest(r, r.needsGrant())()
 	} else if file.Playlist == "" && !file.IsInit {
-		r.session.hasRequestedTrack.Store(true)
-		if file.IsAudio() {
-			r.session.requestedAudio.Store(new(file))
-		}
+		r.recordTrackRequest()
 	}
+	return h.answerRequest(r, limiter)
+}
+
+// answerRequest charges limiter for any file but a rendition's segment.
+func (h *Handler) answerRequest(r *mediaRequest, limiter *rate.Limiter) error {
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
 	switch {
 	case !r.needsGrant() && limiter.Wait(ctx) != nil:
 		return errTooFast
-	case file.Playlist != "":
+	case r.dash != dashFile{}:
+		return h.serveDASHFile(ctx, r)
+	case r.file.Playlist != "":
 		return h.servePlaylist(ctx, r)
 	default:
 		return h.serveFile(ctx, r)

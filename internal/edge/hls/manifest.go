@@ -169,7 +169,7 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 		renditionCount, tracks = max(minVariantCount, len(r.newest.Renditions)), r.newest.Tracks
 	}
 	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
-	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) {
+	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) && !r.route.IsDASH {
 		addInterruptPathway(manifest, r, renditionCount, tracks)
 	}
 	manifest.Priority = h.addCDNPathways(r, manifest.Priority)

@@ -212,7 +212,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	r.file.ReadVersion(r.URL)
 	entry = r.file.SelectRevision(entry)
 	location, isFound := r.file.Locate(entry)
-	if !isFound || r.session == nil && r.PathValue("file") != r.file.FormatName(entry) {
+	if !isFound || r.session == nil && r.dash.duration == 0 && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
 	}
 	if location.IsGap() && r.needsGapPadding(entry, location) {
@@ -249,6 +249,10 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	if r.session == nil && r.file.IsInit {
 		// A restored origin can reuse the discontinuity number, and no version is common to all entries that have it.
 		r.writer.Header().Set("Cache-Control", "max-age=1")
+	}
+	if converted := r.adaptDASHResponse(entry, &location, segment); converted != nil {
+		h.sendBody(writer, converted)
+		return nil
 	}
 	source := feed.NewSegmentRequest(entry, location.SegmentIndex, priority)
 	source.Start, source.End = location.Start, location.End

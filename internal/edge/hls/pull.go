@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -31,32 +32,45 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if h.options.Edge.ShouldViewersMove() {
 		return errLeaving
 	}
-	if request.PathValue("file") == overflow.ProbeFile {
+	switch request.PathValue("file") {
+	case overflow.ProbeFile:
 		writer.Header().Set("Cache-Control", "no-store")
+		return nil
+	case dashformat.TimeFileName:
+		dashformat.WriteTime(writer, time.Now())
 		return nil
 	}
 	directory := request.PathValue("rendition")
-	file, isValid := hlsformat.ParseFile(directory, request.PathValue("file"))
+	file, dash, isValid := parseRequestFile(request)
 	timelineID := h.options.Timeline.GetStatus().TimelineID
 	channel, isCurrent := overflow.ParseDirectory(request.PathValue("channel"), timelineID)
 	if !isCurrent && timelineID == 0 {
 		return feed.ErrUnavailable
 	}
-	if !isValid || !isCurrent || file.TrackID == "" && directory != strconv.Itoa(file.RenditionIndex) {
+	if !isValid || !isCurrent || file.TrackID == "" && dash.selection == nil && directory != strconv.Itoa(file.RenditionIndex) {
 		return errNotFound
 	}
 	if (file.Playlist != "" || file.IsInit) && request.URL.Query().Get(hlsformat.SegmentVersionParameter) != "" {
 		return errNotFound
 	}
-	r := &mediaRequest{Request: request, writer: writer, file: file, player: hlsformat.ClassifyPlayer(request.Header)}
+	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.ClassifyPlayer(request.Header)}
 	if r.recent, err = h.store.listRecent(channel); err != nil {
 		return err
 	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
-	if file.Playlist == "" {
+	switch {
+	case dash != dashFile{}:
+		return h.serveDASHFile(ctx, r)
+	case file.Playlist == "":
 		return h.serveFile(ctx, r)
+	default:
+		return h.servePulledPlaylist(ctx, r)
 	}
+}
+
+func (h *Handler) servePulledPlaylist(ctx context.Context, r *mediaRequest) error {
+	writer, request, file := r.writer, r.Request, &r.file
 	if err := h.store.checkTrack(ctx, r.recent, file.Track); err != nil && !h.expiredTrackLimiter.Allow() {
 		return err
 	}

@@ -77,6 +77,8 @@ type session struct {
 	isReplay, canRewind atomic.Bool
 	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.
 	startTag, trackStartTag atomic.Pointer[startTag]
+	// envelope is nil before the first MPD.
+	envelope atomic.Pointer[sessionEnvelope]
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
 
@@ -115,6 +117,8 @@ type session struct {
 	servedIndex     int
 	// canSubstitute is set if the viewer's latest playlist may list other renditions.
 	canSubstitute bool
+	// mayHaveSubstitute is set by chooseDASHRendition.
+	mayHaveSubstitute bool
 	// isPinned is set for a player that tries no other variant after a refusal.
 	isPinned bool
 	// isRewound is set by followRewind.

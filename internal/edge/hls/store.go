@@ -33,6 +33,9 @@ type store struct {
 	timeline  Timeline
 	renders   prometheus.Counter
 	playlists hlsformat.Cache[viewerhttp.Text]
+	// mpds and initDescriptions are for DASH.
+	mpds             hlsformat.Cache[mpdText]
+	initDescriptions initDescriptionTable
 
 	mutex     sync.Mutex
 	histories map[string]*history

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 var pattern = regexp.MustCompile(`([A-Z0-9-]+)=("[^"]*"|[^,"\n]*)`)
@@ -33,6 +34,15 @@ func (l List) GetNumber(name string) float64 {
 		return number
 	}
 	return 0
+}
+
+// GetDate returns the value of a date attribute, whose time zone may lack its colon. It returns the zero time if that is absent or malformed.
+func (l List) GetDate(name string) time.Time {
+	date, err := time.Parse(time.RFC3339, l.GetValue(name))
+	if err != nil {
+		date, _ = time.Parse("2006-01-02T15:04:05Z0700", l.GetValue(name))
+	}
+	return date
 }
 
 // GetBytes returns the value of a hexadecimal attribute, or nil if it is absent or malformed.

@@ -404,10 +404,9 @@ func (t *track) measureSamples(endIndex int) time.Duration {
 
 // convertTicks avoids the overflow of ticks times 1e9, which a 90 kHz clock reaches after 28 hours.
 func convertTicks(ticks, timeScale int64) time.Duration {
-	return time.Duration(ticks/timeScale)*time.Second + time.Duration(ticks%timeScale)*time.Second/time.Duration(timeScale)
+	return media.ConvertTicks(ticks, timeScale)
 }
 
-// convertToTicks is the inverse of convertTicks, and rounds to the nearest tick.
 func convertToTicks(duration time.Duration, timeScale int64) int64 {
-	return int64(duration/time.Second)*timeScale + int64(math.Round((duration%time.Second).Seconds()*float64(timeScale)))
+	return media.ConvertToTicks(duration, timeScale)
 }

@@ -169,7 +169,7 @@ func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change
 	}
 	normalizeEntry(entry)
 	c.Entries, c.SaveClocks, change.Entries = append(c.Entries, entry), append(c.SaveClocks, saveClock), append(change.Entries, entry)
-	entry.ContainerChange = presentation.FindContainerChange(c.Entries)
+	entry.ContainerChange, entry.TimeOrigin = presentation.FindContainerChange(c.Entries), presentation.FindTimeOrigin(c.Entries)
 }
 
 func (c *Channel) appendEntry(request *upload.Entry, command *Command, saveClock time.Duration, change *Change) {

@@ -23,7 +23,7 @@ func AppendEarlierDateRanges(text []byte, entries []*media.Entry, firstSequence 
 			}
 			list := attribute.ParseList(line)
 			id := list.GetValue("ID")
-			if start := list.GetValue("START-DATE"); start != "" && !parseDate(start).Equal(parseDate(attributes[id].GetValue("START-DATE"))) {
+			if list.GetValue("START-DATE") != "" && !list.GetDate("START-DATE").Equal(attributes[id].GetDate("START-DATE")) {
 				attributes[id], earlierLines[id] = nil, ""
 			}
 			if attributes[id] = slices.Concat(list, attributes[id]); !slices.Contains(ids, id) {
@@ -45,14 +45,5 @@ func AppendEarlierDateRanges(text []byte, entries []*media.Entry, firstSequence 
 // computeRangeEnd returns the end of the date range with attributes. A range without a duration counts as an instant.
 func computeRangeEnd(attributes attribute.List) time.Time {
 	seconds := cmp.Or(attributes.GetNumber("DURATION"), attributes.GetNumber("PLANNED-DURATION"))
-	return cmp.Or(parseDate(attributes.GetValue("END-DATE")), parseDate(attributes.GetValue("START-DATE")).Add(time.Duration(seconds*float64(time.Second))))
-}
-
-// parseDate accepts a time zone with or without a colon. It returns the zero time for invalid text.
-func parseDate(text string) time.Time {
-	date, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		date, _ = time.Parse("2006-01-02T15:04:05Z0700", text)
-	}
-	return date
+	return cmp.Or(attributes.GetDate("END-DATE"), attributes.GetDate("START-DATE").Add(time.Duration(seconds*float64(time.Second))))
 }

@@ -46,6 +46,8 @@ type Route struct {
 	Estimate, FirstEstimate string
 	// HasLongPath is set on StartPathwayID if the player's round trip to steering is that of a radio link.
 	HasLongPath bool
+	// IsDASH is set for a player of an MPD.
+	IsDASH bool
 	// IgnoresClones is set once the player has taken a listed pathway although its manifest preferred a clone.
 	IgnoresClones bool
 	// TrackDirectories are those of the viewer's multivariant playlist, which a restarted encoder does not change.
@@ -60,6 +62,9 @@ type Route struct {
 func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 	route.Ticket, route.IsBlocking, route.BackupHost = ticket, query.Get("reload") == "blocking", query.Get("backup")
 	route.Pathway = strings.Trim(query.Get("_HLS_pathway"), `"`)
+	if route.IsDASH = query.Has(dashParameter); route.IsDASH {
+		route.Pathway = parseDASHPathway(query)
+	}
 	route.IgnoresClones = query.Has("clones")
 	route.Estimate, route.FirstEstimate, route.HasLongPath = query.Get("_HLS_throughput"), query.Get("estimate"), query.Get("path") == "long"
 	route.HasOneRetry = route.Pathway == "" || query.Has("retries")
@@ -177,6 +182,9 @@ func (r *Route) formatManifestURL(hostPort, fileName string) string {
 	if r.HasLongPath && r.Pathway == StartPathwayID {
 		query.Set("path", "long")
 	}
+	if r.IsDASH {
+		query.Set(dashParameter, "1")
+	}
 	if r.IgnoresClones {
 		query.Set("clones", "0")
 	}
@@ -214,7 +222,7 @@ type PathwayClone struct {
 		Host string `json:"HOST"`
 		// Parameters is always empty. video.js fails if it is absent.
 		Parameters  struct{}          `json:"PARAMS"`
-		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+		VariantURIs map[string]string `json:"PER-VARIANT-URIS,omitzero"`
 		TrackURIs   map[string]string `json:"PER-RENDITION-URIS,omitempty"`
 	} `json:"URI-REPLACEMENT"`
 }
@@ -244,6 +252,11 @@ func (r *Route) BuildClone(edge wire.Candidate, listed []wire.EdgeID, renditionC
 	clone := PathwayClone{BaseID: FormatPathwayID(listed[len(listed)-1]), ID: FormatPathwayID(edge.ID)}
 	if clone.BaseID == r.Pathway {
 		clone.BaseID = FormatPathwayID(listed[0])
+	}
+	if r.IsDASH {
+		// A clone of DASH can change only the host. dash.js takes a port there, and drops that of the base.
+		clone.Replacement.Host = strings.TrimSuffix(edge.HTTPSHost, ":443")
+		return clone
 	}
 	clone.Replacement.Host, clone.Replacement.VariantURIs = (&url.URL{Host: edge.HTTPSHost}).Hostname(), map[string]string{}
 	for index := range renditionCount {

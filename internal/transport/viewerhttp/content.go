@@ -79,15 +79,29 @@ func (e *TextEncoder) EncodeEnd(prefix string, t Text) []byte {
 	if !e.isGzip {
 		return append([]byte(prefix), t.plain...)
 	}
-	// A stored block, which is not the last, holds the prefix (RFC 1951, section 3.2.4). Browsers read only the first of several gzip members.
-	const storedHeaderLength, trailerLength = 5, 8
-	body := make([]byte, 0, len(gzipHeader)+storedHeaderLength+len(prefix)+len(t.deflated)+trailerLength)
-	body = binary.LittleEndian.AppendUint16(append(e.appendHeader(body), 0), uint16(len(prefix)))
-	body = append(binary.LittleEndian.AppendUint16(body, ^uint16(len(prefix))), prefix...)
-	e.updateTrailer(body[len(body)-len(prefix):])
+	const trailerLength = 8
+	body := e.encodeStoredBlock(prefix, len(t.deflated)+trailerLength)
 	e.updateTrailer(t.plain)
 	body = binary.LittleEndian.AppendUint32(append(body, t.deflated...), e.checksum)
 	return binary.LittleEndian.AppendUint32(body, e.length)
+}
+
+// EncodeLiteral returns the bytes that continue the body with text, which must be shorter than 64 KiB.
+func (e *TextEncoder) EncodeLiteral(text string) []byte {
+	if !e.isGzip {
+		return []byte(text)
+	}
+	return e.encodeStoredBlock(text, 0)
+}
+
+// encodeStoredBlock returns text as a block that is not the last (RFC 1951, section 3.2.4), with room for spareLength more bytes. Browsers read only the first of several gzip members.
+func (e *TextEncoder) encodeStoredBlock(text string, spareLength int) []byte {
+	const storedHeaderLength = 5
+	body := make([]byte, 0, len(gzipHeader)+storedHeaderLength+len(text)+spareLength)
+	body = binary.LittleEndian.AppendUint16(append(e.appendHeader(body), 0), uint16(len(text)))
+	body = append(binary.LittleEndian.AppendUint16(body, ^uint16(len(text))), text...)
+	e.updateTrailer(body[len(body)-len(text):])
+	return body
 }
 
 func (e *TextEncoder) appendHeader(body []byte) []byte {

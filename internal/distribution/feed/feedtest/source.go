@@ -99,7 +99,7 @@ func (s *Source) Append(entry media.Entry, segments ...[]byte) *media.Entry {
 		s.storeSegment(entry.GetSegment(index), segment)
 	}
 	s.channels[entry.Channel] = append(s.channels[entry.Channel], &entry)
-	entry.ContainerChange = presentation.FindContainerChange(s.channels[entry.Channel])
+	entry.ContainerChange, entry.TimeOrigin = presentation.FindContainerChange(s.channels[entry.Channel]), presentation.FindTimeOrigin(s.channels[entry.Channel])
 	s.publishEntry(&entry)
 	return &entry
 }

@@ -1,0 +1,77 @@
+package remux
+
+import (
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+// InitDescription is what a manifest repeats of an fMP4 initialization section. A field that the section lacks has its zero value.
+type InitDescription struct {
+	// SampleRate and ChannelCount are those of the first track, if that is audio.
+	SampleRate, ChannelCount int
+	// Scheme, such as cenc or cbcs, and DefaultKeyID are those of the first encrypted track.
+	Scheme       string
+	DefaultKeyID [16]byte
+	Systems      []ProtectionSystem
+}
+
+// ProtectionSystem is a pssh box, with the ID of its DRM system.
+type ProtectionSystem struct {
+	ID [16]byte
+	// Data is the end of Box.
+	Box, Data []byte
+}
+
+// DescribeInitSection reads as much of initSection as is valid. The result does not alias it.
+func DescribeInitSection(initSection []byte) (description InitDescription) {
+	clearInit, protection := removeProtection(initSection)
+	if tracks, err := parseInitSection(clearInit); err == nil {
+		description.SampleRate, description.ChannelCount = describeAudio(tracks[0].initTrack.Codec)
+	}
+	for _, box := range slices.Backward(findBoxes(protection, "sinf/schm")) {
+		description.Scheme = string(encodeWords(readWord(box, 0)))
+	}
+	for _, box := range slices.Backward(findBoxes(protection, "sinf/schi/tenc")) {
+		copy(description.DefaultKeyID[:], box[min(len(box), fullBoxHeaderLength+4):])
+	}
+	description.Systems = ParseProtectionSystems(protection)
+	return description
+}
+
+// ParseProtectionSystems returns the valid pssh boxes among boxes.
+func ParseProtectionSystems(boxes []byte) (systems []ProtectionSystem) {
+	for _, box := range findBoxes(boxes, "pssh") {
+		// Version 1 has a count of key IDs, and those IDs, between the system's ID and the length of the data.
+		const idWordCount = 4
+		lengthIndex := idWordCount
+		if readWord(box, -1)>>24 > 0 {
+			lengthIndex += 1 + idWordCount*int(readWord(box, idWordCount))
+		}
+		if dataOffset := fullBoxHeaderLength + 4*(lengthIndex+1); dataOffset+int(readWord(box, lengthIndex)) == len(box) {
+			systems = append(systems, ProtectionSystem{[16]byte(box[fullBoxHeaderLength:]), box, box[dataOffset:]})
+		}
+	}
+	return systems
+}
+
+func describeAudio(codec codecs.Codec) (sampleRate, channelCount int) {
+	switch codec := codec.(type) {
+	case *codecs.MPEG4Audio:
+		// The configuration 7 stands for 7.1, and 0 leaves the layout to the samples.
+		if channelCount = int(codec.Config.ChannelConfig); channelCount >= 7 {
+			channelCount = 8
+		}
+		return max(codec.Config.SampleRate, codec.Config.ExtensionSampleRate), channelCount
+	case *codecs.MPEG1Audio:
+		return codec.SampleRate, codec.ChannelCount
+	case *codecs.AC3:
+		return codec.SampleRate, codec.ChannelCount
+	case *codecs.EAC3:
+		return codec.SampleRate, codec.ChannelCount
+	case *codecs.Opus:
+		return 48_000, codec.ChannelCount
+	default:
+		return 0, 0
+	}
+}

@@ -1,0 +1,103 @@
+package dashformat
+
+import (
+	"html"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/presentation/mpd"
+)
+
+// ContentType is the media type of an MPD.
+const ContentType = "application/dash+xml"
+
+// Footer ends every MPD.
+const Footer = "</MPD>\n"
+
+const (
+	header = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
+		`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013" xmlns:dvb="urn:dvb:dash:dash-extensions:2014-1" profiles="urn:mpeg:dash:profile:isoff-live:2011`
+	dvbProfiles = ",urn:dvb:dash:profile:dvb-dash:2014,urn:dvb:dash:profile:dvb-dash:isoff-ext-live:2014"
+	// utcTiming has a relative URL, and so follows the player to another pathway.
+	utcTiming  = `<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="` + TimeFileName + `"/>` + "\n"
+	timeLayout = "2006-01-02T15:04:05.000Z"
+)
+
+// Pathway is an edge or a CDN that has a viewer's files under BaseURL.
+type Pathway struct{ ID, BaseURL string }
+
+// Envelope is the text around the periods that names one viewer's pathways. The zero value has none, and suits a CDN.
+type Envelope struct {
+	baseURLs, steering string
+	// locations has the beginning of each Location element, up to the name of the MPD.
+	locations []string
+}
+
+// NewEnvelope lists pathways in their order. steeringURL is that of the first steering manifest, or empty for a player that stays on the first.
+func NewEnvelope(pathways []Pathway, steeringURL string) (e Envelope) {
+	var baseURLs strings.Builder
+	for index, pathway := range pathways {
+		id, address := ` serviceLocation="`+html.EscapeString(pathway.ID)+`"`, html.EscapeString(pathway.BaseURL)
+		baseURLs.WriteString("<BaseURL" + id + ` dvb:priority="` + strconv.Itoa(index+1) + `">` + address + "</BaseURL>\n")
+		e.locations = append(e.locations, "<Location"+id+">"+address)
+	}
+	if e.baseURLs = baseURLs.String(); steeringURL != "" {
+		e.steering = `<ContentSteering defaultServiceLocation="` + html.EscapeString(pathways[0].ID) + `">` + html.EscapeString(steeringURL) + "</ContentSteering>\n"
+	}
+	return e
+}
+
+// FormatPrefix returns the text that precedes the periods with summary, at the time now.
+func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, now time.Time) string {
+	isStatic := summary.HasEnded && (selection.Kind == Clip || selection.IsFinal)
+	text := append(make([]byte, 0, 2*(len(header)+len(e.baseURLs)+len(dvbProfiles))), header...)
+	if summary.MeetsDVBLimits {
+		text = append(text, dvbProfiles...)
+	}
+	addAttribute := func(name, value string) {
+		text = append(append(append(append(text, `" `...), name...), `="`...), value...)
+	}
+	addAttribute("minBufferTime", mpd.FormatDuration(summary.TargetDuration))
+	if summary.HasEnded {
+		addAttribute("mediaPresentationDuration", mpd.FormatDuration(summary.End))
+	}
+	if isStatic {
+		addAttribute("type", "static")
+	} else {
+		addAttribute("type", "dynamic")
+		addAttribute("availabilityStartTime", FormatTime(time.UnixMilli(selection.StartUnixMillis)))
+		addAttribute("publishTime", FormatTime(now))
+		addAttribute("suggestedPresentationDelay", mpd.FormatDuration(selection.Delay))
+	}
+	if !summary.HasEnded {
+		// The depth reaches the first segment also while the stream is behind the clock. Players would otherwise drop what they have yet to play.
+		depth := max(now.Sub(time.UnixMilli(selection.StartUnixMillis))-summary.Start, selection.Delay+summary.TargetDuration)
+		addAttribute("timeShiftBufferDepth", mpd.FormatDuration((depth + summary.TargetDuration).Truncate(summary.TargetDuration)))
+		addAttribute("minimumUpdatePeriod", mpd.FormatDuration(summary.TargetDuration))
+	}
+	text = append(append(text, "\">\n"...), e.baseURLs...)
+	selection.IsFinal = summary.HasEnded
+	name, locations := selection.FormatName(), e.locations
+	if locations == nil && summary.HasEnded {
+		locations = []string{"<Location>"}
+	}
+	for _, location := range locations {
+		text = append(append(append(text, location...), name...), "</Location>\n"...)
+	}
+	return string(text)
+}
+
+// FormatSuffix returns the text between the periods and Footer.
+func (e *Envelope) FormatSuffix() string { return utcTiming + e.steering }
+
+// FormatTime returns an xs:dateTime.
+func FormatTime(value time.Time) string { return value.UTC().Format(timeLayout) }
+
+// WriteTime answers a request for TimeFileName.
+func WriteTime(writer http.ResponseWriter, now time.Time) {
+	writer.Header().Set("Content-Type", "text/plain")
+	writer.Header().Set("Cache-Control", "no-store")
+	_, _ = writer.Write([]byte(FormatTime(now))) // An error means that the viewer has disconnected.
+}

@@ -1,0 +1,113 @@
+// Package dashformat defines the URLs of DASH that steering nodes and edges share, and the viewer's own part of an MPD.
+//
+// A steering node answers JoinPattern with a redirect to an MPD on an edge or a CDN. That lies beside
+// the viewer's HLS files, so tickets, segments and steering manifests are those of package hlsformat.
+package dashformat
+
+import (
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+const (
+	// PathPrefix begins the path of a join.
+	PathPrefix = "/dash/"
+	// JoinPattern is its http.ServeMux pattern on a steering node.
+	JoinPattern = "GET " + PathPrefix + "{token}/{channel}/" + JoinFileName
+	// JoinFileName is the last element of that path.
+	JoinFileName = "index.mpd"
+	// FilePattern matches an MPD and TimeFileName on an edge.
+	FilePattern = "GET " + hlsformat.PathPrefix + "{ticket}/{file}"
+	// TimeFileName is that of the clock for UTCTiming.
+	TimeFileName = "time"
+)
+
+// clockPrecision is that of a Selection's clock, so that the viewers on a CDN share few MPDs.
+const clockPrecision = 100 * time.Millisecond
+
+const finalSuffix = "_final"
+
+// Kind is the part of a channel that an MPD lists.
+type Kind string
+
+const (
+	// Live has the live window or, if Selection.Start is not 0, the pushed entries from that media time on.
+	Live Kind = "live"
+	// Rewind extends the live window to Selection.Start before the live point.
+	Rewind Kind = "rewind"
+	// Replay has the stream at the media time Selection.Start, which was still growing at the join.
+	Replay Kind = "replay"
+	// Clip is static, and has the media time from Selection.Start to Selection.End.
+	Clip Kind = "clip"
+)
+
+// Selection is what the name of an MPD says. The name has no query, because a CDN and a cloned pathway drop that.
+type Selection struct {
+	Kind Kind
+	// StartUnixMillis is the availabilityStartTime, at which the viewer's clock has media time 0. It is fixed at the
+	// join and not for the channel, whose media time leaves the wall clock with each outage and with the encoder's drift.
+	StartUnixMillis int64
+	// Delay is the suggestedPresentationDelay.
+	Delay      time.Duration
+	Start, End time.Duration
+	// RenditionCount, unless 0, omits the higher renditions.
+	RenditionCount int
+	// IsFinal makes the MPD of an ended stream static. Only dash.js requests it, at its last second: it never ends a dynamic MPD, and requests
+	// no further segment of a static one. Shaka Player would shift its periods at that change.
+	IsFinal bool
+}
+
+// FormatJoinURL returns the URL that a player opens, on the steering node at hostPort.
+func FormatJoinURL(hostPort, token, channel string) string {
+	return "https://" + hostPort + PathPrefix + url.PathEscape(token) + "/" + url.PathEscape(channel) + "/" + JoinFileName
+}
+
+// FormatBaseURL returns the directory of a viewer's files on the edge at hostPort.
+func FormatBaseURL(hostPort, ticket string) string {
+	return "https://" + hostPort + hlsformat.PathPrefix + ticket + "/"
+}
+
+// SetClock makes a player that joins at now start at position. newest is the channel's newest entry, which has age.
+// dash.js counts the delay from its clock, and Shaka Player from the last segment, so the clock is set to that segment's end.
+func (s *Selection) SetClock(now time.Time, newest *media.Entry, age, position time.Duration) {
+	// A backlog can follow a late stream, and must be available when it arrives.
+	lateness := max(0, age-newest.TargetDuration)
+	s.StartUnixMillis = now.Add(-lateness).Add(-newest.GetEnd()).Truncate(clockPrecision).UnixMilli()
+	s.Delay = (newest.GetEnd() - position + lateness).Round(clockPrecision)
+}
+
+// FormatName returns the file name of the MPD.
+func (s *Selection) FormatName() string {
+	name := []byte(s.Kind)
+	for _, number := range [...]int64{s.StartUnixMillis, s.Delay.Milliseconds(), s.Start.Milliseconds(), s.End.Milliseconds(), int64(s.RenditionCount)} {
+		name = strconv.AppendInt(append(name, '_'), number, 10)
+	}
+	if s.IsFinal {
+		name = append(name, finalSuffix...)
+	}
+	return string(append(name, ".mpd"...))
+}
+
+// ParseName is the inverse of FormatName.
+func ParseName(name string) (*Selection, error) {
+	const maxMillis = 1 << 43 // A time.Duration holds this.
+	var numbers [5]int64
+	stem, isFinal := strings.CutSuffix(strings.TrimSuffix(name, ".mpd"), finalSuffix)
+	fields := strings.Split(stem, "_")
+	for index, field := range fields[1:min(len(fields), 1+len(numbers))] {
+		number, _ := strconv.ParseInt(field, 10, 64) // After an invalid number the names differ.
+		numbers[index] = min(max(number, 0), maxMillis)
+	}
+	toDuration := func(millis int64) time.Duration { return time.Duration(millis) * time.Millisecond }
+	s := &Selection{Kind(fields[0]), numbers[0], toDuration(numbers[1]), toDuration(numbers[2]), toDuration(numbers[3]), int(min(numbers[4], media.MaxRenditionCount)), isFinal}
+	if s.FormatName() != name || s.Kind != Live && s.Kind != Rewind && s.Kind != Replay && (s.Kind != Clip || s.End <= s.Start) {
+		return nil, fmt.Errorf("name of an MPD must be one that a join has returned, got %.64q", name)
+	}
+	return s, nil
+}

@@ -1,0 +1,100 @@
+package steering_test
+
+import (
+	"io"
+	"net/http"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// startDASHFixture has entryCount entries of 2 s with two renditions.
+func startDASHFixture(t *testing.T, entryCount int, container media.Container, keys string) *hlsFixture {
+	source := feedtest.NewSource()
+	for index := range int64(entryCount) {
+		rendition := media.Rendition{Bitrate: 400e3, FirstTimestamp: 2 * index, TimeScale: 1, Keys: keys}
+		higher := rendition
+		higher.Bitrate = 2e6
+		source.Append(media.Entry{Channel: "final", Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: container, Renditions: []media.Rendition{rendition, higher}}, []byte("low"), []byte("high"))
+	}
+	return startHLSFixtureWithSource(t, 1, source)
+}
+
+// sendDASHJoin repeats the join until the node has the channel and an edge. fields holds pairs of a header's name and value.
+func (f *hlsFixture) sendDASHJoin(query string, fields ...string) (response *http.Response, body string) {
+	token := testutil.RequireValue(auth.MintToken(f.target.GetTokenKeys()[0], auth.Claims{Audience: auth.AudienceHLS, Channels: []string{"final"}, ExpiresAt: f.tokenExpiry}))
+	testutil.WaitUntil(f.t, "an answer to the join", func() bool {
+		request := testutil.RequireValue(http.NewRequest(http.MethodGet, dashformat.FormatJoinURL(f.target.GetNode().ViewerAddress, token, "final")+query, nil))
+		for index := 0; index < len(fields); index += 2 {
+			request.Header.Set(fields[index], fields[index+1])
+		}
+		response = testutil.RequireValue(viewerClient.Do(request))
+		defer response.Body.Close()
+		body = string(testutil.RequireValue(io.ReadAll(response.Body)))
+		return response.Header.Get("Retry-After") == ""
+	})
+	return response, body
+}
+
+func TestDASHJoinRedirectsToTheSelectedMPD(t *testing.T) {
+	f := startDASHFixture(t, 30, media.ContainerFMP4, "")
+	for query, expected := range map[string]dashformat.Selection{
+		"":                   {Kind: dashformat.Live},
+		"?max_bitrate=1Mbps": {Kind: dashformat.Live, RenditionCount: 1},
+		"?max_bitrate=9Mbps": {Kind: dashformat.Live},
+		"?dvr=30m":           {Kind: dashformat.Rewind, Start: 30 * time.Minute},
+		"?replay=20s":        {Kind: dashformat.Replay, Start: 40*time.Second + time.Millisecond},
+	} {
+		response, body := f.sendDASHJoin(query)
+		location := response.Header.Get("Location")
+		actual, err := dashformat.ParseName(path.Base(location))
+		if response.StatusCode != http.StatusFound || err != nil || !strings.HasPrefix(location, "https://"+f.edge.GetNode().ViewerAddress+"/hls/") {
+			t.Fatalf("%q: got status %d, the location %q and %q, expected a redirect to an MPD on the edge", query, response.StatusCode, location, body)
+		}
+		if expected.StartUnixMillis, expected.Delay = actual.StartUnixMillis, actual.Delay; *actual != expected || actual.Delay < 4*time.Second {
+			t.Errorf("%q: got %+v, expected %+v with a delay of at least 4 s", query, actual, expected)
+		}
+	}
+}
+
+func TestReloadOfAPinnedDASHPlayerIsNoNewJoin(t *testing.T) {
+	f := startDASHFixture(t, 3, media.ContainerFMP4, "")
+	for _, agent := range []string{"Lavf/59.27.100", "VLC/3.0.21"} {
+		first, _ := f.sendDASHJoin("", "User-Agent", agent)
+		cookie := first.Cookies()[0].Name + "=" + first.Cookies()[0].Value
+		if reload, _ := f.sendDASHJoin("", "User-Agent", agent, "Cookie", cookie); reload.Header.Get("Location") != first.Header.Get("Location") {
+			t.Errorf("%s: the reload leads to %q, expected the MPD of the join", agent, reload.Header.Get("Location"))
+		}
+		if replay, _ := f.sendDASHJoin("?replay=4s", "User-Agent", agent, "Cookie", cookie); replay.Header.Get("Location") == first.Header.Get("Location") {
+			t.Errorf("%s: a join with another query has got the earlier MPD", agent)
+		}
+	}
+	if response, _ := f.sendDASHJoin("", "Origin", "https://page.test"); len(response.Cookies()) > 0 {
+		t.Error("a browser has got a cookie, which its tabs would share")
+	}
+}
+
+func TestDASHJoinSaysWhyAChannelCannotBePlayed(t *testing.T) {
+	for expected, start := range map[string]func(*testing.T) *hlsFixture{
+		"got mpegts": func(t *testing.T) *hlsFixture { return startDASHFixture(t, 3, media.ContainerMPEGTS, "") },
+		"AES-128": func(t *testing.T) *hlsFixture {
+			return startDASHFixture(t, 3, media.ContainerFMP4, "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.test\"\n")
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			f := start(t)
+			for _, query := range []string{"", "?replay=4s"} {
+				if response, body := f.sendDASHJoin(query); response.StatusCode != http.StatusNotAcceptable || !strings.Contains(body, expected) {
+					t.Errorf("%q: got status %d and %q, expected 406 and %q", query, response.StatusCode, body, expected)
+				}
+			}
+		})
+	}
+}
