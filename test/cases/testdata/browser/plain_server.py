@@ -2,6 +2,7 @@
 import http.server
 import json
 import re
+import sys
 import threading
 import time
 from dataclasses import dataclass
@@ -87,6 +88,10 @@ class PlainServer(http.server.ThreadingHTTPServer):
     def __init__(self, port: int = 8001) -> None:
         super().__init__(("127.0.0.1", port), PlainHandler)
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, request, client_address) -> None:
+        if not isinstance(sys.exc_info()[1], ConnectionError):  # Players abort requests.
+            super().handle_error(request, client_address)
 
     def close_listener(self) -> None:
         self.shutdown()
