@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -98,10 +96,8 @@ func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multiva
 	if len(presentation.SelectLive(playlist.Recent).Entries) == feed.WindowLength {
 		return false
 	}
-	// After a change of pathway video.js forgets which variants it cannot decode, and HEVC in MPEG-TS then stops its picture.
-	return playlist.Recent[len(playlist.Recent)-1].Container != media.ContainerMPEGTS || !slices.ContainsFunc(playlist.Renditions, func(rendition media.Rendition) bool {
-		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
-	})
+	// Such a playlist names no initial pathway to a script player, which then would not start on this one.
+	return !playlist.HasHEVCInMPEGTS()
 }
 
 // countStartRenditions leaves the top rendition to the edge, so that a viewer on a fast link arrives there at once, as placement expects.

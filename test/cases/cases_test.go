@@ -155,7 +155,7 @@ func TestControlsOfKnownIssues(t *testing.T) {
 func TestControlsWithServiceAddresses(t *testing.T) {
 	environment, paths := buildEnvironment(t), listScripts(t)
 	for _, name := range []string{
-		"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move", "video_js_selects_unsupported_codec_after_move",
+		"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move",
 		"video_js_freezes_without_its_listed_edges", "shaka_freezes_if_edges_share_a_host",
 	} {
 		t.Run(name, func(t *testing.T) {

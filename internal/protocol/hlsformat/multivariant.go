@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -136,6 +137,13 @@ func (m *Multivariant) Render() []byte {
 	return playlist.Render()
 }
 
+// HasHEVCInMPEGTS reports whether a rendition has a form that video.js cannot decode in any browser.
+func (m *Multivariant) HasHEVCInMPEGTS() bool {
+	return len(m.Recent) > 0 && m.Recent[len(m.Recent)-1].Container == media.ContainerMPEGTS && slices.ContainsFunc(m.Renditions, func(rendition media.Rendition) bool {
+		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
+	})
+}
+
 // listVariants returns each rendition with its own audio group, and then with each further one.
 func (m *Multivariant) listVariants() []hlsplaylist.Variant {
 	var own, further []hlsplaylist.Variant
@@ -220,7 +228,13 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 	if m.firstManifestHost != "" {
 		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
 	}
-	playlist.HeadTags += fmt.Sprintf("#EXT-X-CONTENT-STEERING:SERVER-URI=\"%s\",PATHWAY-ID=\"%s\"\n", manifestURL, firstPathwayID)
+	pathwayAttribute := `,PATHWAY-ID="` + firstPathwayID + `"`
+	// With the attribute, video.js excludes the other pathways before it checks their codecs, and a move enables all their
+	// variants. Without it, the script players start on the pathway that is listed first.
+	if m.player == PlayerScript && m.HasHEVCInMPEGTS() {
+		pathwayAttribute = ""
+	}
+	playlist.HeadTags += `#EXT-X-CONTENT-STEERING:SERVER-URI="` + manifestURL + `"` + pathwayAttribute + "\n"
 	for _, edge := range m.Edges {
 		addPathway(playlist, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}
