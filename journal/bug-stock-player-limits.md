@@ -5,6 +5,7 @@
 | Test | Cause | Obstacle |
 |---|---|---|
 | `chromium_fails_to_start_on_cdn_in_encoder_outage` | At its start the player needs a reload with a new entry. | A CDN shares its playlist, and cannot hold one viewer's reload. |
+| `video_js_resumes_early_before_discontinuity` | Its audio waits at the discontinuity during the pause, and then reads a shifted index in an outdated playlist. | Only a playlist that never slides avoids it. |
 | `hls_js_stays_behind_after_publisher_pause` | By default it jumps only once its playhead has left the playlist. | A live playlist must last three target durations, so a lag of up to one more segment causes no jump. |
 | `video_js_replay_freezes_at_gap` | It takes the empty body of a gap for an error. [On an edge that is fixed](bug-video-js-freezes-at-gap.md). | All players share the CDN's answer, and null packets stop GStreamer. |
 | `shaka_freezes_if_edges_share_a_host` | By its source, it bans a failed URL's host name without the port, and returns to its first pathway if all are banned. | Only a host name per edge avoids that. With one, the same playback passed. |

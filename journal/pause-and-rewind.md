@@ -17,6 +17,15 @@ profile, on every edge and on the CDN. A delta update is rendered from the same 
 - **Priority follows the requested segment,** by the rule that already gives a fetch its priority: the 16 pushed entries are live.
 - **The grant counts the shorter of the last two responses** of each playlist, so the one whole playlist after a change of rendition lowers nobody.
 
+- **A script player's delta update keeps the skipped `EXT-X-DISCONTINUITY` tags,** although the specification drops them. video.js overwrites the timeline numbers
+  of its segments with those that it counts in the update: 8, 9, 0, 0, 1, 2, 1. With a discontinuity every 12 s, a rewind then froze for the remaining 33 s of the test, and with the tags not at all.
+  A higher `EXT-X-DISCONTINUITY-SEQUENCE` would make hls.js discard its timestamp offsets of the earlier part, and no request tells the two players apart. Never skipping a discontinuity would end the saving at the first advertisement.
+
+## Results
+
+Reloads of a window of 2 hours take 3 kbit/s. The [edge's CPU time](../docs/performance.md#stock-hls-players) is 4% above a live viewer's at 2.5 Mbit/s, and 2% at 400 kbit/s (two runs), both within the noise.
+A first freeze of video.js was blamed on the timeline numbers, but it remained with the tags: see `video_js_resumes_early_before_discontinuity` in [the players' limits](bug-stock-player-limits.md).
+
 ## Rejected: substitutes for each viewer
 
 A live playlist lowers a viewer by listing another rendition's segments. The first design kept that for the newest entries, and let older ones return to their own

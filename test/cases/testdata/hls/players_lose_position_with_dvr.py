@@ -11,7 +11,7 @@ deployment.start_ingest()
 deployment.start_cdn()
 container = "mpegts" if "--mpegts" in sys.argv else "fmp4"
 encoder = Encoder(deployment, encode_media("media", 2 * HISTORY_COUNT + PAUSE_SECONDS + 100, container, videos=((96, 54, "40k"), (160, 90, "100k")), languages=("en",)))
-# No discontinuity follows the paused position closely: video.js would wait there with an index into an outdated audio playlist.
+# No discontinuity follows the paused position closely, because of video_js_resumes_early_before_discontinuity.
 encoder.get_tags = lambda track, index, first_index: "#EXT-X-DISCONTINUITY\n" if index - HISTORY_COUNT in (-20, -4, PAUSE_SECONDS // 2 + 8) else ""
 encoder.start_push(history_count=HISTORY_COUNT)
 browser = Browser(deployment)
