@@ -78,8 +78,8 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 			return f.runScenario(command)
 		})
 	}
-	if f.options.Cluster.HasServiceAddresses {
-		return newUsageError("--%s needs a scenario with HLS viewers, on one machine and without --dashboard", serviceAddressesFlagName)
+	if f.options.Cluster.HasServiceAddresses && (len(f.options.Cluster.Hosts) <= 1 || !f.options.Scenario.HasHLSViewers()) {
+		return newUsageError("--%s needs a scenario with HLS viewers, and on one machine no --dashboard or --partial", serviceAddressesFlagName)
 	}
 	return f.runScenario(command)
 }

@@ -38,7 +38,7 @@ func (f *benchFlags) selectServiceAddresses(command *cobra.Command) {
 	if command.Flags().Changed(serviceAddressesFlagName) || !failsMachine || plan.HLSPlatformShare == 0 || f.options.Cluster.Executable != "" {
 		return
 	}
-	if err := cluster.CheckServiceAddresses(plan); err != nil {
+	if err := cluster.CheckServiceAddresses(plan, 1); err != nil {
 		f.options.Observer.HandleStep("the edges have no service addresses: " + err.Error())
 		return
 	}

@@ -52,6 +52,8 @@ type Viewer struct {
 	lag            lagMeter
 	// isUnanswered is Event.IsUnanswered of the notice at lastNoticeTime.
 	isUnanswered bool
+	// hasPlayer is set from the start of a player's playback until its failure.
+	hasPlayer bool
 	// Each of these violations counts a viewer once.
 	hasSilentStall, hasFailoverViolation, hasLiveLag bool
 }
@@ -79,6 +81,9 @@ func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	c.checkStarvation(viewer, step)
 	c.checkOrder(viewer, step)
 	c.countSegments(step)
+	if kind := step.Event.Kind; kind == history.KindFailed || kind == history.KindPart || kind == history.KindSegment {
+		viewer.hasPlayer = kind != history.KindFailed
+	}
 }
 
 // Finish combines the checkers of run after its last event, and evaluates

@@ -52,7 +52,9 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	switch event.Kind {
 	case history.KindSegment, history.KindSkip, history.KindRetryAfter, history.KindStreamLate, history.KindLeave:
 	default:
-		return
+		if !c.endsRegionWait(viewer, step, viewer.lastNoticeTime) {
+			return
+		}
 	}
 	// The client's timer repeats such a notice whatever the servers do, so it would satisfy the check forever.
 	if event.IsUnanswered && viewer.isUnanswered {
@@ -60,11 +62,11 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	}
 	start := viewer.lastNoticeTime
 	viewer.lastNoticeTime, viewer.isUnanswered = event.Time, event.IsUnanswered
-	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.waitsForRegion(step, start, start+silenceLimit) {
+	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.waitsForRegion(viewer, step, start, start+silenceLimit) {
 		return
 	}
 	if findLongestTime(start, event.Time, func(now time.Duration) bool {
-		return c.canReachSteering(step.Session, now) && !c.waitsForRegion(step, start, now)
+		return c.canReachSteering(step.Session, now) && !c.waitsForRegion(viewer, step, start, now)
 	}) > silenceLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
@@ -83,6 +85,12 @@ func (c *Checker) canReachSteering(session *history.Session, now time.Duration) 
 }
 
 // waitsForRegion reports whether a wait since start is excused at now. The part before the region's loss is not.
-func (c *Checker) waitsForRegion(step *history.Step, start, now time.Duration) bool {
-	return c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, now)
+// Nor is the wait of an application that has joined since, which has other URLs to try.
+func (c *Checker) waitsForRegion(viewer *Viewer, step *history.Step, start, now time.Duration) bool {
+	return viewer.hasPlayer && c.run.WaitsForRegion(&step.Session.Profile, step.FormerEdge, start, now)
+}
+
+// endsRegionWait reports whether step is the failure after which an application joins again.
+func (c *Checker) endsRegionWait(viewer *Viewer, step *history.Step, start time.Duration) bool {
+	return step.Event.Kind == history.KindFailed && c.waitsForRegion(viewer, step, start, step.Event.Time)
 }

@@ -206,6 +206,40 @@ func TestOnlyAnUnsteeredPlayerMayWaitForItsLostRegion(t *testing.T) {
 	})
 }
 
+func TestRegionLossExcusesOnlyAPlayerThatItHasInterrupted(t *testing.T) {
+	buildWait := func(play func(*historytest.Script) *historytest.Viewer) func(*historytest.Script) {
+		return func(s *historytest.Script) {
+			var nodes []int
+			for index, node := range s.Scenario.Nodes {
+				if node.Region == 0 {
+					nodes = append(nodes, index)
+				}
+			}
+			s.AddFault(killAt(11*second), nodes...)
+			viewer := play(s)
+			profile := &viewer.Events[0].Profile
+			profile.IsHLS, profile.IsPlatform, profile.PlatformKind = true, true, scenario.PlatformUnsteered
+		}
+	}
+	buildRejoin := func(delay time.Duration) func(*historytest.Script) {
+		return buildWait(func(s *historytest.Script) *historytest.Viewer {
+			viewer := s.Start(0, 5)
+			viewer.Add(history.KindFailed, 20*second)
+			viewer.Leave(delay)
+			return viewer
+		})
+	}
+	runCases(t, []checkCase{
+		{"a new join", buildWait(func(s *historytest.Script) *historytest.Viewer {
+			viewer := s.Join(12 * second)
+			viewer.Leave(10 * second)
+			return viewer
+		}), counts{checker.SilentStall: 1}},
+		{"a short wait after the application has joined again", buildRejoin(4 * second), nil},
+		{"a long wait after that", buildRejoin(6 * second), counts{checker.SilentStall: 1}},
+	})
+}
+
 func TestRegionLossDoesNotExcuseAnEarlierStall(t *testing.T) {
 	runCases(t, []checkCase{{"stall before the loss", func(s *historytest.Script) {
 		var nodes []int

@@ -21,17 +21,17 @@ type slotCountKey struct {
 // could have been served. The client's own notices and skips do not end that time.
 func (c *Checker) checkStarvation(viewer *Viewer, step *history.Step) {
 	event, start := step.Event, viewer.starvedSince
-	isEnd := event.Kind == history.KindSegment || event.Kind == history.KindRetryAfter || event.Kind == history.KindLeave
+	isEnd := event.Kind == history.KindSegment || event.Kind == history.KindRetryAfter || event.Kind == history.KindLeave || c.endsRegionWait(viewer, step, start)
 	if isEnd || event.IsLinkTooSlow {
 		viewer.starvedSince = event.Time
 	}
 	// The wait begins when the next segment is due.
 	starvationLimit := c.run.Scenario.Channels[step.Session.Channel].SegmentDuration + history.FailoverLimit
-	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall || c.waitsForRegion(step, start, start+starvationLimit) {
+	if !isEnd || event.IsLinkTooSlow || event.Time-start <= starvationLimit || viewer.hasSilentStall || c.waitsForRegion(viewer, step, start, start+starvationLimit) {
 		return
 	}
 	if findLongestTime(start, event.Time, func(now time.Duration) bool {
-		return c.canBeServed(step, now) && !c.waitsForRegion(step, start, now)
+		return c.canBeServed(step, now) && !c.waitsForRegion(viewer, step, start, now)
 	}) > starvationLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got no segment and no refusal from %s until this %s, although an edge had the stream and room",

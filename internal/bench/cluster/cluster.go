@@ -68,7 +68,7 @@ type Options struct {
 	// SharesEdgePort gives each edge its own loopback address for viewers and all the same port, as in a real deployment.
 	SharesEdgePort bool
 	// HasServiceAddresses runs each edge and steering node with a service address, in a network namespace of its own. They then have
-	// supervisors, which their faults strike too. This process must be alone in its network namespace.
+	// supervisors, which their faults strike too. This process must be alone in its network namespace, or have one of several Hosts.
 	HasServiceAddresses bool
 	// HasDefaultTCP omits the settings of `spillway tune` in the edges' namespaces.
 	HasDefaultTCP bool
@@ -325,12 +325,7 @@ func (c *Cluster) Close() error {
 	if c.AdminClient != nil {
 		c.AdminClient.CloseIdleConnections()
 	}
-	for _, network := range c.networks {
-		network.Close()
-	}
-	if c.router != nil {
-		c.router.Close()
-	}
+	c.closeMachines()
 	if c.hostClaim != nil {
 		c.hostClaim.Close()
 	}

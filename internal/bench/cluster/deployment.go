@@ -84,7 +84,7 @@ func (c *Cluster) buildConfig() (*config.Config, error) {
 	}
 	for index, node := range c.scenario.Nodes {
 		region := &deployment.Regions[node.Region]
-		address, viewerAddress := c.Addresses[index].String(), c.ViewerAddresses[index].String()
+		address := c.Addresses[index].String()
 		switch node.Role {
 		case scenario.RoleOrigin:
 			deployment.Origins = append(deployment.Origins, config.OriginNode{
@@ -93,13 +93,12 @@ func (c *Cluster) buildConfig() (*config.Config, error) {
 		case scenario.RoleShield:
 			region.Shields = append(region.Shields, config.ShieldNode{Name: node.Name, Address: address})
 		case scenario.RoleSteering:
-			region.Steering = append(region.Steering, config.SteeringNode{
-				Name: node.Name, Address: address, ViewerAddress: viewerAddress, ServiceAddresses: c.listServiceAddresses(index),
-			})
+			region.Steering = append(region.Steering, c.describeViewerNode(index))
 		case scenario.RoleEdge:
+			entry := c.describeViewerNode(index)
 			region.Edges = append(region.Edges, config.EdgeNode{
-				Name: node.Name, Address: address, ViewerAddress: viewerAddress, Capacity: node.Capacity, MaxViewers: node.MaxViewers,
-				ServiceAddresses: c.listServiceAddresses(index),
+				Name: node.Name, Address: address, ListenAddress: entry.ListenAddress, ViewerAddress: entry.ViewerAddress, ViewerListenAddress: entry.ViewerListenAddress,
+				ServiceAddresses: entry.ServiceAddresses, Capacity: node.Capacity, MaxViewers: node.MaxViewers,
 			})
 		case scenario.RolePublisher:
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -36,8 +37,9 @@ type member struct {
 	scenario.Node
 	cluster *Cluster
 	index   int
-	// machine is nil for a node in the launcher's network namespace.
-	machine *lan.Machine
+	// machine is nil, and machineAddress invalid, for a node in the launcher's network namespace.
+	machine        *lan.Machine
+	machineAddress netip.Addr
 
 	mutex sync.Mutex
 	// child is the newest process, and isRunning is cleared before the launcher kills it.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/bench/scenario"
 	"github.com/bolero-sports/spillway/internal/bench/tcppath"
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/lan"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
@@ -32,6 +33,8 @@ const (
 	// maxMachineCount leaves some of the host's 1,024 ARP entries to other programs.
 	maxMachineCount         = 800
 	maxStartingMachineCount = 48
+	// bridgePrefix leaves room for a region and a port in a device name of 15 bytes.
+	bridgePrefix = "swlan"
 )
 
 func listMachineNodes(s *scenario.Scenario, region int) []int {
@@ -51,33 +54,48 @@ func getLinkPrefix(hostBitCount, region, offset int) netip.Prefix {
 	return netip.PrefixFrom(address, address.BitLen()-hostBitCount)
 }
 
-// assignServiceAddresses replaces the hosts of the edges and steering nodes.
+// assignServiceAddresses gives each local edge and steering node its addresses on a link. Without NAT, they replace its host.
 func (c *Cluster) assignServiceAddresses() {
 	hostBitCount := countHostBits(c.scenario)
 	for region := range c.scenario.Regions {
+		// Other machines' nodes vote on an address too, so it is unique in the region.
 		for index, node := range listMachineNodes(c.scenario, region) {
-			host := getLinkPrefix(hostBitCount, region, reservedAddressCount+2*index).Addr()
-			c.Addresses[node], c.ViewerAddresses[node] = netip.AddrPortFrom(host, c.Addresses[node].Port()), netip.AddrPortFrom(host.Next(), c.ViewerAddresses[node].Port())
+			m := c.members[node]
+			if m == nil {
+				continue
+			}
+			if m.machineAddress = getLinkPrefix(hostBitCount, region, reservedAddressCount+2*index).Addr(); !c.hasNAT() {
+				c.Addresses[m.index] = netip.AddrPortFrom(m.machineAddress, c.Addresses[m.index].Port())
+				c.ViewerAddresses[m.index] = netip.AddrPortFrom(m.getServiceAddress(), c.ViewerAddresses[m.index].Port())
+			}
 		}
 	}
 }
 
-func (c *Cluster) listServiceAddresses(node int) []netip.Addr {
-	if !c.options.HasServiceAddresses {
-		return nil
+func (m *member) getServiceAddress() netip.Addr { return m.machineAddress.Next() }
+
+// describeViewerNode returns the configuration of a steering node, which an edge has too. Another machine's has no service address here.
+func (c *Cluster) describeViewerNode(node int) config.SteeringNode {
+	address, viewerAddress := c.Addresses[node], c.ViewerAddresses[node]
+	entry := config.SteeringNode{Name: c.scenario.Nodes[node].Name, Address: address.String(), ViewerAddress: viewerAddress.String()}
+	if m := c.members[node]; m != nil && m.machineAddress.IsValid() {
+		if entry.ServiceAddresses = []netip.Addr{m.getServiceAddress()}; c.hasNAT() {
+			entry.ListenAddress = netip.AddrPortFrom(m.machineAddress, address.Port()).String()
+			entry.ViewerListenAddress = netip.AddrPortFrom(m.getServiceAddress(), viewerAddress.Port()).String()
+		}
 	}
-	return []netip.Addr{c.ViewerAddresses[node].Addr()}
+	return entry
 }
 
-// CheckServiceAddresses returns the reason for which s cannot run with Options.HasServiceAddresses, or nil.
-func CheckServiceAddresses(s *scenario.Scenario) error {
+// CheckServiceAddresses returns the reason for which s cannot run on machineCount machines with Options.HasServiceAddresses, or nil.
+func CheckServiceAddresses(s *scenario.Scenario, machineCount int) error {
 	for region := range s.Regions {
 		if count := len(s.ListNodes(scenario.RoleEdge, region)); count > tcppath.EdgeMarkCount {
 			return fmt.Errorf("a region with service addresses can have at most %d edges, got %d", tcppath.EdgeMarkCount, count)
 		}
 	}
-	if count := len(listMachineNodes(s, scenario.Any)); count > maxMachineCount {
-		return fmt.Errorf("a run with service addresses can have at most %d edges and steering nodes, got %d", maxMachineCount, count)
+	if count := len(listMachineNodes(s, scenario.Any)); count > maxMachineCount*machineCount {
+		return fmt.Errorf("a run with service addresses can have at most %d edges and steering nodes on a machine, got %d", maxMachineCount, count/machineCount)
 	}
 	return dataplane.CheckKernel()
 }
@@ -85,10 +103,10 @@ func CheckServiceAddresses(s *scenario.Scenario) error {
 // createMachines gives each edge and steering node a network namespace, and each region a link.
 // This process's namespace is their router, and keeps the other nodes and the viewers.
 func (c *Cluster) createMachines() (err error) {
-	if !c.options.HasServiceAddresses {
+	if !c.options.HasServiceAddresses || len(c.LocalNodes) == 0 {
 		return nil
 	}
-	if err := CheckServiceAddresses(c.scenario); err != nil {
+	if err := CheckServiceAddresses(c.scenario, len(c.options.Hosts)); err != nil {
 		return err
 	}
 	if c.router, err = lan.OpenOwnNamespace(); err != nil {
@@ -100,18 +118,26 @@ func (c *Cluster) createMachines() (err error) {
 	for region, hostBitCount := 0, countHostBits(c.scenario); region < len(c.scenario.Regions) && err == nil; region++ {
 		err = c.createLink(region, getLinkPrefix(hostBitCount, region, 1))
 	}
+	if err == nil && c.hasNAT() {
+		return c.configureNAT()
+	}
 	return err
 }
 
 func (c *Cluster) createLink(region int, gateway netip.Prefix) error {
-	bridgeName := fmt.Sprint("lan", region)
+	members := c.selectMembers(listMachineNodes(c.scenario, region))
+	if len(members) == 0 {
+		return nil
+	}
+	bridgeName := fmt.Sprint(bridgePrefix, region)
+	deleteBridge(bridgeName) // On several machines, a run that was killed has left it.
 	network, err := lan.NewNetwork(c.router, bridgeName, gateway)
 	if err != nil {
 		return err
 	}
 	c.networks = append(c.networks, network)
-	for _, m := range c.selectMembers(listMachineNodes(c.scenario, region)) {
-		address, settings := c.Addresses[m.index].Addr(), map[string]string{"ipv4/conf/all/route_localnet": "1"}
+	for _, m := range members {
+		address, settings := m.machineAddress, map[string]string{"ipv4/conf/all/route_localnet": "1"}
 		if m.Role == scenario.RoleEdge {
 			settings["ipv4/ip_default_ttl"] = strconv.Itoa(tcppath.GetMarkingTTL(m.index))
 		}
@@ -123,6 +149,26 @@ func (c *Cluster) createLink(region int, gateway netip.Prefix) error {
 		}
 	}
 	return preventSecondDuplication(bridgeName)
+}
+
+func deleteBridge(name string) {
+	_ = netlink.LinkDel(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: name}}) // It may not exist.
+}
+
+// closeMachines removes what would outlive this process in a run on several machines.
+func (c *Cluster) closeMachines() {
+	for _, network := range c.networks {
+		network.Close()
+	}
+	if c.router == nil {
+		return
+	}
+	if c.router.Close(); c.hasNAT() {
+		for region := range c.scenario.Regions {
+			deleteBridge(fmt.Sprint(bridgePrefix, region))
+		}
+		_ = removeTables() // The next run replaces them.
+	}
 }
 
 // configureMachine runs in a machine's namespace. The other nodes and the native viewers have loopback addresses of the router.
@@ -144,7 +190,7 @@ func (c *Cluster) configureMachine() error {
 func preventSecondDuplication(bridgeName string) error {
 	var batch nftables.Conn
 	chain := batch.AddChain(&nftables.Chain{
-		Name: bridgeName, Table: batch.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "spillway-bench"}), Device: bridgeName,
+		Name: bridgeName, Table: batch.AddTable(bridgeTable), Device: bridgeName,
 		Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
 	})
 	batch.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: []expr.Any{
@@ -166,7 +212,7 @@ func (c *Cluster) startMachines(ctx context.Context) error {
 
 // isSupervised reports whether the member's child is `spillway cluster`, and the node a child of that.
 func (m *member) isSupervised() bool {
-	return m.cluster.options.HasServiceAddresses && m.cluster.ViewerAddresses[m.index].IsValid()
+	return m.machineAddress.IsValid()
 }
 
 // listProcessIDsLocked returns the member's processes. The last is the node, unless its supervisor has not started it yet.

@@ -75,6 +75,15 @@ func computeRingPosition(node config.Node) uint64 {
 	return uint64(computeID(node.Name))
 }
 
+// identifyMachine returns the same text for all nodes of one machine. Behind a NAT, several machines can have one host.
+func identifyMachine(node config.Node) string {
+	listenAddress, _ := netip.ParseAddrPort(node.ListenAddress) // A name or a wildcard tells no machines apart.
+	if address := listenAddress.Addr(); address.IsGlobalUnicast() && address.String() != node.GetHost() {
+		return strings.ToLower(node.GetHost()) + " " + address.String()
+	}
+	return strings.ToLower(node.GetHost())
+}
+
 // selectGroup takes one node of each other machine, in the order of a hash ring. So each node
 // is in about as many groups as a group has members, and an added node changes one member of a group.
 func selectGroup(voters []config.Node, owner config.Node) lease.Group {
@@ -82,10 +91,10 @@ func selectGroup(voters []config.Node, owner config.Node) lease.Group {
 	slices.SortFunc(voters, func(a, b config.Node) int {
 		return cmp.Compare(computeRingPosition(a)-origin, computeRingPosition(b)-origin)
 	})
-	hasMember := map[string]bool{strings.ToLower(owner.GetHost()): true}
+	hasMember := map[string]bool{identifyMachine(owner): true}
 	selectNodes := func(isEligible func(config.Node) bool) (ids []lease.ID) {
 		for _, node := range voters {
-			if host := strings.ToLower(node.GetHost()); !hasMember[host] && node.Name != owner.Name && isEligible(node) {
+			if host := identifyMachine(node); !hasMember[host] && node.Name != owner.Name && isEligible(node) {
 				ids, hasMember[host] = append(ids, computeID(node.Name)), true
 			}
 		}

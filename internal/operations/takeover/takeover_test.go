@@ -46,6 +46,18 @@ func TestEachMachineHasOneVoteInABoundedNumberOfGroups(t *testing.T) {
 	}
 }
 
+func TestMachinesBehindOneNATSucceedEachOther(t *testing.T) {
+	var nodes []config.Node
+	for index, listenAddress := range []string{"10.0.0.1:7401", "10.0.0.1:7402", "10.0.0.2:7401", "10.0.0.3:7401"} {
+		node := config.Node{Name: fmt.Sprint("edge-", index), Role: pki.RoleEdge, Address: fmt.Sprint("192.0.2.1:", 7000+index), ListenAddress: listenAddress}
+		node.ServiceAddresses.IPv4 = netip.AddrFrom4([4]byte{10, 0, 1, byte(index)})
+		nodes = append(nodes, node)
+	}
+	if group := selectGroup(slices.Clone(nodes), nodes[0]); group.SuccessorCount != 2 {
+		t.Errorf("got %d successors, expected one on each of the 2 other machines", group.SuccessorCount)
+	}
+}
+
 func TestTransportAcceptsOnlyDatagramsWithAKnownKey(t *testing.T) {
 	open := func(keys ...[]byte) *transport {
 		opened := testutil.RequireValue(openTransport(t.Context(), "127.0.0.1:0", func() secrets.Keys { return keys }))
