@@ -18,6 +18,8 @@ const (
 	maxBacklogUploadCount = 4
 	// maxLiveRecordCount covers a segment, its remainder after a splice, and late audio.
 	maxLiveRecordCount = 3
+	// Uploads that arrive within maxOvertakeDuration may pass a more delayed one. Without a bound, they could starve it until its spool overflows.
+	maxOvertakeDuration = 10 * time.Second
 )
 
 // backlogQueue orders the uploads that are not live. A live upload never waits for it.
@@ -41,7 +43,7 @@ func (b *backlogQueue) waitForTurn(ctx context.Context, batch []*record, length 
 	if length == 0 || isRecent && countRecordsWithSegments(batch) <= maxLiveRecordCount {
 		return ctx, func() {}, nil
 	}
-	endTurn, err := b.uploads.Acquire(ctx, 1, -oldest.SubmitTime.UnixNano())
+	endTurn, err := b.uploads.Acquire(ctx, 1, time.Now().Add(min(time.Since(oldest.SubmitTime), maxOvertakeDuration)).UnixNano())
 	if err != nil {
 		return nil, nil, err
 	}

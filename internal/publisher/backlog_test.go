@@ -3,6 +3,7 @@ package publisher
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,5 +42,29 @@ func TestBacklogOfOtherChannelsLeavesALiveUploadItsShareOfTheUplink(t *testing.T
 			t.Errorf("a live upload of %v has not ended within 1.2 s", transferDuration)
 		}
 		p.requireFlushWithin(channelCount * transferDuration)
+	})
+}
+
+func TestNewerBacklogsDoNotStarveTheOldest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startTime := newBacklogQueue(), time.Now()
+		upload := func(delay time.Duration) {
+			_, endUpload, _ := queue.waitForTurn(t.Context(), []*record{{SubmitTime: time.Now().Add(-delay)}}, 1)
+			time.Sleep(time.Second)
+			endUpload()
+		}
+		var channels sync.WaitGroup
+		for range 2 * maxBacklogUploadCount {
+			channels.Go(func() {
+				for time.Since(startTime) < time.Minute {
+					upload(3 * time.Second)
+				}
+			})
+		}
+		synctest.Wait()
+		if upload(time.Hour); time.Since(startTime) > 2*maxOvertakeDuration {
+			t.Errorf("the oldest backlog waited %v, expected at most %v", time.Since(startTime), 2*maxOvertakeDuration)
+		}
+		channels.Wait()
 	})
 }
