@@ -59,10 +59,11 @@ type httpsService struct {
 	hasDelayedRequest atomic.Bool
 	peers             atomic.Pointer[peerNodes]
 	// staleTime is when the edge last missed the origin's heartbeats, or nil.
-	staleTime atomic.Pointer[time.Time]
-	takeovers *takeoverWatcher
-	directory peerDirectory
-	inquiries inquiryTable
+	staleTime      atomic.Pointer[time.Time]
+	takeovers      *takeoverWatcher
+	directory      peerDirectory
+	inquiries      inquiryTable
+	statusRequests statusRequestTable
 }
 
 func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *relay.Relay, router *tunnels.Router) (*httpsService, error) {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -22,6 +24,8 @@ const (
 	witnessTimeout = 500 * time.Millisecond
 	// witnessReplyTimeout also covers a TLS handshake with the witness.
 	witnessReplyTimeout = time.Second
+	// statusRequestTimeout bounds the time for which a dead connection hides the return of an edge.
+	statusRequestTimeout = 5 * time.Second
 	// localWitnessCount witnesses are in the polling edge's region, and one more is in the polled edge's.
 	localWitnessCount = 2
 )
@@ -46,7 +50,6 @@ type witnessReply struct {
 // pollStatus returns an error only if the silence of peer is no sign of this edge's own isolation.
 func (p *statusPoller) pollStatus(ctx context.Context, peer *loadreport.Peer) (hls.Status, error) {
 	startTime, results := time.Now(), make(chan inquiryResult, 1)
-	// The witnesses' requests outlive the poll, because cancelling one closes its connection.
 	timer := time.AfterFunc(witnessDelay, func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessReplyTimeout)
 		defer cancel()
@@ -146,9 +149,29 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Sta
 	return status, err
 }
 
+// statusRequestTable keeps one request in flight for each target, which outlives the polls that wait for it. Cancelling it
+// would close its connection, and the handshakes of all overdue polls would keep overloaded edges overloaded.
+type statusRequestTable struct{ requests singleflight.Group }
+
+func (t *statusRequestTable) waitForStatus(ctx context.Context, target string, fetchStatus func(context.Context) (hls.Status, error)) (hls.Status, error) {
+	select {
+	case result := <-t.requests.DoChan(target, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusRequestTimeout)
+		defer cancel()
+		return fetchStatus(ctx)
+	}):
+		return result.Val.(hls.Status), result.Err
+	case <-ctx.Done():
+		return hls.Status{}, ctx.Err()
+	}
+}
+
 // fetchPeerStatus reports an unreachable network only when ctx ends, like a silence, so that the heartbeats can show whose fault it is.
 func (s *httpsService) fetchPeerStatus(ctx context.Context, target string) (status hls.Status, err error) {
-	err = s.callPeer(ctx, http.MethodGet, target, nil, &status)
+	status, err = s.statusRequests.waitForStatus(ctx, target, func(ctx context.Context) (status hls.Status, err error) {
+		err = s.callPeer(ctx, http.MethodGet, target, nil, &status)
+		return status, err
+	})
 	if _, hasStatusCode := errors.AsType[*httpcall.StatusError](err); err != nil && !hasStatusCode && !errors.Is(err, syscall.ECONNREFUSED) {
 		<-ctx.Done()
 	}
