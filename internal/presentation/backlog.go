@@ -1,6 +1,7 @@
 package presentation
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -34,6 +35,13 @@ type Backlog struct {
 // IsSkipped reports whether live players pass entry.
 func (b Backlog) IsSkipped(entry *media.Entry) bool {
 	return b.skippedMask>>(b.lastSequence-entry.Sequence)&1 != 0
+}
+
+// SkipThrough also skips the entry with sequence, and all before it.
+func (b *Backlog) SkipThrough(sequence uint64) {
+	if sequence > 0 && sequence < b.lastSequence {
+		b.skippedMask |= math.MaxUint64 << (b.lastSequence - sequence)
+	}
 }
 
 // PrecedesResumption reports whether a later entry than that with sequence, or that one, is skipped.

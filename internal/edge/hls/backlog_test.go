@@ -158,6 +158,22 @@ func expectSkippedFiles(t *testing.T, text, expected string) {
 	}
 }
 
+func TestBuiltInPlayerSkipsWhatItHasMissedWhileItsEdgeWasDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(10, media.ContainerMPEGTS)
+		earlierTicket := startTestEdge(t, source, ampleCapacity).issueTicket()
+		time.Sleep(time.Second)
+		edge, otherEdge := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+		expectSkippedFiles(t, edge.getText(earlierTicket, "0/live.m3u8", "Origin", ""), "5.ts 6.ts 7.ts 8.ts")
+		expectSkippedFiles(t, otherEdge.getText(earlierTicket, "0/live.m3u8", "Origin", ""), "")
+		expectSkippedFiles(t, edge.getText(edge.issueTicket(), "0/live.m3u8", "Origin", ""), "")
+		time.Sleep(time.Second)
+		appendEntry(source, media.ContainerMPEGTS, 0)
+		synctest.Wait()
+		expectSkippedFiles(t, edge.getText(earlierTicket, "0/live.m3u8", "Origin", ""), "6.ts 7.ts 8.ts")
+	})
+}
+
 func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 	// The newest entry is 0.2 s and 1.8 s late.
 	for pause, expected := range map[time.Duration]string{8200 * time.Millisecond: "7.ts 8.ts", 9800 * time.Millisecond: "7.ts 8.ts 9.ts"} {

@@ -118,6 +118,7 @@ type Handler struct {
 	pacer *pacing.Pacer
 	// expiredTrackLimiter enforces expiredTrackPullRate.
 	expiredTrackLimiter *rate.Limiter
+	startTime           time.Time
 	// lifetime ends when Run returns.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -142,7 +143,7 @@ func NewHandler(options Options) *Handler {
 	if options.RadioLinks == nil {
 		options.RadioLinks = &congestion.RadioLinks{}
 	}
-	h := &Handler{options: options, mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
+	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)

@@ -82,6 +82,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
+	missedSequence := h.findMissedSequence(r)
 	hasBacklog := playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileScript && r.session.reloads.keepOverlap(&playlist, r.wasHeld)
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
@@ -94,6 +95,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
+	playlist.SkipThrough(missedSequence)
 	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
 	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || hasBacklog && r.wasHeld || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
 	if playlist.Kind == hlsformat.ReplayPlaylist {

@@ -71,6 +71,8 @@ type session struct {
 	heldReloadCount atomic.Int32
 	reloads         reloadHistory
 	replayClock     replayClock
+	// missedSequence is set by findMissedSequence.
+	missedSequence atomic.Uint64
 	// hasFailedOver is set by detectFailover.
 	hasFailedOver atomic.Bool
 	// isReplay is set while the latest playlist is that of a replay, and canRewind while it is a rewind playlist.

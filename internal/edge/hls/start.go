@@ -71,3 +71,17 @@ func (r *mediaRequest) hasStartedElsewhere(entry *media.Entry) bool {
 	}
 	return r.URL.Query().Has(replaySegmentParameter) || r.hasStartedOnSteering(entry)
 }
+
+// findMissedSequence returns the last entry that a built-in player must skip, or 0. Such a player retries its URL until its edge is back,
+// and would then resume three target durations before the playlist's end, beyond the lag limit. One that comes from a working edge needs only the newest two entries.
+func (h *Handler) findMissedSequence(r *mediaRequest) uint64 {
+	const keptEntryCount = 2
+	s, newest := r.session, r.getNewestEntry()
+	if r.file.Profile != hlsformat.ProfileBuiltIn || r.file.Playlist != hlsformat.LivePlaylist || newest.IsEnd {
+		return 0
+	}
+	if s.startTag.Load() == nil && s.trackStartTag.Load() == nil && s.ticket.Candidates[0] == h.options.ID && s.ticket.IssuedAt.Before(h.startTime) {
+		s.missedSequence.CompareAndSwap(0, max(newest.Sequence, keptEntryCount)-keptEntryCount)
+	}
+	return s.missedSequence.Load()
+}
