@@ -15,6 +15,8 @@ import (
 // viewers. Its edges then wake less often, which adds to join times. See journal/scale.md.
 const (
 	denseEdgesPerCore = 10
+	// With denseProcessesPerCore of any kind, nodes get the timer slack and the priorities of such a machine, but edges no wake interval.
+	denseProcessesPerCore = 20
 	// wakeIntervalPerEdge limits the wake-ups of all edges on a core to about 1,800 per second.
 	wakeIntervalPerEdge = 550 * time.Microsecond
 	// timerSlackDivisor relates the timer slack to the wake interval. The slack slows the Go
@@ -41,12 +43,15 @@ func (c *Cluster) computeWakeInterval() time.Duration {
 
 // applyDensity sets the options that the caller left open.
 func (c *Cluster) applyDensity() error {
-	if wakeInterval := c.computeWakeInterval(); wakeInterval > 0 {
-		c.isDense = true
+	wakeInterval, processCount := c.computeWakeInterval(), len(c.LocalNodes)
+	if c.options.HasServiceAddresses {
+		processCount += len(c.listMembers(scenario.RoleEdge, scenario.RoleSteering))
+	}
+	if wakeInterval > 0 {
 		c.options.Settings = append([]string{fmt.Sprint("edge.wake_interval=", wakeInterval)}, c.options.Settings...)
-		if c.options.TimerSlack == 0 {
-			c.options.TimerSlack = wakeInterval / timerSlackDivisor
-		}
+	}
+	if c.isDense = wakeInterval > 0 || processCount >= denseProcessesPerCore*runtime.GOMAXPROCS(0); c.isDense && c.options.TimerSlack == 0 {
+		c.options.TimerSlack = max(wakeInterval, denseEdgesPerCore*wakeIntervalPerEdge) / timerSlackDivisor
 	}
 	return nil
 }
@@ -55,8 +60,9 @@ func (c *Cluster) applyDensity() error {
 func (c *Cluster) GetTimerSlack() time.Duration { return c.options.TimerSlack }
 
 // lowerPriority renices every thread of a dense machine's node. Threads that it starts later inherit the value.
+// A supervisor keeps its priority, because it fences its node if it renews a lease late.
 func (m *member) lowerPriority(processGroupID int) {
-	if niceness := m.chooseNiceness(); niceness > 0 {
+	if niceness := m.chooseNiceness(); niceness > 0 && processGroupID > 0 {
 		// It fails only if the priority is already lower, or if the process has crashed.
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroupID, niceness)
 	}

@@ -151,10 +151,10 @@ func applySetting(document map[string]any, setting string) error {
 	return nil
 }
 
-// writeConfigs writes the whole configuration, and for each local region a copy. That of a dense
-// machine lacks the other regions' edges, because 2,400 processes would each parse and hold them.
+// writeConfigs writes the whole configuration, and for each local region a copy. With a wake
+// interval it lacks the other regions' edges, because 2,400 processes would each parse and hold them.
 func (c *Cluster) writeConfigs() error {
-	isWritten := make([]bool, len(c.scenario.Regions))
+	isWritten, omitsEdges := make([]bool, len(c.scenario.Regions)), c.computeWakeInterval() > 0
 	for _, index := range c.LocalNodes {
 		region := c.scenario.Nodes[index].Region
 		if isWritten[region] {
@@ -164,7 +164,7 @@ func (c *Cluster) writeConfigs() error {
 		regional := *c.Config
 		regional.Regions = slices.Clone(regional.Regions)
 		for otherRegion := range regional.Regions {
-			if otherRegion != region && c.isDense {
+			if otherRegion != region && omitsEdges {
 				regional.Regions[otherRegion].Edges = nil
 			}
 		}

@@ -114,7 +114,9 @@ func (m *member) launchCommand(arguments []string) (*process.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.lowerPriority(child.GetID())
+	if !m.isSupervised() {
+		m.lowerPriority(child.GetID())
+	}
 	m.child, m.isRunning, m.pauseCount, m.nodeProcess = child, true, 0, nil
 	m.earlierCPUTime, m.cpuTime = m.earlierCPUTime+m.cpuTime, 0
 	m.earlierCounters, m.counters = m.earlierCounters.Add(m.counters), Counters{}
@@ -133,6 +135,7 @@ func (m *member) waitUntilReady(ctx context.Context) error {
 	for {
 		_, err := m.cluster.Fetch(ctx, m.index, node.ReadinessPath)
 		if err == nil {
+			m.lowerPriority(m.cluster.GetProcessID(m.index))
 			return nil
 		}
 		select {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -218,10 +219,15 @@ func (m *member) isSupervised() bool {
 // listProcessIDsLocked returns the member's processes. The last is the node, unless its supervisor has not started it yet.
 func (m *member) listProcessIDsLocked() []int {
 	if m.isSupervised() && m.nodeProcess == nil {
+		// The node's ID is usually just above its supervisor's, and a search of all processes for each would take minutes.
 		processes, _ := procfs.AllProcs() // The next call tries again.
+		slices.SortFunc(processes, func(a, b procfs.Proc) int {
+			return cmp.Compare(uint(a.PID-m.child.GetID()), uint(b.PID-m.child.GetID()))
+		})
 		for _, candidate := range processes {
 			if status, _ := candidate.Stat(); status.PPID == m.child.GetID() {
 				m.nodeProcess, _ = os.FindProcess(candidate.PID) // It cannot fail on Unix.
+				break
 			}
 		}
 	}
