@@ -159,7 +159,7 @@ func TestRestoreOfAllDisksReusesNoSequenceNumber(t *testing.T) {
 	}
 	c.submitSegments(p, "b")
 	c.submitSegments(p, "c")
-	c.flushSpool(p)
+	p.waitForAcknowledgements(t, 3) // A flush would also end at segments that the origin holds without a number.
 	c.killReplicas()
 	for index, m := range c.members {
 		m.restartWithDisk(backups[index])

@@ -28,7 +28,7 @@ func (q *channelQueue) waitForBatch(ctx context.Context) (batch []*record, lengt
 		select {
 		case <-q.wakeup:
 		case <-decisionTimer:
-			q.events.updateHeld(ctx, q.name)
+			q.events.updateHeld(ctx, q.name, q.learnSequence)
 		case <-q.removed:
 			return nil, 0, errQueueRemoved
 		case <-ctx.Done():

@@ -101,7 +101,8 @@ func appendBounded(events []Event, event Event) []Event {
 }
 
 // updateHeld reports the held candidates of channel on which the origin has decided since.
-func (r *eventReporter) updateHeld(ctx context.Context, channel string) {
+// It first passes the sequence number of each to learnSequence.
+func (r *eventReporter) updateHeld(ctx context.Context, channel string, learnSequence func(context.Context, uint64)) {
 	ctx, cancel := context.WithTimeout(ctx, decisionTimeout)
 	defer cancel()
 	var stillHeld []Event
@@ -112,6 +113,7 @@ func (r *eventReporter) updateHeld(ctx context.Context, channel string) {
 			if err != nil || decisions[index].State == upload.StateHeld || decisions[index].State == upload.StateUnknown {
 				stillHeld = append(stillHeld, event)
 			} else {
+				learnSequence(ctx, decisions[index].Sequence)
 				r.reportDecision(event, decisions[index])
 			}
 		}

@@ -147,6 +147,17 @@ func (q *channelQueue) recordAcknowledgement(status upload.ChannelStatus, saved 
 	}
 }
 
+// learnSequence syncs a status that reaches sequence, which the origin has given to a held candidate after its reply.
+// A restored origin then does not reuse that number. After a failure, the next upload's reply has the status.
+func (q *channelQueue) learnSequence(ctx context.Context, sequence uint64) {
+	if sequence <= q.getKnownStatus().LastSequence {
+		return
+	}
+	if status, err := q.fetchChannelStatus(ctx); err == nil && q.updateKnownStatus(status) {
+		q.syncKnownState()
+	}
+}
+
 // fetchChannelStatus returns what precedes the channel's next entry.
 func (q *channelQueue) fetchChannelStatus(ctx context.Context) (upload.ChannelStatus, error) {
 	reply, err := q.origin.getChannelReply(ctx, q.name)

@@ -113,7 +113,7 @@ func (q *channelQueue) sendBatch(ctx context.Context, batch []*record, length in
 func (q *channelQueue) removeSaved(ctx context.Context, saved []*record, result upload.Result) {
 	q.recordAcknowledgement(result.ChannelStatus, saved)
 	// The events of earlier candidates come first.
-	q.events.updateHeld(ctx, q.name)
+	q.events.updateHeld(ctx, q.name, q.learnSequence)
 	for index, stored := range saved {
 		switch {
 		case stored.isIdle:
