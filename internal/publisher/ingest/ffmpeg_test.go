@@ -334,6 +334,9 @@ func TestChangedEditListIsADiscontinuity(t *testing.T) {
 	for _, offset := range []string{"10", "14"} {
 		directory := t.TempDir()
 		testutil.RequireSuccess(t, newFFmpeg(t, directory, "", containerFlags[media.ContainerFMP4], muxedAudio, "-t 4 -output_ts_offset", offset).Run())
+		if offset != "10" {
+			time.Sleep(reorderWindow * 3 / 2) // The second run's segments must not make the ended one look like a running encoder.
+		}
 		putFiles(t, prefix, directory, "*.m3u8", "*/init*", "*/[01].m4s", "*/*.m3u8")
 	}
 	stop()

@@ -158,7 +158,7 @@ func (c *channel) openSession(version *playlistVersion, file *upload) (*session,
 	var oldest *session
 	for _, s := range c.sessions {
 		position, isRunning := s.tracks[version.path], s.isRunning(version.arrivalTime)
-		if s.id == version.id && position != nil && isRunning && position.measureStep(version) == 0 && position.Sequence != position.FirstSequence &&
+		if s.id == version.id && position != nil && isRunning && !position.IsEnded && position.measureStep(version) == 0 && position.Sequence != position.FirstSequence &&
 			position.Sender == version.sender && c.measureTimestampError(s, version.path, version.getNewest(), file) <= audioEndTolerance {
 			c.recordConflict(s, version.arrivalTime)
 			return nil, errAmbiguousEncoder
