@@ -37,7 +37,13 @@ func TestBrowserGetsItsFirstSegmentFromSteering(t *testing.T) {
 	_, playlist := fetchAsScript(steeringURL + match[3])
 	lines := strings.Fields(playlist)
 	status, segment := fetchAsScript(steeringURL + "0/" + lines[len(lines)-1])
-	if _, expected := fetchAsScript(edgeURL + "0/" + lines[len(lines)-1]); status != http.StatusOK || segment != expected {
+	var expected string
+	testutil.WaitUntil(t, "the edge, which refuses while it lacks CPU time, sends the segment", func() bool {
+		var edgeStatus int
+		edgeStatus, expected = fetchAsScript(edgeURL + "0/" + lines[len(lines)-1])
+		return edgeStatus != http.StatusTooManyRequests
+	})
+	if status != http.StatusOK || segment != expected {
 		t.Errorf("steering sent status %d and %d bytes, expected the edge's %d bytes", status, len(segment), len(expected))
 	}
 	for url, expected := range map[string]int{

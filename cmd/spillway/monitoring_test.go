@@ -92,8 +92,8 @@ func TestOperatorSeesNodesFailAndAppear(t *testing.T) {
 	}
 
 	fullest := d.waitForText("#edges tbody", `(edge-\d)\s+active\s+\S+\s+(\d+) of`)
-	d.expectOnPage(d.signalNodes(syscall.SIGKILL, fullest[1]), "#events", fmt.Sprintf(`%s in main: \w+. This affects %s viewers\.`, fullest[1], fullest[2]))
-	d.waitForText("#events", fmt.Sprintf(`\b%s viewers resumed`, fullest[2]))
+	d.expectOnPage(d.signalNodes(syscall.SIGKILL, fullest[1]), "#events", fmt.Sprintf(`%s in main: \w+. This affects %s viewers?\.`, fullest[1], fullest[2]))
+	d.waitForText("#events", fmt.Sprintf(`\b%s viewers? resumed`, fullest[2]))
 	d.waitForText("#joins", `Joins\s+refusals\s+moves\s+joins\s+(≥ )?0/s moves [^0]|moves 0\.\d`)
 	d.waitForAlerts("NodeRestarted")
 	d.waitForText("h1", "24 viewers are playing smoothly.$")
