@@ -66,3 +66,8 @@ A killed process refuses the probe at once. A silent machine fails it after 1 s,
 
 One full-size run still had a p99 of 3,173 ms, without a stall. A playing viewer could probe after 1 s of silence, and so find a death before its next segment is due.
 That was rejected in simulation, before its gain was measured. An edge near its CPU limit went from no stall to a ratio of 0.04, and viewers left healthy edges after outages of their own link in two tests.
+
+## Where the rest goes
+
+In a history of `kickoff.yaml` with `--scale viewers=0.15,nodes=0.25`, the slowest viewers had completed a segment up to 0.3 s before the death, or were about to. They attached after 1.9 to 2.4 s:
+one segment interval, 250 ms of silence and four probes. Their transfer added up to 0.5 s. The p99 therefore follows the phase of the death, which the seed sets. Three further seeds at full size had 2,509, 2,521 and 2,718 ms, so the run with 3,173 ms remains unexplained.

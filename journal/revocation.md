@@ -54,6 +54,14 @@ Go has no prefetch instruction, and an ordinary load stalls long before the hash
 The target of 5% fewer joins is not shown. The profile attributes about 5% to the lookup and the counting, but the medians of three series fell by 16%, 12% and 15%. The difference is not traced.
 A fourth series is void, because its replicas kept the revocations for the contenders without rights.
 
+On an idle 32-core machine, the medians of six runs fell by 8% with rights and prefixes, and single runs by 2 to 28%. Eight rounds on a busy one gave 13%.
+A profile there agrees with the 8%: 2.6% for the lookup, 2.2% for the prefixes, and about 4.5% for the session counts with their requests and garbage. Nearly all of the first two is one cache miss each.
+
+| Option | Estimated gain | Why it is not built |
+|---|---|---|
+| Verify 16 joins, and then load their filter words together | Under 2% | It needs 16 responders, and would verify copies that need no reply. |
+| Report a session with 2 s segments every 4 s | 2% | One lost report would then break the bound of 15 s. |
+
 In `kickoff.yaml` with `--scale viewers=0.1,nodes=0.5` and seeds 5701 to 5703, no run had a stall or a violation:
 
 | Run | Start p99, ms |
