@@ -162,3 +162,13 @@ A [now stays not ready](bug-ready-without-a-segment.md) until B returns.
 run `recover --without X`, which needs no `--accept-loss`. Y and Z save more segments. Then Z stops with an intact disk, Y is wiped, and X starts. X and Y have the same disks and messages as in the test,
 so they would continue, and Z, with the only copy of acknowledged segments, would be outvoted. The command cannot write to X, and a lease on the suspension would need a clock that survives a power failure.
 So one of the two runs must wait, and it cannot be known which. `TestAbandonedDiskDoesNotOutvoteTheCurrentLog` is the second run. With both disks intact, the test still needs no operator.
+
+## Seeds 27178 and 27250
+
+These were the two failures among seeds 20,001 to 30,000 with candidates.
+
+- **27250 was the system's.** After `recover --accept-loss`, one survivor restarted with the new branch on its disk, but without its commit index. The other survivor was silent, and the abandoned replica returned.
+  Both disks still named the silent one as suspended, so they recovered without it, and the longer old log overwrote the new branch. Segments that the survivors had acknowledged could have been lost.
+  A log with a later term that lacks the other's committed entries now counts as a branch, and the third replica must answer.
+- **27178 was the checker's.** A restore made a held candidate missed media, and forgot its session. Its publisher had lost the reply, and repeated the upload after 14 s, with a retention of 5 s.
+  The second copy was never retained beside the first. The checker now allows that case alone: missed media, after a loss, whose earlier entry has expired.

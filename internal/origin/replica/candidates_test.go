@@ -132,13 +132,20 @@ func (c *candidateChecker) checkPublishedEntry(p *process, entry *media.Entry) {
 		if earlier != digest {
 			c.checker.reportViolation("agreement: replica %d published a second version of %v", p.id, key)
 		}
-	case c.lastEntries[digest].time > lossTime:
+	case c.lastEntries[digest].time > lossTime && !c.isExpiredMissedMedia(p, c.lastEntries[digest].entryKey, key):
 		c.checker.reportViolation("selection: candidate %v is both %v and %v", c.keys[digest], c.lastEntries[digest].entryKey, key)
 	case entry.Channel == encodedChannelName && c.keys[digest].Index <= c.keys[previous].Index && isPreviousSafe:
 		c.checker.reportViolation("selection: candidate %v follows %v", c.keys[digest], c.keys[previous])
 	default:
 		c.published[key], c.lastEntries[digest] = digest, publishedEntry{key, c.now}
 	}
+}
+
+// isExpiredMissedMedia reports whether key repeats missed media that has expired at p. A loss makes the held candidates missed, and forgets
+// their sessions. Their entries alone then identify a repeated upload, so one that comes after the retention is saved again.
+func (c *candidateChecker) isExpiredMissedMedia(p *process, earlier, key entryKey) bool {
+	return c.checker.lastLossTime != 0 && key.channel != encodedChannelName && earlier.channel == key.channel &&
+		earlier.sequence < p.replica.GetTimelines().Channels[key.channel].GetFirstSequence()
 }
 
 // countConvergedFiles returns the number of files that m has for the encoders, and whether it has all of them and the final state. c may be nil.

@@ -10,6 +10,12 @@ func (r Report) isBehind(other Report) bool {
 	return r.LastPosition.Index < other.CommitIndex || other.LastPosition.Index >= r.CommitIndex && r.LastPosition.isBehind(other.LastPosition)
 }
 
+// hasBranchedFrom reports whether r's log has a later term than other's, but lacks entries that other has committed. That follows
+// RecoverWithout, and the third replica may have committed r's last entries without r's knowledge.
+func (r Report) hasBranchedFrom(other Report) bool {
+	return r.LastPosition.Term > other.LastPosition.Term && r.LastPosition.Index < other.CommitIndex
+}
+
 // hasRecoveredLog is false for the zero Report of a peer that has not answered.
 func (r Report) hasRecoveredLog() bool { return r.Phase == PhaseRepairing || r.Phase == PhaseActive }
 
@@ -92,7 +98,7 @@ func (r *Replica) isAnswerRequired(subject *peer, own Report) bool {
 		return !isOwnForeign || other.SuspendedID != subject.id
 	case other.Phase == PhasePolling:
 		// One disk alone may be that of a replica which was given up, and has missed the readmission.
-		return own.SuspendedID != subject.id || other.SuspendedID != subject.id
+		return own.SuspendedID != subject.id || other.SuspendedID != subject.id || own.hasBranchedFrom(other) || other.hasBranchedFrom(own)
 	case other.isBehind(own):
 		return own.SuspendedID != subject.id
 	default:

@@ -144,6 +144,13 @@ func TestWipesAfterACorruptionLoseNoSegment(t *testing.T) {
 	}
 }
 
+// In this seed a survivor restarts before it learns that its new branch is committed, and meets only the replica that was given up.
+func TestAbandonedReplicaDoesNotOverwriteANewBranch(t *testing.T) {
+	if s, _ := simulateSeed(27250, true); s.checker.violation != nil {
+		t.Error(s.checker.violation)
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	getTrace := func(seed uint64) uint64 {
 		s, _ := simulateSeed(seed, true)
