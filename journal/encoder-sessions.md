@@ -58,5 +58,5 @@ Each of these now ends in an error, and the file is kept, or else is stated in t
 | [An initialization section that never arrived](bug-init-section-never-received.md), also through a crash during its upload | Nothing else has the decoder's configuration. |
 | [A lagging AES-128 rendition without dates, joined in mid-stream](bug-undated-encrypted-rendition.md) | A rendition whose numbers an outage has shifted sends the same. Refusing both would stop the latter, which ffmpeg produces. |
 | Packed audio without timestamps, whose video is uploaded later and begins under 10 s after timestamp 0 | Video that starts after its audio, between two keyframes, sends the same. Refusing such audio would stop ffmpeg's, which is aligned by its upload times. |
-| A CMAF track that is named like a numbered `.mp4` segment | Until its playlist is overdue, a self-initializing first segment sends the same. Other names are refused at the first fragment, which costs such a segment with the extension `.cmfv` if it precedes its playlist. |
+| A CMAF track that is named like a numbered `.mp4` segment | Until its playlist is overdue, a self-initializing first segment sends the same. Other names become [CMAF tracks](ingest-formats.md) at the first fragment, as does such a segment with the extension `.cmfv` if it precedes its playlist. |
 | ffmpeg with fMP4 exits if it starts while the publisher is down | No receiver is running. |

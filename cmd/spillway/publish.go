@@ -22,14 +22,17 @@ func newPublishCommand() *cobra.Command {
 		Long: "Send channels to the origin.\n\nEvery segment waits in the spool directory until two replicas have saved it. " +
 			"After a restart, each channel continues where it stopped.",
 		Example: "  spillway publish --channel match\n  spillway publish --channel match --renditions 400kbps,2Mbps --history 10m\n" +
-			"  spillway publish --listen 127.0.0.1:8080",
+			"  spillway publish --listen 127.0.0.1:8080\n  spillway publish --channel match --pull https://origin.example.com/match/master.m3u8",
 		Args: cobra.NoArgs,
 	}
 	common, source, server := addPublisherFlags(command), addSyntheticFlags(command), addListenFlags(command)
 	command.MarkFlagsOneRequired("channel", "plan", "listen")
 	command.RunE = func(*cobra.Command, []string) error {
-		if server.address != "" {
-			return server.runIngest(common, source.template.SegmentDuration)
+		if err := server.checkSource(command); err != nil {
+			return err
+		}
+		if server.address != "" || len(server.pullURLs) > 0 {
+			return server.runIngest(common, source.template.SegmentDuration, source.channels)
 		}
 		plan, err := source.buildPlan()
 		if err != nil {

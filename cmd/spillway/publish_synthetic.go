@@ -25,7 +25,7 @@ type syntheticFlags struct {
 func addSyntheticFlags(command *cobra.Command) *syntheticFlags {
 	f := &syntheticFlags{sizeVariation: 0.2}
 	flags := command.Flags()
-	flags.StringSliceVar(&f.channels, "channel", nil, "`names` of the synthetic channels")
+	flags.StringSliceVar(&f.channels, "channel", nil, "`names` of the synthetic or pulled channels")
 	flags.StringSliceVar(&f.renditions, "renditions", []string{"400kbps", "1Mbps", "2.5Mbps", "5Mbps", "8Mbps"}, "ascending `bitrates`")
 	flags.DurationVar(&f.template.SegmentDuration, "segment-duration", 2*time.Second, "duration of a segment")
 	flags.Var(&f.sizeVariation, "size-variation", "largest deviation of a segment from its nominal size")

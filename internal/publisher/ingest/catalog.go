@@ -36,6 +36,8 @@ type upload struct {
 	sender uint32
 	// id is the @ID that withSessionID has removed from path.
 	id string
+	// isTranslated is set for a playlist that no encoder has sent as such, and for a segment that one has listed.
+	isTranslated bool
 	// digest is set for a segment. firstArrivalTime is zero unless the previous process or another session has received it.
 	digest           media.Digest
 	firstArrivalTime time.Time

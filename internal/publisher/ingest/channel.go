@@ -28,6 +28,7 @@ type channel struct {
 	blockedUploadCount atomic.Int32
 	// uploadingPaths has the fileKey of each upload in progress.
 	uploadingPaths sync.Map
+	cmaf           cmafTable
 
 	// mutex is held during a Submit, which keeps the submissions in order.
 	mutex sync.Mutex
@@ -36,6 +37,7 @@ type channel struct {
 	// isRegrouping is set during regroupSessions.
 	isRegrouping bool
 	headers      headerStore
+	dash         dashTable
 	// unlisted holds the segments that no session has taken yet, in order of arrival.
 	unlisted []upload
 	// earlyVersions holds the playlists for which isEarlyVersion is true, until the backlog ends.
@@ -67,7 +69,7 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 	if err := c.loadState(); err != nil {
 		reporter.reportError(name, fmt.Errorf("the saved headers are unreadable, so the encoder must repeat them or be restarted: %w", err))
 	}
-	if err := c.restoreWaitingUploads(); err != nil {
+	if err := errors.Join(c.restoreCMAFTracks(), c.restoreMPDs(), c.restoreWaitingUploads()); err != nil {
 		reporter.reportError(name, err)
 	}
 	c.submitDue(time.Now())
@@ -109,7 +111,12 @@ func (c *channel) addUpload(file upload) error {
 func (c *channel) acceptUpload(file upload) error {
 	switch classifyFile(file) {
 	case kindPlaylist:
+		if !file.isTranslated {
+			c.dash.recordPlaylist(file)
+		}
 		return c.addPlaylist(file)
+	case kindMPD:
+		return c.addMPD(file)
 	case kindInitSection:
 		return c.addInitSection(file)
 	case kindMPEGTS, kindFMP4, kindSelfInitializing, kindPackedAudio, kindWebVTT, kindCiphertext:
@@ -120,7 +127,7 @@ func (c *channel) acceptUpload(file upload) error {
 	case kindContentKey:
 		return errors.New("file looks like a content key and is discarded: serve keys from a key server, and give its URI to the encoder")
 	case kindUnknown:
-		return errors.New("file must be a playlist, an initialization section, or a segment of MPEG-TS, fMP4, packed audio or WebVTT")
+		return errors.New("file must be a playlist, an MPD, an initialization section, or a segment of MPEG-TS, fMP4, packed audio or WebVTT")
 	}
 	return nil
 }
@@ -156,6 +163,7 @@ func (c *channel) submitDue(now time.Time) {
 	}
 	defer c.recoverFromPanic()
 	c.detectPause(now)
+	c.translateMPDs(now)
 	c.routeEarlyVersions(!now.Before(c.lastPause.getBacklogEnd()))
 	if c.hasUnsavedState {
 		// The checkpoint of a submission needs its session in the state.
@@ -299,6 +307,9 @@ func (c *channel) getDeadline(now time.Time) time.Time {
 			deadline.addTime(next, next.After(now))
 		}
 	}
+	for _, push := range c.dash.pushes {
+		deadline.addTime(push.decisionTime, !push.decisionTime.IsZero())
+	}
 	endTime.addTime(c.getRequestedEndTime())
 	backlogEnd := c.lastPause.getBacklogEnd()
 	deadline.addTime(backlogEnd, backlogEnd.After(now))
@@ -366,7 +377,7 @@ func (c *channel) removeChannel() error {
 	}
 	c.assignUnlisted(time.Now(), 0)
 	c.isClosed = true
-	return errors.Join(os.RemoveAll(c.getStatePath()), os.RemoveAll(c.getWaitingDirectory()))
+	return errors.Join(os.RemoveAll(c.getStatePath()), os.RemoveAll(c.getWaitingDirectory()), os.RemoveAll(c.getFormatDirectory()))
 }
 
 func (c *channel) flushSessions() {

@@ -17,7 +17,7 @@ const maxInitLength = 64 << 10
 var byteOrderMark = []byte("\uFEFF")
 
 // sideFileExtensions are those of the files that packagers upload beside an HLS stream. Refusing one would stop the packager.
-var sideFileExtensions = []string{".mpd", ".jpg", ".jpeg", ".png", ".webp", ".json", ".xml", ".ttml"}
+var sideFileExtensions = []string{".jpg", ".jpeg", ".png", ".webp", ".json", ".xml", ".ttml"}
 
 type fileKind uint8
 
@@ -25,6 +25,7 @@ const (
 	kindUnknown fileKind = iota
 	kindSideFile
 	kindPlaylist
+	kindMPD
 	kindInitSection
 	kindMPEGTS
 	kindFMP4
@@ -53,6 +54,8 @@ func classifyFile(file upload) fileKind {
 		return kindPlaylist
 	case remux.IsWebVTT(body):
 		return kindWebVTT
+	case getExtension(file) == mpdExtension:
+		return kindMPD
 	case slices.Contains(sideFileExtensions, getExtension(file)):
 		return kindSideFile
 	case len(body) == aes.BlockSize && opaqueContainers[getExtension(file)] == 0:

@@ -14,7 +14,7 @@ import (
 const maxCMAFProbeLength = 2 * maxInitLength
 
 var (
-	errCMAFIngest = errors.New("CMAF ingest is not supported: set the encoder's output to HLS, with one upload for each segment and playlist")
+	errCMAFIngest = errors.New("upload is a CMAF track")
 	// cmafTrackPath matches the URL of a track in DASH-IF's CMAF ingest and in Smooth Streaming, whose POST lasts as long as the stream.
 	cmafTrackPath = regexp.MustCompile(`(?i)(^|/)Streams\([^/]*\)(/|$)`)
 	// trackFileName matches the extensions of their track files, and numberedName a name that ends in a number.
@@ -22,7 +22,7 @@ var (
 	numberedName  = regexp.MustCompile(`^[^.]*\d(\.|$)|\d\.\w+$`)
 )
 
-// cmafReader fails with errCMAFIngest at the first fragment of an upload that holds a whole track.
+// cmafReader stops with errCMAFIngest at the first fragment of an upload that holds a whole track, or that has the path of its own header. prefix is then all of the track so far.
 // A self-initializing HLS segment begins with the same boxes, so the name and the playlists decide.
 type cmafReader struct {
 	reader      io.Reader
@@ -43,6 +43,12 @@ func (r *cmafReader) Read(buffer []byte) (int, error) {
 	if kind == kindSelfInitializing && r.isTrackFile() && !r.channel.listsSimilarFile(parseFileKey(r.path)) {
 		return count, errCMAFIngest
 	}
+	if kind == kindFMP4 {
+		if header := r.channel.findTrackHeader(parseFileKey(r.path)); header != nil {
+			r.prefix = slices.Concat(header, r.prefix)
+			return count, errCMAFIngest
+		}
+	}
 	r.isDecided = len(r.prefix) >= boxHeaderLength && kind != kindInitSection && kind != kindContentKey || len(r.prefix) > maxCMAFProbeLength
 	return count, err
 }
@@ -53,6 +59,17 @@ func (r *cmafReader) isTrackFile() bool {
 	fileType, _, _ := bytes.Cut(r.prefix, []byte("moov"))
 	return trackFileName.MatchString(name) || !strings.ContainsAny(strings.TrimSuffix(name, path.Ext(name))+r.query, "0123456789") ||
 		bytes.Contains(fileType, []byte("cmf")) && !numberedName.MatchString(name)
+}
+
+// findTrackHeader returns the initialization section that an upload to a CMAF track's name has brought, or nil.
+func (c *channel) findTrackHeader(key fileKey) []byte {
+	// Most uploads are segments, which must not wait for the mutex here.
+	if numberedName.MatchString(path.Base(key.Path)) && !trackFileName.MatchString(key.Path) {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.findStoredInitSection(key)
 }
 
 // listsSimilarFile reports whether a media playlist lists a segment with the ID and the extension of key.

@@ -2,11 +2,12 @@ package ingest
 
 import (
 	"bytes"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func encodeSelfInitializingSegment(t *testing.T, brand string) []byte {
@@ -16,17 +17,17 @@ func encodeSelfInitializingSegment(t *testing.T, brand string) []byte {
 	return body
 }
 
-func TestCMAFTrackIsRefusedAtItsFirstFragment(t *testing.T) {
-	t.Parallel()
-	options, _ := newTestOptions(t)
-	url, _ := startServer(t, options)
-	for name, brand := range map[string]string{"video.cmfv": "iso6", "@1/VIDEO1.CMFV": "iso6", "video.mp4": "iso6", "track": "iso6", "video_720p.mp4": "cmfc"} {
-		// The upload does not end before the response.
-		rest, writer := io.Pipe()
-		code, text := sendRequest(t, http.MethodPost, url+"/ingest/final/"+name, "Bearer "+testToken, io.MultiReader(bytes.NewReader(encodeSelfInitializingSegment(t, brand)), rest))
-		if _ = writer.Close(); code != http.StatusBadRequest || !strings.Contains(text, errCMAFIngest.Error()) {
-			t.Errorf("%s got %d %q, expected status 400 and %q", name, code, text, errCMAFIngest)
-		}
+func TestCMAFTrackIsRecognizedByItsName(t *testing.T) {
+	for name, brand := range map[string]string{
+		"Streams(video.cmfv)": "iso6", "live.isml/streams(video)/1.cmfv": "iso6", "video.cmfv": "iso6", "@1/VIDEO1.CMFV": "iso6", "video.mp4": "iso6", "track": "iso6", "video_720p.mp4": "cmfc",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := startFormatPublisher(t)
+			p.expectAccepted(name, encodeSelfInitializingSegment(t, brand))
+			if time.Sleep(time.Second); len(p.sink.listSubmissions()) != 1 {
+				t.Errorf("%s has given %d entries, expected 1 without any playlist", name, len(p.sink.listSubmissions()))
+			}
+		})
 	}
 }
 

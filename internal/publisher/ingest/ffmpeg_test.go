@@ -93,6 +93,13 @@ func receiveInParts(t *testing.T, unpacker *bundle.Unpacker, submission *publish
 // checkPlayback decodes the concatenation of each rendition, as a player receives it.
 func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSeconds int) {
 	t.Helper()
+	// The AAC encoder's priming frame precedes the first picture.
+	checkPlaybackWithOffset(t, submissions, expectedSeconds, 0.015, 0.03)
+}
+
+// checkPlaybackWithOffset expects the video to start from minOffset to maxOffset seconds after the audio.
+func checkPlaybackWithOffset(t *testing.T, submissions []*publisher.Submission, expectedSeconds int, minOffset, maxOffset float64) {
+	t.Helper()
 	for index := range submissions[0].Renditions {
 		var stream []byte
 		var unpacker bundle.Unpacker
@@ -114,9 +121,8 @@ func checkPlayback(t *testing.T, submissions []*publisher.Submission, expectedSe
 		}
 		const audioFrameSeconds = 1024.0 / 48000
 		videoStart, videoFrames, audioStart, audioSeconds := values[0], values[1], values[2], values[3]*audioFrameSeconds
-		// The AAC encoder's priming frame precedes the first picture.
-		if offset := videoStart - audioStart; offset < 0.015 || offset > 0.03 {
-			t.Errorf("rendition %d: video starts %.3f s after audio, expected one audio frame", index, offset)
+		if offset := videoStart - audioStart; offset < minOffset || offset > maxOffset {
+			t.Errorf("rendition %d: video starts %.3f s after audio, expected %v to %v s", index, offset, minOffset, maxOffset)
 		}
 		if int(videoFrames) != expectedSeconds*frameRate || audioSeconds < float64(expectedSeconds) || audioSeconds > float64(expectedSeconds)+0.1 {
 			t.Errorf("rendition %d has %v video frames and %.2f s of audio, expected %d s of each", index, videoFrames, audioSeconds, expectedSeconds)

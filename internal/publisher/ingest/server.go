@@ -1,8 +1,9 @@
-// Package ingest receives an encoder's HLS push over HTTP, and turns it into one
-// submission per segment interval, with explicit gaps and discontinuities.
+// Package ingest receives an encoder's HLS push, DASH push or CMAF ingest over HTTP, or pulls from an HLS origin.
+// It turns those into one submission per segment interval, with explicit gaps and discontinuities.
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"compress/zlib"
@@ -17,6 +18,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -24,6 +26,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/publisher"
+	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
@@ -75,6 +78,9 @@ type Options struct {
 	// HasSharedTimestamps is as in publisher.Submission.
 	HasSharedTimestamps bool
 	Logger              *slog.Logger
+	// Pulls is optional. PullClient sends their requests.
+	Pulls      []Pull
+	PullClient *http.Client
 }
 
 // Validate checks the options that a user sets.
@@ -99,10 +105,13 @@ type server struct {
 	order    uploadOrder
 }
 
-// Serve accepts uploads on listener until ctx is cancelled, and then submits the segments that it still holds.
+// Serve accepts uploads on listener until ctx is cancelled, and then submits the segments that it still holds. listener can be nil if there are pulls.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if err := errors.Join(options.Validate(), disk.CreateDirectory(options.StateDirectory)); err != nil {
-		return errors.Join(err, listener.Close())
+		if listener != nil {
+			err = errors.Join(err, listener.Close())
+		}
+		return err
 	}
 	metrics := telemetry.NewRegistry()
 	s := &server{options: options, reporter: newReporter(&options, metrics)}
@@ -110,6 +119,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s.channels.resumeChannels(listEndingChannels(options.StateDirectory))
 	defer s.channels.closeChannels()
 	defer s.channels.resumeWaitingChannels()()
+	var pulls sync.WaitGroup
+	defer pulls.Wait()
+	ctx, stopPulls := context.WithCancel(ctx)
+	defer stopPulls()
+	for _, source := range options.Pulls {
+		pulls.Go(func() { s.followOrigin(ctx, source) })
+	}
 	httpServer := &http.Server{
 		Handler:           s.newHandler(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
@@ -122,9 +138,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	httplimit.LimitFinalWrite(httpServer, idleTimeout)
 	defer httpServer.Close()
 	serveErr := make(chan error, 1)
-	go func() {
-		serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return min(maxConnectionCount, process.GetFileLimit()/2) }))
-	}()
+	if listener != nil {
+		go func() {
+			serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return min(maxConnectionCount, process.GetFileLimit()/2) }))
+		}()
+	}
 	select {
 	case err := <-serveErr:
 		return err
@@ -229,13 +247,13 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 }
 
 func receiveFile(request *http.Request, target *registeredChannel, path string) (statusCode int, err error) {
-	if cmafTrackPath.MatchString(path) {
-		return http.StatusBadRequest, errCMAFIngest
-	}
 	if request.Header.Get("Content-Range") != "" {
 		return http.StatusBadRequest, errors.New("upload must be a whole file, got the header Content-Range")
 	}
-	if request.ContentLength > MaxUploadLength {
+	sender := identifySender(request)
+	trackKey := parseTrackKey(path, sender)
+	isTrack := cmafTrackPath.MatchString(path) || target.hasCMAFTrack(trackKey)
+	if request.ContentLength > MaxUploadLength && !isTrack {
 		return http.StatusRequestEntityTooLarge, errTooLarge
 	}
 	var reader io.Reader = request.Body
@@ -251,29 +269,49 @@ func receiveFile(request *http.Request, target *registeredChannel, path string) 
 	if err != nil {
 		return http.StatusBadRequest, fmt.Errorf("decompress body: %w", err)
 	}
-	target.beginUpload(path)
 	ticket := getTicket(request)
-	body, release, err := readBody(&cmafReader{reader: &ticketReader{reader, ticket}, channel: target.channel, path: path, query: request.URL.RawQuery}, target.uploadMemory)
-	defer release()
-	if err == nil {
-		target.blockedUploadCount.Add(1)
-		ticket.waitForTurn()
-		target.blockedUploadCount.Add(-1)
-		err = target.addUpload(upload{path: path, body: body, arrivalTime: time.Now(), sender: identifySender(request)})
-		ticket.release()
-		target.syncWaitingUpload(path, body)
-	} else {
-		target.endUpload(path)
+	if !isTrack {
+		probe := &cmafReader{reader: &ticketReader{reader, ticket}, channel: target.channel, path: path, query: request.URL.RawQuery}
+		err = receiveWholeFile(target, upload{path: path, sender: sender}, ticket, probe)
+		isTrack, reader = errors.Is(err, errCMAFIngest), io.MultiReader(bytes.NewReader(probe.prefix), reader)
 	}
+	if isTrack {
+		ticket.release()
+		err = receiveCMAF(target, trackKey, sender, reader)
+	}
+	return findStatusCode(err), err
+}
+
+func receiveWholeFile(target *registeredChannel, file upload, ticket uploadTicket, reader io.Reader) error {
+	target.beginUpload(file.path)
+	body, release, err := readBody(reader, target.uploadMemory)
+	defer release()
+	if err != nil {
+		target.endUpload(file.path)
+		return err
+	}
+	target.blockedUploadCount.Add(1)
+	ticket.waitForTurn()
+	target.blockedUploadCount.Add(-1)
+	file.body, file.arrivalTime = body, time.Now()
+	err = target.addUpload(file)
+	ticket.release()
+	target.syncWaitingUpload(file.path, body)
+	return err
+}
+
+func findStatusCode(err error) int {
 	switch {
-	case isConflict(err):
-		return http.StatusConflict, err
+	case isConflict(err), errors.Is(err, errTrackReplaced):
+		return http.StatusConflict
+	case errors.Is(err, translate.ErrMissingHeader):
+		return http.StatusPreconditionFailed
 	case errors.Is(err, errTooLarge):
-		return http.StatusRequestEntityTooLarge, err
+		return http.StatusRequestEntityTooLarge
 	case errors.Is(err, errOutOfMemory):
-		return http.StatusServiceUnavailable, err
+		return http.StatusServiceUnavailable
 	default:
-		return http.StatusBadRequest, err
+		return http.StatusBadRequest
 	}
 }
 

@@ -110,19 +110,6 @@ func TestTokenFile(t *testing.T) {
 	}
 }
 
-func TestCMAFIngestIsRefusedBeforeItsBodyEnds(t *testing.T) {
-	options, _ := newTestOptions(t)
-	url, _ := startServer(t, options)
-	for _, path := range []string{"Streams(video.cmfv)", "live.isml/streams(video)/1.cmfv"} {
-		unfinished, writer := io.Pipe()
-		defer writer.Close()
-		code, text := sendRequest(t, http.MethodPost, url+"/ingest/final/"+path, "Bearer "+testToken, io.MultiReader(bytes.NewReader(encodeInitSection(t, 160)), unfinished))
-		if lastError := fetchStatus(t, url).Channels["final"].LastError; code != http.StatusBadRequest || !strings.Contains(text, "output to HLS") || !strings.HasPrefix(lastError, path) {
-			t.Errorf("%s got %d %q and the status error %q, expected 400 with the remedy in both", path, code, text, lastError)
-		}
-	}
-}
-
 func TestUnsupportedRepresentationsAreRefused(t *testing.T) {
 	options, _ := newTestOptions(t)
 	url, _ := startServer(t, options)

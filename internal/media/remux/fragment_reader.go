@@ -1,0 +1,165 @@
+package remux
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/abema/go-mp4"
+)
+
+// TrackHeader is what an initialization section says about its first track. Video comes first, then audio.
+type TrackHeader struct {
+	// Handler is vide, soun, text, subt, or the type of other data.
+	Handler string
+	// Language has three letters, or is empty.
+	Language string
+	// Bitrate is the declared mean of all tracks in bit/s, or 0.
+	Bitrate int64
+	Description
+	InitDescription
+
+	main     *track
+	defaults mp4.Trex
+}
+
+// FragmentInfo describes the samples that a moof box has of that track.
+type FragmentInfo struct {
+	// Start is the decode time.
+	Start, Duration time.Duration
+	// IsSync is set if the first sample can be decoded by itself.
+	IsSync bool
+}
+
+// ParseTrackHeader returns an error that names the box which initSection lacks.
+func ParseTrackHeader(initSection []byte) (*TrackHeader, error) {
+	tracks := listTrackHeaders(initSection)
+	if len(tracks) == 0 {
+		return nil, errors.New("box moov must have a trak box with a positive time scale in its mdhd box")
+	}
+	header := &TrackHeader{main: tracks[0], InitDescription: DescribeInitSection(initSection)}
+	hasDefaults := false
+	for _, box := range extractBoxes(initSection, "moov/mvex/trex") {
+		if defaults, ok := box.Payload.(*mp4.Trex); ok && int(defaults.TrackID) == header.main.initTrack.ID {
+			header.defaults, hasDefaults = *defaults, true
+		}
+	}
+	if !hasDefaults {
+		return nil, fmt.Errorf("box moov must have a trex box for track %d, as fragmented MP4 has", header.main.initTrack.ID)
+	}
+	for _, box := range extractBoxes(header.main.trackBox, "trak/mdia/mdhd", "trak/mdia/hdlr") {
+		switch payload := box.Payload.(type) {
+		case *mp4.Hdlr:
+			header.Handler = string(payload.HandlerType[:])
+		case *mp4.Mdhd: // Each letter has 5 bits.
+			if language := payload.Language; min(language[0], language[1], language[2]) >= 1 && max(language[0], language[1], language[2]) <= 26 {
+				header.Language = string([]byte{language[0] + 0x60, language[1] + 0x60, language[2] + 0x60})
+			}
+		}
+	}
+	clearInit, _ := removeProtection(initSection)
+	if parsed, err := parseInitSection(clearInit); err == nil {
+		header.Description = (&Clip{tracks: parsed}).Describe()
+	}
+	for _, each := range tracks {
+		header.Bitrate += readDeclaredBitrate(each)
+	}
+	return header, nil
+}
+
+// readDeclaredBitrate returns the last field of the btrt box of a video or audio track, or 0.
+func readDeclaredBitrate(t *track) int64 {
+	childOffset := map[trackKind]int{kindVideo: 86, kindAudio: 36}[t.kind]
+	for _, descriptions := range findBoxes(t.trackBox, "trak/"+sampleEntriesPath) {
+		for _, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+			for _, box := range findBoxes(entry[min(childOffset, len(entry)):], "btrt") {
+				return int64(readWord(box, 1))
+			}
+		}
+	}
+	return 0
+}
+
+// ReadFragment describes moof. hasSamples is false if that has none of the track.
+func (h *TrackHeader) ReadFragment(moof []byte) (info FragmentInfo, hasSamples bool, err error) {
+	const maxSeconds = 1 << 32
+	var ticks int64
+	trafs := findBoxes(moof, "moof/traf")
+	if len(trafs) == 0 {
+		return info, false, errors.New("box moof must have a traf box")
+	}
+	for _, traf := range trafs {
+		fragment := parseTrackFragment(traf)
+		switch {
+		case fragment.decodeTime == nil:
+			return info, false, errors.New("box traf must have a valid tfhd and tfdt box; give ffmpeg -f mp4 -movflags cmaf")
+		case fragment.header.CheckFlag(mp4.TfhdBaseDataOffsetPresent):
+			return info, false, errors.New("box tfhd must have no base_data_offset; give ffmpeg -movflags cmaf")
+		case fragment.decodeTime.GetBaseMediaDecodeTime()/uint64(h.main.timeScale) >= maxSeconds || fragment.decodeTime.GetBaseMediaDecodeTime() >= 1<<62:
+			return info, false, fmt.Errorf("baseMediaDecodeTime of box tfdt must be below 2^32 s, got %d ticks", fragment.decodeTime.GetBaseMediaDecodeTime())
+		case !fragment.isOfTrack(h.main):
+			continue
+		}
+		for _, run := range findBoxes(traf, "traf/trun") {
+			runTicks, firstFlags, err := h.readRun(run, &fragment.header)
+			if err != nil {
+				return info, false, err
+			}
+			if ticks += runTicks; !hasSamples && readWord(run, 0) > 0 {
+				const nonSyncFlag = 1 << 16
+				hasSamples, info.IsSync = true, firstFlags&nonSyncFlag == 0 || h.main.kind != kindVideo
+				info.Start = convertTicks(int64(fragment.decodeTime.GetBaseMediaDecodeTime()), h.main.timeScale)
+			}
+			if ticks/h.main.timeScale >= maxFragmentSeconds {
+				return info, false, fmt.Errorf("sample durations of box trun must total less than %d s, got %d ticks", maxFragmentSeconds, ticks)
+			}
+		}
+	}
+	info.Duration = convertTicks(ticks, h.main.timeScale)
+	return info, hasSamples, nil
+}
+
+const maxFragmentSeconds = 3600
+
+// readRun returns the duration of a trun box, and the flags of its first sample. It allocates nothing for the samples that the box declares.
+func (h *TrackHeader) readRun(run []byte, header *mp4.Tfhd) (ticks int64, firstFlags uint32, err error) {
+	const dataOffsetFlag, firstFlagsFlag, durationFlag, sizeFlag, flagsFlag, offsetFlag, maxSampleCount = 0x1, 0x4, 0x100, 0x200, 0x400, 0x800, 1 << 20
+	countFields := func(flags ...uint32) (count int) {
+		for _, flag := range flags {
+			count += int(min(1, readWord(run, -1)&flag))
+		}
+		return count
+	}
+	sampleCount, firstIndex, fieldCount := int(readWord(run, 0)), 1+countFields(dataOffsetFlag, firstFlagsFlag), countFields(durationFlag, sizeFlag, flagsFlag, offsetFlag)
+	if sampleCount > maxSampleCount || fullBoxHeaderLength+4*(firstIndex+sampleCount*fieldCount) > len(run) {
+		return 0, 0, fmt.Errorf("sample_count of box trun must fit its %d bytes, got %d", len(run), sampleCount)
+	}
+	switch firstFlags = h.defaults.DefaultSampleFlags; {
+	case countFields(firstFlagsFlag) > 0:
+		firstFlags = readWord(run, firstIndex-1)
+	case countFields(flagsFlag) > 0:
+		firstFlags = readWord(run, firstIndex+countFields(durationFlag, sizeFlag))
+	case header.CheckFlag(mp4.TfhdDefaultSampleFlagsPresent):
+		firstFlags = header.DefaultSampleFlags
+	}
+	if countFields(durationFlag) == 0 {
+		return int64(sampleCount) * int64(cmp.Or(header.DefaultSampleDuration, h.defaults.DefaultSampleDuration)), firstFlags, nil
+	}
+	for index := range sampleCount {
+		ticks += int64(readWord(run, firstIndex+index*fieldCount))
+	}
+	return ticks, firstFlags, nil
+}
+
+// MeasureSegment returns the duration of the fragments in body, or 0 if one is malformed.
+func (h *TrackHeader) MeasureSegment(body []byte) (duration time.Duration) {
+	for _, moof := range findBoxes(body, "moof") {
+		info, _, err := h.ReadFragment(moof)
+		if err != nil {
+			return 0
+		}
+		duration += info.Duration
+	}
+	return duration
+}

@@ -1,0 +1,174 @@
+// Package pull follows an HLS origin, and passes on its segments unchanged as the files of an HLS push. See journal/ingest-formats.md.
+package pull
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	multivariantName, playlistName = "master.m3u8", "index.m3u8"
+	// multivariantInterval separates two reloads of the multivariant playlist, and retryInterval two failed ones.
+	multivariantInterval, retryInterval = 5 * time.Second, time.Second
+	// silenceTimeout ends a request that receives no bytes for that long.
+	silenceTimeout = 4 * time.Second
+	// maxPlaylistLength is the limit of ingest.
+	maxPlaylistLength = 8 << 20
+)
+
+// Target is the channel that receives the files. Its methods are safe for concurrent use.
+type Target interface {
+	// AddFiles returns when files are durable.
+	AddFiles(files ...translate.File) error
+	// ReadBody returns all of body, unless that exceeds a limit.
+	ReadBody(body io.Reader) ([]byte, error)
+	// FindLastSequence returns the number of the last segment that the playlist at path has listed, also to an earlier process.
+	FindLastSequence(playlistPath string) (sequence uint64, isFound bool)
+	ReportError(err error)
+}
+
+// origin is what the tracks of one pull share.
+type origin struct {
+	client *http.Client
+	target Target
+
+	mutex  sync.Mutex
+	tracks map[string]*track
+}
+
+// Follow passes on the stream at address until ctx is done. It reports each failure to target, and tries again.
+func Follow(ctx context.Context, client *http.Client, address *url.URL, target Target) {
+	o := &origin{client: client, target: target, tracks: map[string]*track{}}
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	var declared []byte
+	for interval := time.Duration(0); wait.Sleep(ctx, interval) == nil; {
+		text, addresses, err := o.fetchMultivariant(ctx, address)
+		if interval = multivariantInterval; err == nil && text != nil && !bytes.Equal(text, declared) {
+			err = target.AddFiles(translate.File{Path: multivariantName, Body: text})
+		}
+		if err != nil {
+			o.reportError(ctx, err)
+			interval = retryInterval
+			continue
+		}
+		declared = text
+		o.setTracks(ctx, addresses, &followers)
+	}
+}
+
+// fetchMultivariant returns no text if address is that of a media playlist.
+func (o *origin) fetchMultivariant(ctx context.Context, address *url.URL) (text []byte, tracks map[string]*url.URL, err error) {
+	lines, base, err := o.fetchPlaylist(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !isMultivariant(lines) {
+		return nil, map[string]*url.URL{"media": address}, nil
+	}
+	text, tracks, err = parseMultivariant(base, lines)
+	return text, tracks, describeError(address, err)
+}
+
+// setTracks starts and stops followers, and gives the others their current URLs.
+func (o *origin) setTracks(ctx context.Context, addresses map[string]*url.URL, followers *sync.WaitGroup) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	maps.DeleteFunc(o.tracks, func(directory string, followed *track) bool {
+		if addresses[directory] == nil {
+			followed.stop()
+		}
+		return addresses[directory] == nil
+	})
+	for directory, address := range addresses {
+		if o.tracks[directory] == nil {
+			trackContext, stop := context.WithCancel(ctx)
+			added := &track{origin: o, directory: directory, stop: stop, backlog: unknownBacklog}
+			o.tracks[directory] = added
+			followers.Go(func() { added.followPlaylist(trackContext) })
+		}
+		o.tracks[directory].address = address
+	}
+}
+
+func (o *origin) reportError(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		o.target.ReportError(fmt.Errorf("pull: %w", err))
+	}
+}
+
+// fetchPlaylist returns the lines at address, and the URL after any redirect.
+func (o *origin) fetchPlaylist(ctx context.Context, address *url.URL) (lines []string, base *url.URL, err error) {
+	body, base, err := o.fetchResource(ctx, resource{address: address})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(body) > maxPlaylistLength {
+		return nil, nil, describeError(address, fmt.Errorf("playlist length must be at most %d bytes, got %d", maxPlaylistLength, len(body)))
+	}
+	lines, err = listLines(body)
+	return lines, base, describeError(address, err)
+}
+
+func (o *origin) fetchResource(ctx context.Context, source resource) (body []byte, base *url.URL, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(silenceTimeout, func() { cancel(fmt.Errorf("the origin has sent nothing for %v", silenceTimeout)) })
+	defer silence.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source.address.String(), nil)
+	if err != nil {
+		return nil, nil, describeError(source.address, err)
+	}
+	expectedStatus := http.StatusOK
+	if source.length > 0 {
+		expectedStatus = http.StatusPartialContent
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", source.offset, source.offset+source.length-1))
+	}
+	response, err := o.client.Do(request)
+	if err != nil {
+		return nil, nil, describeError(source.address, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != expectedStatus {
+		return nil, nil, describeError(source.address, fmt.Errorf("status must be %d, got %d", expectedStatus, response.StatusCode))
+	}
+	body, err = o.target.ReadBody(&progressReader{response.Body, silence})
+	if err == nil && (len(body) == 0 || source.length > 0 && int64(len(body)) != source.length) {
+		err = fmt.Errorf("body must have %d bytes or, without a range, at least one, got %d", source.length, len(body))
+	}
+	return body, response.Request.URL, describeError(source.address, err)
+}
+
+// progressReader postpones silence with each read.
+type progressReader struct {
+	reader  io.Reader
+	silence *time.Timer
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	defer r.silence.Reset(silenceTimeout)
+	return r.reader.Read(buffer)
+}
+
+// describeError names address by its host and its file. The rest can hold a credential.
+func describeError(address *url.URL, err error) error {
+	if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
+		err = urlErr.Err
+	}
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%.64s on %s: %w", path.Base(address.Path), address.Host, err)
+}

@@ -1,0 +1,156 @@
+package translate
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+var numberPattern = regexp.MustCompile(`\d{1,19}`)
+
+// Uploads is what a DASHPush needs to know about the encoder's other files. Each URI is relative to the MPD.
+type Uploads interface {
+	// ResolveURI returns the path of an upload.
+	ResolveURI(uri string) string
+	// FindInitSection returns nil if the section has not been uploaded.
+	FindInitSection(uri string) []byte
+	// ListUnlisted returns the segments that no playlist has listed, in order of arrival.
+	ListUnlisted() []File
+}
+
+// DASHPush follows the versions of one MPD. The zero value has had none.
+type DASHPush struct {
+	mpd *MPD
+	// playlists has the latest playlist of each track, by its URI.
+	playlists map[string]*Playlist
+	isChanged bool
+}
+
+// SetMPD replaces the previous version.
+func (p *DASHPush) SetMPD(mpd *MPD) { p.mpd, p.isChanged = mpd, true }
+
+// HasSegments reports whether the first call of TakePlaylists would list a segment.
+func (p *DASHPush) HasSegments(uploads Uploads) bool {
+	return slices.ContainsFunc(p.mpd.Tracks, func(track *MPDTrack) bool {
+		return len(track.playlist.Listings) > 0 || len(track.findOpenSegments(uploads)) > 0
+	})
+}
+
+// TakePlaylists returns what the latest version and the unlisted segments have changed: the multivariant playlist, or nil, and media playlists, whose paths are URIs.
+func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []File) {
+	var declarations []Declaration
+	previous := p.playlists
+	p.playlists = map[string]*Playlist{}
+	for _, track := range p.mpd.Tracks {
+		last := previous[track.PlaylistURI]
+		openSegments := track.findOpenSegments(uploads)
+		if p.playlists[track.PlaylistURI] = last; !p.isChanged && len(openSegments) == 0 {
+			continue
+		}
+		header := track.findHeader(uploads, track.InitURI)
+		declarations = append(declarations, track.Declaration)
+		declarations[len(declarations)-1].ChannelCount = header.ChannelCount
+		var versions []*Playlist
+		if track.open == nil && len(track.playlist.Listings) > 0 {
+			versions = append(versions, track.numberTimeline(last))
+		}
+		for _, segment := range openSegments {
+			last = track.listOpenSegment(last, segment, header)
+			versions = append(versions, last)
+		}
+		if track.open != nil && last != nil && p.mpd.isEnded && p.isChanged && len(versions) == 0 {
+			versions = append(versions, &Playlist{last.FirstSequence, last.Listings, true})
+		}
+		for _, version := range versions {
+			track.addKeys(version, uploads)
+			files, p.playlists[track.PlaylistURI] = append(files, File{track.PlaylistURI, version.Render()}), version
+		}
+	}
+	if p.isChanged {
+		multivariant, p.isChanged = RenderMultivariant(declarations), false
+	}
+	return multivariant, files
+}
+
+// findHeader returns an empty header if the section is missing or malformed, which ingest reports with its segments.
+func (t *MPDTrack) findHeader(uploads Uploads, initURI string) *remux.TrackHeader {
+	header, err := remux.ParseTrackHeader(uploads.FindInitSection(initURI))
+	if err != nil {
+		return &remux.TrackHeader{}
+	}
+	if len(t.systems) > 0 {
+		header.Systems = t.systems
+	}
+	return header
+}
+
+func (t *MPDTrack) addKeys(playlist *Playlist, uploads Uploads) {
+	for index := range playlist.Listings {
+		if listed := &playlist.Listings[index]; index > 0 && listed.InitURI == playlist.Listings[index-1].InitURI {
+			listed.Keys = playlist.Listings[index-1].Keys
+		} else {
+			listed.Keys = formatKeys(&t.findHeader(uploads, listed.InitURI).InitDescription)
+		}
+	}
+}
+
+// numberTimeline returns the playlist of a track with a timeline. The segments that last has listed keep their numbers.
+func (t *MPDTrack) numberTimeline(last *Playlist) *Playlist {
+	next := &Playlist{t.playlist.FirstSequence, slices.Clone(t.playlist.Listings), t.playlist.IsEnded}
+	if last == nil {
+		return next
+	}
+	for index, listed := range next.Listings {
+		lastIndex := slices.IndexFunc(last.Listings, func(other Listing) bool { return other.URI == listed.URI })
+		// Once an earlier period has left the MPD, its own numbers would repeat or skip some.
+		if sequence := last.FirstSequence + uint64(lastIndex); lastIndex >= 0 && sequence >= uint64(index) {
+			next.FirstSequence, next.Listings[index].IsDiscontinuity = sequence-uint64(index), listed.IsDiscontinuity || last.Listings[lastIndex].IsDiscontinuity
+			break
+		}
+	}
+	return next
+}
+
+// openSegment is an upload whose name follows an openTemplate.
+type openSegment struct {
+	number uint64
+	body   []byte
+}
+
+func (t *MPDTrack) findOpenSegments(uploads Uploads) (segments []openSegment) {
+	if t.open == nil {
+		return nil
+	}
+	for _, file := range uploads.ListUnlisted() {
+		for _, digits := range numberPattern.FindAllString(file.Path, -1) {
+			// The digits of an ID can precede those of the number.
+			for ; digits != ""; digits = digits[1:] {
+				if number, _ := strconv.ParseUint(digits, 10, 64); number >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
+					!slices.ContainsFunc(segments, func(other openSegment) bool { return other.number == number }) {
+					segments = append(segments, openSegment{number, file.Body})
+				}
+			}
+		}
+	}
+	return segments
+}
+
+// listOpenSegment returns the playlist that ends with segment. A predecessor that last lacks has the nominal duration.
+func (t *MPDTrack) listOpenSegment(last *Playlist, segment openSegment, header *remux.TrackHeader) *Playlist {
+	const listedCount = 6
+	next := &Playlist{FirstSequence: max(segment.number-min(segment.number, listedCount-1), t.open.startNumber)}
+	for number := next.FirstSequence; number <= segment.number; number++ {
+		listed := Listing{URI: t.open.formatURI(number, 0), InitURI: t.InitURI, Duration: t.open.duration}
+		if number == segment.number && header.Handler != "" {
+			if measured := header.MeasureSegment(segment.body); measured > 0 {
+				listed.Duration = measured
+			}
+		} else if last != nil && number-last.FirstSequence < uint64(len(last.Listings)) {
+			listed.Duration = last.Listings[number-last.FirstSequence].Duration
+		}
+		next.Listings = append(next.Listings, listed)
+	}
+	return next
+}

@@ -1,0 +1,356 @@
+package translate
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/html/charset"
+
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/media/remux"
+)
+
+// Limits of an MPD. Only its newest periods count.
+const maxMPDTrackCount, maxMPDPeriodCount, maxURILength = 64, 8, 1024
+
+var (
+	identifierPattern = regexp.MustCompile(`\$(\w*)(?:%0(\d{1,2})d)?\$`)
+	videoRanges       = map[string]string{"16": "PQ", "18": "HLG"}
+	// roleAttributes maps the values of Role and Accessibility.
+	roleAttributes = map[string]string{
+		"forced-subtitle": ",FORCED=YES", "description": `,CHARACTERISTICS="public.accessibility.describes-video"`,
+		"caption": `,CHARACTERISTICS="public.accessibility.transcribes-spoken-dialog,public.accessibility.describes-music-and-sound"`,
+	}
+)
+
+// mpdElement is the MPD, a Period, an AdaptationSet or a Representation. Each inherits what it lacks.
+type mpdElement struct {
+	XMLName     xml.Name
+	Type        string `xml:"type,attr"`
+	ID          string `xml:"id,attr"`
+	ContentType string `xml:"contentType,attr"`
+	MIMEType    string `xml:"mimeType,attr"`
+	Codecs      string `xml:"codecs,attr"`
+	Language    string `xml:"lang,attr"`
+	Bandwidth   string `xml:"bandwidth,attr"`
+
+	BaseURLs        []string         `xml:"BaseURL"`
+	Labels          []string         `xml:"Label"`
+	Roles           []descriptor     `xml:"Role"`
+	Accessibility   []descriptor     `xml:"Accessibility"`
+	Essentials      []descriptor     `xml:"EssentialProperty"`
+	Supplements     []descriptor     `xml:"SupplementalProperty"`
+	Protections     []descriptor     `xml:"ContentProtection"`
+	EventStreams    []eventStream    `xml:"EventStream"`
+	Template        *segmentTemplate `xml:"SegmentTemplate"`
+	Periods         []mpdElement     `xml:"Period"`
+	AdaptationSets  []mpdElement     `xml:"AdaptationSet"`
+	Representations []mpdElement     `xml:"Representation"`
+}
+
+type descriptor struct {
+	Scheme       string `xml:"schemeIdUri,attr"`
+	Value        string `xml:"value,attr"`
+	SystemHeader string `xml:"pssh"`
+}
+
+type eventStream struct {
+	Scheme     string `xml:"schemeIdUri,attr"`
+	TimeScale  string `xml:"timescale,attr"`
+	TimeOffset string `xml:"presentationTimeOffset,attr"`
+	Events     []struct {
+		Time    string `xml:"presentationTime,attr"`
+		Section string `xml:"Signal>Binary"`
+	} `xml:"Event"`
+}
+
+type segmentTemplate struct {
+	Media          string `xml:"media,attr"`
+	Initialization string `xml:"initialization,attr"`
+	TimeScale      string `xml:"timescale,attr"`
+	TimeOffset     string `xml:"presentationTimeOffset,attr"`
+	Duration       string `xml:"duration,attr"`
+	StartNumber    string `xml:"startNumber,attr"`
+	Timeline       *struct {
+		Runs []struct {
+			Time        string `xml:"t,attr"`
+			Duration    string `xml:"d,attr"`
+			RepeatCount string `xml:"r,attr"`
+		} `xml:"S"`
+	} `xml:"SegmentTimeline"`
+}
+
+// MPD is one version of the manifest of a DASH push.
+type MPD struct {
+	Tracks []*MPDTrack
+	// Omissions names what is not carried.
+	Omissions []string
+	isEnded   bool
+}
+
+// MPDTrack is the Representations with one ID. Its URIs are relative to the MPD.
+type MPDTrack struct {
+	Declaration
+	// InitURI is that of the newest period, or empty.
+	InitURI string
+	// playlist has the segments of the timelines. Its numbers count from the oldest period that has the track.
+	playlist Playlist
+	// open is nil unless the newest period has no timeline. Its segments are then known only by their uploads.
+	open    *openTemplate
+	systems []remux.ProtectionSystem
+}
+
+// openTemplate names the segments of a track from startNumber on.
+type openTemplate struct {
+	formatURI   func(number, decodeTime uint64) string
+	startNumber uint64
+	duration    time.Duration
+}
+
+// ParseMPD reads body. name begins the URI of each media playlist. An error names the element and the attribute at fault.
+func ParseMPD(name string, body []byte) (*MPD, error) {
+	var root mpdElement
+	decoder := xml.NewDecoder(bytes.NewReader(body))
+	decoder.CharsetReader = charset.NewReaderLabel
+	if err := decoder.Decode(&root); err != nil {
+		return nil, fmt.Errorf("MPD must be XML: %w", err)
+	}
+	if root.XMLName.Local != "MPD" {
+		return nil, fmt.Errorf("root element must be MPD, got %.32q", root.XMLName.Local)
+	}
+	parsed, defaults := &MPD{isEnded: root.Type != "dynamic"}, root.inherit(&mpdElement{})
+	for _, period := range root.Periods[max(0, len(root.Periods)-maxMPDPeriodCount):] {
+		cues, err := parsed.listCues(period.EventStreams)
+		if err != nil {
+			return nil, err
+		}
+		for _, set := range period.AdaptationSets {
+			for _, representation := range set.Representations {
+				if err := parsed.addRepresentation(name, representation.inherit(set.inherit(period.inherit(defaults))), cues); err != nil {
+					return nil, fmt.Errorf("%s %.32q: %w", representation.XMLName.Local, representation.ID, err)
+				}
+			}
+		}
+	}
+	return parsed, nil
+}
+
+// inherit returns e with the values of parent that it lacks.
+func (e mpdElement) inherit(parent *mpdElement) *mpdElement {
+	e.ContentType, e.MIMEType, e.Codecs, e.Language = cmp.Or(e.ContentType, parent.ContentType), cmp.Or(e.MIMEType, parent.MIMEType), cmp.Or(e.Codecs, parent.Codecs), cmp.Or(e.Language, parent.Language)
+	e.Labels, e.Roles, e.Accessibility = slices.Concat(e.Labels, parent.Labels), slices.Concat(e.Roles, parent.Roles), slices.Concat(e.Accessibility, parent.Accessibility)
+	e.Essentials, e.Supplements, e.Protections = slices.Concat(e.Essentials, parent.Essentials), slices.Concat(e.Supplements, parent.Supplements), slices.Concat(e.Protections, parent.Protections)
+	// An absolute base URL is for viewers.
+	base := strings.TrimSpace(cmp.Or(e.BaseURLs...))
+	if strings.Contains(base, "//") || strings.HasPrefix(base, "/") {
+		base = ""
+	}
+	e.BaseURLs = []string{strings.Join(parent.BaseURLs[:min(1, len(parent.BaseURLs))], "") + base[:strings.LastIndex(base, "/")+1]}
+	if own, inherited := e.Template, parent.Template; own != nil && inherited != nil {
+		e.Template = &segmentTemplate{
+			cmp.Or(own.Media, inherited.Media), cmp.Or(own.Initialization, inherited.Initialization), cmp.Or(own.TimeScale, inherited.TimeScale), cmp.Or(own.TimeOffset, inherited.TimeOffset),
+			cmp.Or(own.Duration, inherited.Duration), cmp.Or(own.StartNumber, inherited.StartNumber), cmp.Or(own.Timeline, inherited.Timeline),
+		}
+	}
+	e.Template = cmp.Or(e.Template, parent.Template)
+	return &e
+}
+
+// numberParser keeps the first error.
+type numberParser struct{ err error }
+
+func (p *numberParser) parseNumber(name, text string, defaultValue, minValue, maxValue uint64) uint64 {
+	value, err := defaultValue, error(nil)
+	if text != "" {
+		value, err = strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+	}
+	if err != nil || value < minValue || value > maxValue {
+		p.err = cmp.Or(p.err, fmt.Errorf("%s must be a whole number from %d to %d, got %.32q", name, minValue, maxValue, text))
+		return max(minValue, 1)
+	}
+	return value
+}
+
+// cue is a line for the segment that contains offset, which counts from the start of its period.
+type cue struct {
+	offset time.Duration
+	line   string
+}
+
+func (m *MPD) listCues(streams []eventStream) (cues []cue, err error) {
+	var numbers numberParser
+	for _, stream := range streams {
+		timeScale := numbers.parseNumber("EventStream@timescale", stream.TimeScale, 1, 1, math.MaxUint32)
+		timeOffset := numbers.parseNumber("EventStream@presentationTimeOffset", stream.TimeOffset, 0, 0, math.MaxInt64)
+		for _, event := range stream.Events[max(0, len(stream.Events)-4*windowLength):] {
+			section, err := base64.StdEncoding.DecodeString(strings.TrimSpace(event.Section))
+			if err != nil || len(section) == 0 {
+				m.addOmission(fmt.Sprintf("the events of the scheme %.64q that have no binary SCTE-35 section", stream.Scheme))
+				continue
+			}
+			ticks := int64(numbers.parseNumber("Event@presentationTime", event.Time, 0, 0, math.MaxInt64)) - int64(timeOffset)
+			cues = append(cues, cue{media.ConvertTicks(ticks, int64(timeScale)), "#EXT-OATCLS-SCTE35:" + base64.StdEncoding.EncodeToString(section) + "\n"})
+		}
+	}
+	return cues, numbers.err
+}
+
+func (m *MPD) addOmission(text string) {
+	if len(m.Omissions) < maxMPDTrackCount && !slices.Contains(m.Omissions, text) {
+		m.Omissions = append(m.Omissions, text)
+	}
+}
+
+func (e *mpdElement) findKind() Kind {
+	mediaType, _, _ := strings.Cut(e.MIMEType, "/")
+	isTrickPlay := slices.ContainsFunc(e.Essentials, func(property descriptor) bool { return strings.HasSuffix(property.Scheme, "trickmode") })
+	switch kind := Kind(strings.ToLower(cmp.Or(e.ContentType, mediaType))); {
+	case isTrickPlay || e.MIMEType == "application/ttml+xml":
+		return ""
+	case kind == KindVideo || kind == KindAudio || kind == KindText:
+		return kind
+	case strings.HasPrefix(e.Codecs, "stpp") || strings.HasPrefix(e.Codecs, "wvtt"):
+		return KindText
+	default:
+		return ""
+	}
+}
+
+func (m *MPD) addRepresentation(name string, e *mpdElement, cues []cue) error {
+	var numbers numberParser
+	declared := Declaration{
+		PlaylistURI: url.PathEscape(name + "." + strings.ReplaceAll(e.ID, "/", "_") + ".m3u8"), Kind: e.findKind(), Name: strings.TrimSpace(cmp.Or(e.Labels...)),
+		Language: strings.TrimPrefix(e.Language, "und"), Codecs: e.Codecs, Bitrate: int64(numbers.parseNumber("@bandwidth", e.Bandwidth, 0, 0, math.MaxUint32)),
+	}
+	switch {
+	case declared.Kind == "":
+		m.addOmission(fmt.Sprintf("the Representation %.32q, which is neither video, audio nor subtitles in fMP4 or WebVTT", e.ID))
+		return nil
+	case e.ID == "" || len(e.ID) > 64:
+		return errors.New("@id must have 1 to 64 bytes")
+	case e.Template == nil || e.Template.Media == "":
+		return errors.New("SegmentTemplate@media is missing: each segment must be a file whose name follows a template")
+	case strings.HasSuffix(e.MIMEType, "/webm"):
+		return fmt.Errorf("@mimeType must be that of MP4, got %.32q", e.MIMEType)
+	}
+	e.describeRoles(&declared)
+	index := slices.IndexFunc(m.Tracks, func(track *MPDTrack) bool { return track.PlaylistURI == declared.PlaylistURI })
+	if index < 0 {
+		if index, m.Tracks = len(m.Tracks), append(m.Tracks, &MPDTrack{}); index == maxMPDTrackCount {
+			return fmt.Errorf("an MPD must have at most %d tracks", maxMPDTrackCount)
+		}
+	}
+	track := m.Tracks[index]
+	track.Declaration, track.playlist.IsEnded, track.systems = declared, m.isEnded, nil
+	for _, protection := range e.Protections {
+		box, _ := base64.StdEncoding.DecodeString(strings.TrimSpace(protection.SystemHeader)) // The initialization section has the box too, as a rule.
+		track.systems = append(track.systems, remux.ParseProtectionSystems(box)...)
+	}
+	track.addSegments(e, cues, &numbers)
+	return numbers.err
+}
+
+func (e *mpdElement) describeRoles(declared *Declaration) {
+	if declared.Kind != KindVideo && declared.Name == "" && declared.Language == "" {
+		declared.Name = e.ID
+	}
+	for _, property := range slices.Concat(e.Roles, e.Accessibility, e.Essentials, e.Supplements) {
+		added := ""
+		switch {
+		case declared.Kind == KindVideo && strings.HasSuffix(property.Scheme, "TransferCharacteristics") && videoRanges[property.Value] != "":
+			added = ",VIDEO-RANGE=" + videoRanges[property.Value]
+		case declared.Kind != KindVideo && strings.HasSuffix(property.Scheme, ":role:2011"):
+			added, declared.IsDefault = roleAttributes[property.Value], declared.IsDefault || property.Value == "main" && declared.Kind == KindAudio
+		}
+		if attributeName, _, _ := strings.Cut(added, "="); !strings.Contains(declared.Attributes, attributeName) {
+			declared.Attributes += added
+		}
+	}
+}
+
+// expandTemplate returns the URI of a segment. It keeps an unknown identifier.
+func (e *mpdElement) expandTemplate(template string, number, decodeTime uint64) string {
+	uri := identifierPattern.ReplaceAllStringFunc(template, func(identifier string) string {
+		match := identifierPattern.FindStringSubmatch(identifier)
+		value, isKnown := map[string]string{
+			"": "$", "RepresentationID": e.ID, "Bandwidth": e.Bandwidth, "Number": strconv.FormatUint(number, 10), "Time": strconv.FormatUint(decodeTime, 10),
+		}[match[1]]
+		if !isKnown {
+			return identifier
+		}
+		width, _ := strconv.Atoi(match[2]) // 0 if it is absent
+		return strings.Repeat("0", max(0, width-len(value))) + value
+	})
+	if uri = strings.NewReplacer("\n", "%0A", "\r", "%0D", `"`, "%22").Replace(uri); uri == "" || strings.Contains(uri, "//") || strings.HasPrefix(uri, "/") {
+		return uri
+	}
+	return "./" + strings.NewReplacer("\n", "", "\r", "", `"`, "%22").Replace(e.BaseURLs[0]) + uri
+}
+
+// addSegments lists the newest segments of the period of e after those of earlier periods.
+func (t *MPDTrack) addSegments(e *mpdElement, cues []cue, numbers *numberParser) {
+	const maxTicks = 1 << 62
+	template := e.Template
+	if length := max(len(template.Media), len(template.Initialization)) + len(e.BaseURLs[0]); length > maxURILength {
+		numbers.err = fmt.Errorf("BaseURL and each template of SegmentTemplate must have at most %d bytes together, got %d", maxURILength, length)
+		return
+	}
+	timeScale := numbers.parseNumber("SegmentTemplate@timescale", template.TimeScale, 1, 1, math.MaxUint32)
+	timeOffset := numbers.parseNumber("SegmentTemplate@presentationTimeOffset", template.TimeOffset, 0, 0, maxTicks)
+	number := numbers.parseNumber("SegmentTemplate@startNumber", template.StartNumber, 1, 0, maxTicks)
+	formatURI := func(number, decodeTime uint64) string { return e.expandTemplate(template.Media, number, decodeTime) }
+	isFirstPeriod, hasNumbers := len(t.playlist.Listings) == 0, formatURI(0, 0) != formatURI(1, 0)
+	t.InitURI, t.open = e.expandTemplate(template.Initialization, 0, 0), nil
+	if !hasNumbers && (template.Timeline == nil || formatURI(0, 0) == formatURI(0, 1)) {
+		numbers.err = fmt.Errorf("SegmentTemplate@media must have $Number$, or $Time$ and a SegmentTimeline, got %.64q", template.Media)
+		return
+	}
+	if template.Timeline == nil {
+		ticks := numbers.parseNumber("SegmentTemplate@duration", template.Duration, 0, 1, timeScale*3600)
+		t.open = &openTemplate{formatURI, number, media.ConvertTicks(int64(ticks), int64(timeScale))}
+		return
+	}
+	type timedSegment struct{ number, decodeTime, ticks uint64 }
+	var segments []timedSegment
+	var decodeTime uint64
+	for _, run := range template.Timeline.Runs {
+		decodeTime = numbers.parseNumber("S@t", run.Time, decodeTime, 0, maxTicks)
+		ticks, count := numbers.parseNumber("S@d", run.Duration, 0, 1, timeScale*3600), 1+numbers.parseNumber("S@r", run.RepeatCount, 0, 0, math.MaxUint32)
+		for index := count - min(count, windowLength); index < count; index++ {
+			segments = append(segments[max(0, len(segments)+1-windowLength):], timedSegment{number + index, decodeTime + index*ticks, ticks})
+		}
+		number, decodeTime = number+count, decodeTime+count*ticks
+	}
+	if isFirstPeriod && len(segments) > 0 {
+		if t.playlist.FirstSequence = segments[0].number; !hasNumbers {
+			t.playlist.FirstSequence = (segments[0].decodeTime + segments[0].ticks/2) / segments[0].ticks
+		}
+	}
+	for index, segment := range segments {
+		start := media.ConvertTicks(int64(segment.decodeTime-timeOffset), int64(timeScale))
+		listed := Listing{URI: formatURI(segment.number, segment.decodeTime), InitURI: t.InitURI, Duration: media.ConvertTicks(int64(segment.ticks), int64(timeScale))}
+		listed.IsDiscontinuity = index == 0 && !isFirstPeriod
+		for _, candidate := range cues {
+			if offset := candidate.offset + timeTolerance; t.Kind == KindVideo && offset >= start && offset < start+listed.Duration {
+				listed.Tags += candidate.line
+			}
+		}
+		t.playlist.addListing(listed)
+	}
+}
+
+// HasOpenTemplate reports whether m describes segments that it does not list, so that its encoder need not send another version.
+func (m *MPD) HasOpenTemplate() bool {
+	return slices.ContainsFunc(m.Tracks, func(track *MPDTrack) bool { return track.open != nil })
+}
