@@ -51,12 +51,16 @@ func runServer(store *Store, inherited []checkpoint.Continuation) error {
 		continuations <- continuation
 	}
 	issued := testutil.IssueCertificate("server", nil, nil, time.Hour)
+	stores := []checkpoint.Store{store}
+	if slices.Contains(os.Args, "without-checkpoints") {
+		stores = nil
+	}
 	return viewerhttp.Serve(context.Background(), testutil.RequireValue(net.FileListener(os.NewFile(3, "listener"))), http.HandlerFunc(serveFile), viewerhttp.Options{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{issued.Raw}, PrivateKey: issued.Key}}},
 		Meter:     viewerhttp.NewMeter(viewerhttp.MeterOptions{Pacer: pacing.NewPacer(1e11), Epoch: time.Now(), RecordRetransmission: func(int) {}}),
 		Logger:    slog.New(slog.DiscardHandler), GetMaxConnectionCount: func() int { return 100 },
 		Checkpoints: viewerhttp.CheckpointOptions{
-			Stores: []checkpoint.Store{store}, Continuations: continuations, RecordEgress: func(int) {},
+			Stores: stores, Continuations: continuations, RecordEgress: func(int) {},
 			RestoreSession: func([]byte) string { return "" },
 			OpenFile:       func(name string) ([]byte, error) { return testFile[:testutil.RequireValue(strconv.Atoi(name))], nil },
 		},
@@ -75,6 +79,16 @@ func serveFile(writer http.ResponseWriter, request *http.Request) {
 	for chunk := range slices.Chunk(body, 100_000) {
 		_ = httpsconn.Write(writer, request, chunk)
 	}
+}
+
+func startServer(t testing.TB, keeper *Keeper, listener net.Listener, arguments ...string) *exec.Cmd {
+	listenerFile := testutil.RequireValue(listener.(*net.TCPListener).File())
+	defer listenerFile.Close()
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.ExtraFiles, command.Stderr = []*os.File{listenerFile}, os.Stderr
+	childFiles := testutil.RequireValue(keeper.AttachProcess(command))
+	testutil.RequireSuccess(t, errors.Join(command.Start(), childFiles[0].Close()))
+	return command
 }
 
 // fetchRepeatedly sets processID to that of the latest response.
@@ -104,8 +118,6 @@ func TestBusyConnectionsSurviveEveryKill(t *testing.T) {
 	const killCount = 20
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	listenerFile := testutil.RequireValue(listener.(*net.TCPListener).File())
-	defer listenerFile.Close()
 	var keeper Keeper
 	defer keeper.Close()
 	var clients sync.WaitGroup
@@ -123,10 +135,7 @@ func TestBusyConnectionsSurviveEveryKill(t *testing.T) {
 		})
 	}
 	for round := 0; round <= killCount && !t.Failed(); round++ {
-		command := exec.CommandContext(t.Context(), os.Args[0])
-		command.ExtraFiles, command.Stderr = []*os.File{listenerFile}, os.Stderr
-		childFiles := testutil.RequireValue(keeper.AttachProcess(command))
-		testutil.RequireSuccess(t, errors.Join(command.Start(), childFiles[0].Close()))
+		command := startServer(t, &keeper, listener)
 		for index := range processIDs {
 			testutil.WaitUntil(t, "the process has answered each client", func() bool {
 				return t.Failed() || processIDs[index].Load() == int64(command.Process.Pid) && keeper.countSockets() == len(processIDs)
@@ -173,4 +182,35 @@ func TestSlotReturnsTheLastCompleteCheckpointOfItsSocket(t *testing.T) {
 	saveInput("fourth")
 	testutil.RequireSuccess(t, log.Save(nil, true))
 	expectInput(7, "")
+}
+
+// BenchmarkRequest reports the server's CPU time for a playlist's response. The difference is the cost of a request's checkpoints.
+func BenchmarkRequest(b *testing.B) {
+	const connectionCount = 50
+	for _, variant := range []string{"without-checkpoints", "with-checkpoints"} {
+		b.Run(variant, func(b *testing.B) {
+			b.Setenv("GOMAXPROCS", "1")
+			listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+			defer listener.Close()
+			var keeper Keeper
+			defer keeper.Close()
+			command := startServer(b, &keeper, listener, variant)
+			var clients sync.WaitGroup
+			for range connectionCount {
+				clients.Go(func() {
+					connection := testutil.RequireValue(tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true}))
+					defer connection.Close()
+					reader := bufio.NewReader(connection)
+					for range b.N / connectionCount {
+						_, _ = fmt.Fprintf(connection, "GET /?1000 HTTP/1.1\r\nHost: server\r\nPadding: %600s\r\n\r\n", "x")
+						testutil.RequireValue(io.Copy(io.Discard, testutil.RequireValue(http.ReadResponse(reader, nil)).Body))
+					}
+				})
+			}
+			clients.Wait()
+			_, _ = command.Process.Kill(), command.Wait()
+			keeper.DetachProcess()
+			b.ReportMetric(float64(command.ProcessState.UserTime()+command.ProcessState.SystemTime())/float64(b.N), "server-ns/op")
+		})
+	}
 }

@@ -118,3 +118,22 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkSeal seals segments that are in no CPU cache. Without a name, each record is copied first.
+func BenchmarkSeal(b *testing.B) {
+	const segmentLength, batchLength = 2 << 20, 252 << 10
+	segments := make([]byte, 128*segmentLength)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(segments)
+	for variant, name := range map[string]string{"copied": "", "direct": "file"} {
+		b.Run(variant, func(b *testing.B) {
+			b.SetBytes(segmentLength)
+			sender, buffer := NewSender(testKeys[0], 0), make([]byte, 2*batchLength)
+			for offset := 0; b.Loop(); offset = (offset + segmentLength) % len(segments) {
+				output := Output{Type: tlsrecord.TypeApplicationData, Body: Body{name, 0, segmentLength}, FirstRecordLength: tlsrecord.MaxContentLength}
+				for sender.SetOutputs([]Output{output}, segments[offset:][:segmentLength]); !sender.IsDone(); {
+					buffer = sender.AppendRecords(buffer[:0], batchLength)
+				}
+			}
+		})
+	}
+}
