@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays five renditions with two audio languages in eight stock players, while their edge with a service address fails and returns.
 
-It prints each player's longest freeze in seconds and any other defect. It needs root, iproute2, nftables, OpenSSL, ffmpeg, Chromium,
+It prints each player's longest freeze in seconds and any other defect. It needs root, iproute2, nftables, OpenSSL, curl, ffmpeg, Chromium,
 VLC, mpv, GStreamer and `npm ci`. Everything runs in new namespaces, where the players are behind a NAT with a stateful firewall.
 """
 
@@ -110,6 +110,20 @@ def hold_transfers() -> None:
     threading.Timer(1, run_command, ["ip netns exec router nft delete table ip throttle"]).start()
 
 
+def hold_writes(supervisor: subprocess.Popen[bytes]) -> None:
+    """Keeps the rest of each segment in the edge's process, whose writes are short at a low capacity. It ends 0.3 s after the return."""
+    config_path = Path("spillway.yaml")
+    config_path.write_text(config_path.read_text().replace("capacity: 200Gbps", "capacity: 20Mbps"))
+    supervisor.send_signal(signal.SIGHUP)
+    time.sleep(6)
+    run_command("ip netns exec router nft -f -", """table ip throttle {
+        set ports { type inet_service; flags dynamic; }
+        chain hold { type filter hook forward priority 0; ip saddr 198.18.0.101 add @ports { tcp dport quota over 20 kbytes } drop; }
+    }""")
+    time.sleep(2)
+    threading.Timer(0.3, run_command, ["ip netns exec router nft delete table ip throttle"]).start()
+
+
 def inject_fault(fault: str, executable: Path, supervisor: subprocess.Popen[bytes]) -> None:
     """Returns at the end of the fault. The last four of FAULTS strike only the edge's process."""
     child_ids = [int(text) for text in run_command(f"pgrep -P {supervisor.pid}").split()]
@@ -163,6 +177,8 @@ def run_trial(arguments: argparse.Namespace) -> None:
     time.sleep(random.uniform(18, 20))
     if arguments.phase == "transfer":
         hold_transfers()
+    elif arguments.phase == "write":
+        hold_writes(supervisors["machine1"])
     while arguments.phase == "idle" and count_transfers() > 0:
         time.sleep(random.uniform(0.1, 1))
     fault_time = time.time()
@@ -170,7 +186,10 @@ def run_trial(arguments: argparse.Namespace) -> None:
     time.sleep(fault_time + OBSERVATION_SECONDS + 1 - time.time())
     for result in playbacks.values():
         Path(f"{result.player}.log").write_text("\n".join(sorted([*result.messages, f"{fault_time:.3f} fault"])) + "\n")
-    print(name, *(f"{result.player}={result.describe_outcome(fault_time, fault_time + OBSERVATION_SECONDS)}" for result in playbacks.values()), flush=True)
+    metrics = subprocess.run("curl -s --cacert secrets/ca.crt --cert secrets/monitor.crt --key secrets/monitor.key --connect-to ::198.18.0.1:7401 "
+                             "https://node.spillway.internal/metrics".split(), text=True, stdout=subprocess.PIPE).stdout
+    continuations = ",".join(map(":".join, re.findall(r'https_continuations_total{result="(\w+)"} (\d+)', metrics)))
+    print(name, continuations, *(f"{result.player}={result.describe_outcome(fault_time, fault_time + OBSERVATION_SECONDS)}" for result in playbacks.values()), flush=True)
 
 
 def main() -> None:
@@ -180,8 +199,9 @@ def main() -> None:
     parser.add_argument("--modules", type=Path, default="node_modules")
     parser.add_argument("--fault", choices=FAULTS, default="kill", help="crash, hang, terminate and restart strike the edge's process, and the others its machine")
     parser.add_argument("--container", choices=["mpegts", "fmp4"], default="mpegts")
-    parser.add_argument("--phase", choices=["idle", "transfer", "join"], default="idle",
-                        help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze; join strikes their steering node too, and prints start times")
+    parser.add_argument("--phase", choices=["idle", "transfer", "write", "join"], default="idle",
+                        help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze, and write does so before the kernel has the segment; "
+                             "join strikes their steering node too, and prints start times")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.

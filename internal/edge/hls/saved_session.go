@@ -2,9 +2,11 @@ package hls
 
 import (
 	"encoding/binary"
+	"net/http"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 // savedSessionVersion must change with savedSession.code. A session of another version starts anew, as after a move.
@@ -12,10 +14,12 @@ const savedSessionVersion = 1
 
 // savedSession is what a checkpoint keeps of a session: its slot, and whatever its next playlist must repeat.
 type savedSession struct {
-	version                      int
-	ticket                       string
-	savedAtUnixMilli             int64
-	isReplay                     bool
+	version                           int
+	ticket                            string
+	savedAtUnixMilli                  int64
+	isReplay, isPinned, canSubstitute bool
+	// goodput is in bit/s, and deliveredLength is its goodputFilter.totalLength.
+	goodput, deliveredLength     int
 	playlistIndex, segmentIndex  int
 	requestedSequence            uint64
 	segmentBitrate               int64
@@ -39,39 +43,49 @@ func (r *mediaRequest) appendSession(data []byte) []byte {
 	s.replayClock.mutex.Unlock()
 	s.mutex.Lock()
 	saved.playlistIndex, saved.segmentIndex, saved.requestedSequence, saved.segmentBitrate = s.playlistIndex, s.segmentIndex, s.requestedSequence, s.segmentBitrate
-	saved.latestPlaylists, saved.listings = s.latestPlaylists, s.listings
+	saved.latestPlaylists, saved.listings, saved.isPinned, saved.canSubstitute = s.latestPlaylists, s.listings, s.isPinned, s.canSubstitute
+	saved.goodput, saved.deliveredLength = int(s.path.goodput.getRate()), s.path.goodput.totalLength
 	s.mutex.Unlock()
 	encoder := stateCodec{data: data}
 	saved.code(&encoder)
 	return encoder.data
 }
 
-// RestoreSession admits the session that a connection has had in another process, if the edge has room, and returns its subject.
+// RestoreSession admits the session that the connection of request has had in another process, if the edge has room.
 // Otherwise the viewer's next request is treated like any first one.
-func (h *Handler) RestoreSession(state []byte) (subject string) {
+func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 	var saved savedSession
 	decoder := stateCodec{data: state, isDecoding: true}
 	if saved.code(&decoder); decoder.hasFailed || saved.version != savedSessionVersion {
-		return ""
+		return
 	}
 	ticket, err := h.openTicket(saved.ticket)
 	if err != nil {
-		return ""
+		return
 	}
+	viewerhttp.SetOwner(request, ticket.Subject)
 	h.waitForTimeline(ticket.Channel)
-	if recent, err := h.store.listRecent(ticket.Channel); err == nil {
-		newest := recent[len(recent)-1]
-		created := newSession(&h.options, h.pacer, &ticket, newest)
-		if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) < created.idleTimeout {
-			created.mergeSaved(&saved)
-			if s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, saved.isReplay, time.Now()); s == created {
-				h.options.Edge.RecordArrival()
-			} else if s != nil {
-				s.mergeSaved(&saved)
-			}
-		}
+	recent, err := h.store.listRecent(ticket.Channel)
+	if err != nil {
+		return
 	}
-	return ticket.Subject
+	newest := recent[len(recent)-1]
+	created := newSession(&h.options, h.pacer, &ticket, newest)
+	if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) >= created.idleTimeout {
+		return
+	}
+	created.mergeSaved(&saved) // A request can find it as soon as it is admitted.
+	s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, saved.isReplay, time.Now())
+	if s == nil {
+		return
+	}
+	if s.mergeSaved(&saved); s == created {
+		h.options.Edge.RecordArrival()
+		s.mutex.Lock()
+		s.renewGrant(newest, s.playlistIndex)
+		s.mutex.Unlock()
+	}
+	h.bindConnection(&mediaRequest{Request: request, session: s})
 }
 
 // mergeSaved takes the parts of saved that are newer than those of s. Each of a player's connections has its own copy.
@@ -89,7 +103,11 @@ func (s *session) mergeSaved(saved *savedSession) {
 	defer s.mutex.Unlock()
 	if saved.requestedSequence >= s.requestedSequence {
 		s.isReplay.Store(saved.isReplay)
+		s.isPinned, s.canSubstitute = saved.isPinned, saved.canSubstitute
 		s.playlistIndex, s.segmentIndex, s.requestedSequence, s.segmentBitrate = saved.playlistIndex, saved.segmentIndex, saved.requestedSequence, saved.segmentBitrate
+	}
+	if filter := &s.path.goodput; saved.deliveredLength > filter.totalLength {
+		filter.bitCount, filter.seconds, filter.totalLength = float64(saved.goodput)*goodputMemory.Seconds(), goodputMemory.Seconds(), saved.deliveredLength
 	}
 	for index, version := range saved.latestPlaylists {
 		if version.newestSequence > s.latestPlaylists[index].newestSequence {
@@ -105,17 +123,12 @@ func (s *session) mergeSaved(saved *savedSession) {
 
 // code encodes or decodes s.
 func (s *savedSession) code(c *stateCodec) {
-	codeNumbers(c, &s.version, &s.playlistIndex, &s.segmentIndex)
+	codeNumbers(c, &s.version, &s.playlistIndex, &s.segmentIndex, &s.goodput, &s.deliveredLength)
 	codeNumbers(c, &s.savedAtUnixMilli, &s.segmentBitrate)
 	codeNumbers(c, &s.requestedSequence)
 	codeNumbers(c, &s.maxPlayhead, &s.stoppedDuration)
 	c.codeString(&s.ticket)
-	replayCount := 0
-	if s.isReplay {
-		replayCount = 1
-	}
-	codeNumbers(c, &replayCount)
-	s.isReplay = replayCount == 1
+	c.codeFlags(&s.isReplay, &s.isPinned, &s.canSubstitute)
 	for index := range s.startTags {
 		tag := &s.startTags[index]
 		codeNumbers(c, &tag.replayOffset, &tag.liveEnd, &tag.position, &tag.joinLag)
@@ -155,6 +168,17 @@ func codeNumbers[T ~uint8 | ~int | ~int64 | ~uint64](c *stateCodec, values ...*T
 		} else {
 			c.hasFailed = true
 		}
+	}
+}
+
+func (c *stateCodec) codeFlags(values ...*bool) {
+	for _, value := range values {
+		number := 0
+		if *value {
+			number = 1
+		}
+		codeNumbers(c, &number)
+		*value = number == 1
 	}
 }
 

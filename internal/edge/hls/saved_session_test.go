@@ -10,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 func (e *testEdge) saveSession(ticketText string) []byte {
@@ -35,7 +36,7 @@ func TestRestoredSessionRepeatsItsNewestPlaylist(t *testing.T) {
 			next := startTestEdge(t, source, ampleCapacity)
 			next.cipher = former.cipher
 			for _, state := range states {
-				next.RestoreSession(state)
+				next.RestoreSession(httptest.NewRequest(http.MethodGet, "/", nil), state)
 			}
 			if count := next.options.Ledger.GetLoad().ViewerCount; count != 1 {
 				t.Errorf("the edge has %d viewers, expected 1", count)
@@ -61,7 +62,7 @@ func TestOnlyRecentSessionsAreRestoredAndWithinTheCap(t *testing.T) {
 		expectCount := func(expected int, states ...[]byte) {
 			t.Helper()
 			for _, state := range states {
-				next.RestoreSession(state)
+				next.RestoreSession(httptest.NewRequest(http.MethodGet, "/", nil), state)
 			}
 			if count := next.options.Ledger.GetLoad().ViewerCount; count != expected {
 				t.Errorf("the edge has %d viewers, expected %d", count, expected)
@@ -72,5 +73,19 @@ func TestOnlyRecentSessionsAreRestoredAndWithinTheCap(t *testing.T) {
 		recent := saveNewSession()
 		expectCount(0, departed, nil, recent[:len(recent)-1], append([]byte{savedSessionVersion + 1}, recent[1:]...))
 		expectCount(2, recent, saveNewSession(), saveNewSession())
+	})
+}
+
+func TestRestoredConnectionKeepsTheLeastRateOfItsPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		former, next := startTestEdge(t, source, ampleCapacity), startTestEdge(t, source, ampleCapacity)
+		next.cipher = former.cipher
+		ticket := former.issueTicket()
+		former.getText(ticket, "0/live.m3u8")
+		path := *former.pathObserver.Load()
+		path.ObservePath(viewerhttp.PathMeasurement{AcknowledgedLength: 500_000, PacketLength: 1500, BacklogDuration: time.Second})
+		next.RestoreSession(httptest.NewRequest(http.MethodGet, "/", nil), former.saveSession(ticket))
+		testutil.ExpectNear(t, "MinRate", (*next.pathObserver.Load()).GetPathLimits().MinRate, max(path.GetPathLimits().MinRate, 1000), 1)
 	})
 }

@@ -61,7 +61,7 @@ func runServer(store *Store, inherited []checkpoint.Continuation) error {
 		Logger:    slog.New(slog.DiscardHandler), GetMaxConnectionCount: func() int { return 100 },
 		Checkpoints: viewerhttp.CheckpointOptions{
 			Stores: stores, Continuations: continuations, RecordEgress: func(int) {},
-			RestoreSession: func([]byte) string { return "" },
+			RestoreSession: func(*http.Request, []byte) {},
 			OpenFile:       func(name string) ([]byte, error) { return testFile[:testutil.RequireValue(strconv.Atoi(name))], nil },
 		},
 	})

@@ -1,9 +1,12 @@
 package httpsconn
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +20,8 @@ const maxContinuationCount = 3
 
 // Continuer is what a continued connection needs from its server. The calls are made in this order, on the connection's goroutine.
 type Continuer interface {
-	// RestoreSession receives Checkpoint.Session.
-	RestoreSession(state []byte)
+	// RestoreSession receives Checkpoint.Session, and an empty request for GetConnection.
+	RestoreSession(request *http.Request, state []byte)
 	// OpenFile returns the bytes that DeclareBody has received with name.
 	OpenFile(name string) ([]byte, error)
 	// WaitToWrite returns how many of unsentLength bytes may be sent now.
@@ -35,7 +38,8 @@ func (s *Server) ContinueConn(transport net.Conn, saved *checkpoint.Checkpoint, 
 		isLast := !saved.Receiver.Keys.IsValid() || slices.ContainsFunc(saved.Outputs, func(output checkpoint.Output) bool { return output.Type == tlsrecord.TypeAlert })
 		err := c.restoreState(offsets)
 		if err == nil {
-			continuer.RestoreSession(saved.Session)
+			request := &http.Request{URL: &url.URL{}, RemoteAddr: c.RemoteAddr().String()}
+			continuer.RestoreSession(request.WithContext(context.WithValue(context.Background(), connectionKey{}, c)), saved.Session)
 			err = c.sendRest(saved, offsets.Sent, continuer)
 		}
 		if continuer.HandleResult(err); err == nil && !isLast {

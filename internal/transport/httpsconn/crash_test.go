@@ -107,10 +107,10 @@ func (p *crashProcess) Write(data []byte) (int, error) {
 func (p *crashProcess) OpenLog(checkpoint.Socket, checkpoint.Offsets) checkpoint.Log {
 	return crashLog{p}
 }
-func (p *crashProcess) RestoreSession([]byte)               {}
-func (p *crashProcess) OpenFile(string) ([]byte, error)     { return testFile, nil }
-func (p *crashProcess) WaitToWrite(length int) (int, error) { return 1 + p.drawNumber(length), nil }
-func (p *crashProcess) HandleResult(error)                  {}
+func (p *crashProcess) RestoreSession(*http.Request, []byte) {}
+func (p *crashProcess) OpenFile(string) ([]byte, error)      { return testFile, nil }
+func (p *crashProcess) WaitToWrite(length int) (int, error)  { return 1 + p.drawNumber(length), nil }
+func (p *crashProcess) HandleResult(error)                   {}
 
 type crashLog struct{ *crashProcess }
 

@@ -3,13 +3,13 @@ package viewerhttp
 import (
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
-	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -23,8 +23,8 @@ type CheckpointOptions struct {
 	Stores []checkpoint.Store
 	// Continuations are the connections of other processes. They need the remaining fields.
 	Continuations <-chan checkpoint.Continuation
-	// RestoreSession receives what a handler has passed to httpsconn.SetSession. It returns the argument of SetOwner, or "".
-	RestoreSession func(state []byte) (subject string)
+	// RestoreSession receives what a handler has passed to httpsconn.SetSession. request only identifies the connection.
+	RestoreSession func(request *http.Request, state []byte)
 	// OpenFile returns the file that a handler has passed to httpsconn.DeclareBody with name.
 	OpenFile func(name string) ([]byte, error)
 	// RecordEgress counts the IP bytes of the continued responses.
@@ -71,8 +71,9 @@ func newContinuationCounter(options Options) *prometheus.CounterVec {
 	counter := promauto.With(options.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "spillway_https_continuations_total", Help: "Viewers' connections that came from another process with a checkpoint.",
 	}, []string{"result"})
-	counter.WithLabelValues("continued")
-	counter.WithLabelValues("reset")
+	for _, result := range []string{"between_responses", "in_response", "reset"} {
+		counter.WithLabelValues(result)
+	}
 	return counter
 }
 
@@ -90,19 +91,19 @@ func (l *viewerListener) continueConnection(connection *viewerConnection, contin
 	connection.meter.limitUnsentLength(connection, 0)
 	saved, offsets := continued.continuation.Checkpoint, continued.continuation.Offsets
 	continued.continuation = checkpoint.Continuation{}
-	return l.secure.ContinueConn(connection, saved, offsets, continuer{connection, l})
+	return l.secure.ContinueConn(connection, saved, offsets, continuer{connection, l, offsets.Sent < saved.GetEndOffset()})
 }
 
 // continuer implements httpsconn.Continuer.
 type continuer struct {
-	connection *viewerConnection
-	listener   *viewerListener
+	connection   *viewerConnection
+	listener     *viewerListener
+	isInResponse bool
 }
 
-func (c continuer) RestoreSession(state []byte) {
-	if subject := c.listener.options.Checkpoints.RestoreSession(state); subject != "" {
-		c.connection.Conn.(*connlimit.Conn).SetOwner(subject)
-	}
+func (c continuer) RestoreSession(request *http.Request, state []byte) {
+	c.listener.options.Checkpoints.RestoreSession(request, state)
+	c.connection.meter.markActive(c.connection) // The kernel may be sending what the former process has written.
 }
 
 func (c continuer) OpenFile(name string) ([]byte, error) {
@@ -118,7 +119,10 @@ func (c continuer) WaitToWrite(unsentLength int) (int, error) {
 }
 
 func (c continuer) HandleResult(err error) {
-	result := "continued"
+	result := "between_responses"
+	if c.isInResponse {
+		result = "in_response"
+	}
 	if err != nil {
 		result = "reset"
 		c.listener.options.Logger.Debug("cannot continue a connection", "client", c.connection.RemoteAddr().String(), "error", err)
