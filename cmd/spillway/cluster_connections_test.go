@@ -19,10 +19,15 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
+const (
+	pinnedUserAgent     = "Lavf/59.27.100"
+	pinnedRequestFormat = "GET %s HTTP/1.1\r\nHost: edge\r\nUser-Agent: " + pinnedUserAgent + "\r\n\r\n"
+)
+
 // edgeConnection is one connection of a player that cannot change its edge, and never connects again.
 type edgeConnection struct {
 	*tls.Conn
-	t      *testing.T
+	t      testing.TB
 	reader *bufio.Reader
 }
 
@@ -38,12 +43,12 @@ func (d *testDeployment) dialFirstEdge(maxVersion uint16) edgeConnection {
 	connection := testutil.RequireValue(tls.DialWithDialer(dialer, "tcp", d.config.Regions[0].Edges[0].ViewerAddress, config))
 	d.t.Cleanup(func() { connection.Close() })
 	testutil.RequireSuccess(d.t, connection.SetDeadline(time.Now().Add(3*time.Minute)))
-	return edgeConnection{connection, d.t.(*testing.T), bufio.NewReader(connection)}
+	return edgeConnection{connection, d.t, bufio.NewReader(connection)}
 }
 
 func (c edgeConnection) sendRequest(path string) {
 	c.t.Helper()
-	_, err := fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: edge\r\nUser-Agent: Lavf/59.27.100\r\n\r\n", path)
+	_, err := fmt.Fprintf(c, pinnedRequestFormat, path)
 	testutil.RequireSuccess(c.t, err)
 }
 
@@ -69,6 +74,24 @@ func (c edgeConnection) fetchFile(path string) []byte {
 	return c.readBody(c.readHeader())
 }
 
+// joinPinnedPlayers returns the path of each one's lowest rendition.
+func (d *testDeployment) joinPinnedPlayers(count int) (directories []string) {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
+	defer httpClient.CloseIdleConnections()
+	joinURL := hlsformat.FormatJoinURL(d.config.Regions[0].Steering[0].ViewerAddress, d.requireCommand("token", testChannel, "--protocol", "hls"), testChannel)
+	pattern := regexp.MustCompile(`/hls/[^/]+/0/`)
+	for range count {
+		testutil.WaitUntil(d.t, "a join succeeds", func() bool {
+			request := testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, joinURL, nil))
+			request.Header.Set("User-Agent", pinnedUserAgent)
+			_, playlist := testutil.SendRequest(httpClient, request)
+			directories = append(directories, pattern.FindAllString(playlist, 1)...)
+			return pattern.MatchString(playlist)
+		})
+	}
+	return directories
+}
+
 func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
@@ -76,17 +99,7 @@ func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 	d.startCommand("cluster", "--hang-timeout", "1s")
 	d.requireCommand("status", "--wait", "1m")
 	d.startCommand("publish", "--channel", testChannel, "--renditions", "12Mbps", "--history", "6s")
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
-	defer httpClient.CloseIdleConnections()
-	joinURL := hlsformat.FormatJoinURL(d.config.Regions[0].Steering[0].ViewerAddress, d.requireCommand("token", testChannel, "--protocol", "hls"), testChannel)
-	var directory string
-	testutil.WaitUntil(t, "a join succeeds", func() bool {
-		request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, joinURL, nil))
-		request.Header.Set("User-Agent", "Lavf/59.27.100")
-		_, playlist := testutil.SendRequest(httpClient, request)
-		directory = regexp.MustCompile(`/hls/[^/]+/0/`).FindString(playlist)
-		return directory != ""
-	})
+	directory := d.joinPinnedPlayers(1)[0]
 	for index, injectFault := range []func(index int){
 		func(index int) { d.signalWhenReady("edge-1", index, syscall.SIGKILL) },
 		func(index int) { d.signalWhenReady("edge-1", index, syscall.SIGSTOP) },

@@ -128,7 +128,7 @@ type testDeployment struct {
 	cluster, publisher *process.Process
 }
 
-func initDeployment(t *testing.T) *testDeployment {
+func initDeployment(t testing.TB) *testDeployment {
 	d := &testDeployment{workspace: newWorkspace(t)}
 	// A random loopback address keeps the fixed ports of concurrent tests apart.
 	d.requireCommand("init", "--hosts", fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)))

@@ -12,6 +12,9 @@ import (
 // savedSessionVersion must change with savedSession.code. A session of another version starts anew, as after a move.
 const savedSessionVersion = 1
 
+// A listing's substitute and grant share one byte.
+const _ = uint8(media.MaxRenditionCount*media.MaxRenditionCount - 1)
+
 // savedSession is what a checkpoint keeps of a session: its slot, and whatever its next playlist must repeat.
 type savedSession struct {
 	version                           int
