@@ -176,7 +176,9 @@ func (w *crashWorld) runProcess() bool {
 		if err != nil {
 			return false
 		}
+		w.mutex.Lock()
 		w.crash = p.cancel
+		w.mutex.Unlock()
 		connection = secure.ContinueConn(p, saved, checkpoint.Offsets{Sent: uint64(w.sentLength), Received: w.countReadBytes()}, p)
 	}
 	hasEnded := make(chan struct{})
@@ -196,7 +198,7 @@ func (w *crashWorld) runProcess() bool {
 
 // selectCheckpoint returns the last one, or with allowsLoss sometimes an older one after whose outputs the socket has taken more.
 func (w *crashWorld) selectCheckpoint() []byte {
-	if older := w.saved[w.random.IntN(len(w.saved))]; w.allowsLoss && older != nil && w.random.IntN(8) == 0 &&
+	if older := w.saved[w.drawNumber(len(w.saved))]; w.allowsLoss && older != nil && w.drawNumber(8) == 0 &&
 		testutil.RequireValue(checkpoint.Decode(older)).GetEndOffset() < uint64(w.sentLength) {
 		return older
 	}
