@@ -58,5 +58,5 @@ Runs in turn differed by 20%, which hid these effects. The figures are each proc
 - **The first mid-segment trials tested little.** A segment of 110 kB is in the kernel after one write. `--phase write` lowers the edge's capacity, so that its writes are short.
   Even then only 0 to 3 connections of a trial were in a write. `TestConnectionsSurviveTheEdgesProcess` and `TestBusyConnectionsSurviveEveryKill` cover that case in every run.
 - **Freezes of 4 to 14 s in `--phase transfer` looked like lost requests.** `ss` showed BBR at 28 to 60 kbit/s: it takes the trial's rate limit for a policer, and keeps that estimate.
-  That happened in 9 of 12 trials with a crash, and in 3 of 12 without any fault. I blamed the missing path observer of a continued connection. That was a real defect, because such a session
+  That happened in 12 of 18 trials with a crash, and in 3 of 12 without any fault. I blamed the missing path observer of a continued connection. That was a real defect, because such a session
   timed out in a slow transfer, but its fix did not end these freezes. Why a crash seems to make them more frequent is not known.
