@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"math"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
@@ -20,6 +21,8 @@ const (
 	slowRateFraction, minFallFraction = 0.7, 1.0 / 6
 	// maxDownloadSegments target durations keep the time between two segments under 2.5 of them.
 	maxDownloadSegments = 1.8
+	// A player steps up when it measures 1.43 times the variant's bitrate. One small segment can overstate the link's rate by a fifth.
+	stepUpRateFactor = 1.2
 	// raiseMargin times a higher rendition must fit, so that the choice does not oscillate.
 	raiseMargin = 1.1
 )
@@ -72,6 +75,9 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	switch {
 	case !path.goodput.isMeasured() && (now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
 		plan.expectedRate, plan.lowestRate = path.goodput.assumedRate, path.goodput.assumedRate
+	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load():
+		// Only the lag limit applies, because the link may be far faster.
+		plan.expectedRate, plan.lowestRate = math.MaxInt32, stepUpRateFactor*float64(newest.Renditions[presentation.ClampRenditionIndex(newest, s.playlistIndex)].Bitrate)
 	case path.hasLoss():
 		plan.lowestRate = s.getLowestRate()
 	default:

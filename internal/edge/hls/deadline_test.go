@@ -70,6 +70,20 @@ func TestUnmeasuredLongPathGetsASmallSecondSegment(t *testing.T) {
 	}
 }
 
+func TestStepUpOnAShortPathIsLimitedOnlyIfItComesLate(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{0: "\n4.ts\n", 900 * time.Millisecond: "\n../2/4.ts\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 20*time.Millisecond)
+			time.Sleep(time.Second)
+			v.saveEntry()
+			time.Sleep(delay)
+			if text := v.getText(v.ticket, "3/live.m3u8?pathway=start"); !strings.Contains(text, expected) {
+				t.Errorf("delay %s: expected %q in\n%s", delay, expected, text)
+			}
+		})
+	}
+}
+
 func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *testing.T) {
 	for _, isAdopted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -55,6 +55,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		h.waitForNewEntry(r)
 	}
 	h.detectFailover(r)
+	if query.Get(hlsformat.PathwayParameter) == hlsformat.StartPathwayID {
+		r.session.isSteppingUp.Store(true)
+	}
 	h.holdEarlyReload(ctx, r)
 	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist != hlsformat.ReplayPlaylist}
 	if isLateReload {

@@ -75,6 +75,8 @@ type session struct {
 	missedSequence atomic.Uint64
 	// hasFailedOver is set by detectFailover.
 	hasFailedOver atomic.Bool
+	// isSteppingUp is set if the player has come for a high rendition of the start pathway, with as little as half a segment of buffer.
+	isSteppingUp atomic.Bool
 	// isReplay is set while the latest playlist is that of a replay, and canRewind while it is a rewind playlist.
 	isReplay, canRewind atomic.Bool
 	// startTag is nil before the first playlist. Live tracks have their own, because an entry can be saved between a player's first two playlists.

@@ -27,6 +27,9 @@ const PathwayCount = 2
 // renditions. A player then gets its first segment on the connection that is already open.
 const StartPathwayID = "start"
 
+// PathwayParameter holds StartPathwayID in the URLs of that pathway's playlists on the edge.
+const PathwayParameter = "pathway"
+
 // BANDWIDTH is the peak bitrate, and hls.js steps up only when it measures 1.43 times that. Apple's authoring specification lets
 // segments exceed it by peakTolerance. With fewer than minPeakSampleCount segments, it is maxPeakFactor times the nominal bitrate.
 const (
@@ -245,7 +248,7 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 			switch index, err := strconv.Atoi(directory); {
 			case err == nil && index >= m.StartRenditionCount, presentation.Track{TrackID: directory}.IsKeyframes():
 				// Media3 drops a variant whose URL another has, and then rejects the incomplete pathway.
-				return hlsplaylist.AppendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), "pathway="+StartPathwayID)
+				return hlsplaylist.AppendQuery(route.formatPlaylistURL(primary.HTTPSHost, directory), PathwayParameter+"="+StartPathwayID)
 			case m.StartPosition != 0:
 				return hlsplaylist.AppendQuery(route.formatPlaylistPath(directory), fmt.Sprintf("%s=%dns", PositionParameter, m.StartPosition))
 			default:
