@@ -155,7 +155,7 @@ func (v *viewer) sendResponse(t *testing.T, bodyLength int) time.Duration {
 	saved.SendKeys, saved.Offsets.Sent = v.sender.GetState()
 	saved.Receiver.Keys = saved.SendKeys
 	saved.Outputs = []checkpoint.Output{{
-		Type: tlsrecord.TypeApplicationData, Prefix: fmt.Append(nil, "response ", rand.Uint64()), FirstRecordLength: 1000, Body: checkpoint.Body{Name: "file", End: bodyLength},
+		Type: tlsrecord.TypeApplicationData, Prefix: fmt.Appendf(nil, "%1000d", rand.Uint64()), FirstRecordLength: 1000, Body: checkpoint.Body{Name: "file", End: bodyLength},
 	}}
 	startTime := time.Now()
 	testutil.RequireSuccess(t, v.log.Save(saved, true))
@@ -203,6 +203,7 @@ func TestResponseIsFinishedAfterTheDeathOfEitherReplica(t *testing.T) {
 			r, owner := startRegion(t)
 			v := newViewer(owner, 1, 1<<32-20_000)
 			v.sendResponse(t, len(testFile))
+			time.Sleep(maxFrameDelay + minWriteInterval)
 			owner.kill()
 			synctest.Wait()
 			r.setPaused(deadName, true)
@@ -220,19 +221,37 @@ func TestResponseIsFinishedAfterTheDeathOfEitherReplica(t *testing.T) {
 	}
 }
 
-func TestPausedReplicaDelaysOneResponseAndHoldsBoundedMemory(t *testing.T) {
+func TestFirstWorkingReplicaHasTheCopyBeforeTheResponseBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, owner := startRegion(t)
+		v := newViewer(owner, 1, 0)
+		for _, name := range []string{"first", "second"} {
+			v.sendResponse(t, len(testFile))
+			synctest.Wait()
+			if found, _ := r.getMachine(name).table.findResponse(position{v.log.origin.Connection, uint32(len(v.sealed))}); found == nil {
+				t.Errorf("the %s replica lacks the response", name)
+			}
+			r.getMachine(name).kill()
+			time.Sleep(minWriteInterval)
+		}
+	})
+}
+
+func TestPausedReplicaDelaysAtMostTwoResponsesAndHoldsBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, owner := startRegion(t)
 		r.setPaused("first", true)
 		v := newViewer(owner, 1, 0)
-		var totalDelay time.Duration
-		for range 2 * maxPendingLength / 100 {
-			totalDelay += v.sendResponse(t, 2000)
+		delayedCount := 0
+		for range 2 * maxPendingLength / 1000 {
+			if v.sendResponse(t, 2000) > minWriteInterval {
+				delayedCount++
+			}
 			v.sealed = nil
 		}
 		synctest.Wait()
-		if pendingLength := len(owner.streams["first"].pending); totalDelay != maxCopyDelay || pendingLength > maxPendingLength || pendingLength < maxPendingLength/2 {
-			t.Errorf("the responses waited %v, and %d bytes are pending", totalDelay, pendingLength)
+		if pendingLength := len(owner.streams["first"].pending); delayedCount > 2 || pendingLength > maxPendingLength || pendingLength < maxPendingLength/2 {
+			t.Errorf("%d responses waited for the replica, and %d bytes are pending", delayedCount, pendingLength)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package resumption
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"syscall"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// maxCopyDelay is the longest that a response waits for its copies to reach the kernel.
-	maxCopyDelay = 5 * time.Millisecond
+	// maxCopyDelay is the longest that a response waits for its first copy to reach the kernel.
+	maxCopyDelay = 10 * time.Millisecond
 	// A response of up to maxAtomicLength bytes enters the kernel in one write, so the death of the process cannot cut it.
 	maxAtomicLength = 16 << 10
 )
@@ -94,25 +95,22 @@ func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte
 	return appendFrame(make([]byte, 0, maxFrameLength/4), header, stripped.Encode)
 }
 
-// sendFrame waits so that frame leaves the machine before the response does.
+// sendFrame waits for the first stream that works, so that frame leaves the machine before the response does.
 func sendFrame(frame []byte, streams []*stream) (hasCopy bool) {
 	if frame == nil {
 		return false
 	}
-	var batches []<-chan struct{}
+	var firstBatch <-chan struct{}
 	for _, replica := range streams {
-		written, isAccepted := replica.addFrame(frame)
-		if hasCopy = hasCopy || isAccepted; written != nil {
-			batches = append(batches, written)
-		}
+		written, isAccepted := replica.addFrame(frame, firstBatch == nil)
+		firstBatch, hasCopy = cmp.Or(firstBatch, written), hasCopy || isAccepted
 	}
-	timer := time.NewTimer(maxCopyDelay)
-	defer timer.Stop()
-	for _, written := range batches {
+	if firstBatch != nil {
+		timer := time.NewTimer(maxCopyDelay)
+		defer timer.Stop()
 		select {
-		case <-written:
+		case <-firstBatch:
 		case <-timer.C:
-			return hasCopy
 		}
 	}
 	return hasCopy

@@ -2,6 +2,7 @@ package resumption
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ const (
 	streamProtocol = "spillway-responses/1"
 	// maxPendingLength bounds the frames that wait for a slow replica. Later ones are dropped.
 	maxPendingLength = 1 << 20
+	// minWriteInterval lets the responses of a burst share a write. A frame for which no response waits is written within maxFrameDelay.
+	minWriteInterval, maxFrameDelay = 2 * time.Millisecond, 100 * time.Millisecond
 	// streamTimeout without progress ends a stream.
 	streamTimeout     = 5 * time.Second
 	reconnectInterval = 250 * time.Millisecond
@@ -25,19 +28,23 @@ const (
 
 // stream sends frames to one replica. Its methods are safe for concurrent use.
 type stream struct {
-	cancel context.CancelFunc
-	// batches has the channel that the writer closes once the pending frames are in the kernel.
-	batches chan chan struct{}
+	cancel func()
+	// changes has an element if pending or batch may have been set.
+	changes chan struct{}
 
-	mutex                  sync.Mutex
-	pending                []byte
-	isConnected, isWriting bool
+	mutex       sync.Mutex
+	isConnected bool
+	pending     []byte
+	// batch is nil unless a response waits for pending.
+	batch chan struct{}
+	// writeTime is the start of the write in progress, or zero.
+	writeTime time.Time
 }
 
 // startStream connects with dial until ctx ends or stream.cancel is called.
 func startStream(ctx context.Context, dial func(context.Context) (net.Conn, error), reportError func(error)) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{cancel: cancel, batches: make(chan chan struct{}, 1)}
+	s := &stream{cancel: cancel, changes: make(chan struct{}, 1)}
 	go func() {
 		for {
 			err := s.runConnection(ctx, dial)
@@ -50,38 +57,36 @@ func startStream(ctx context.Context, dial func(context.Context) (net.Conn, erro
 	return s
 }
 
-// addFrame never blocks. written, unless it is nil, is closed once frame is in the kernel.
-// It is nil while an earlier write is in progress, so that a replica that stops reading delays only one response.
-func (s *stream) addFrame(frame []byte) (written <-chan struct{}, isAccepted bool) {
+// addFrame never blocks. With isUrgent, written is closed once frame is in the kernel. It is nil if the replica has stopped reading.
+func (s *stream) addFrame(frame []byte, isUrgent bool) (written <-chan struct{}, isAccepted bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isConnected || len(s.pending)+len(frame) > maxPendingLength {
 		return nil, false
 	}
-	if s.pending = append(s.pending, frame...); s.isWriting {
+	isUrgent = isUrgent && (s.writeTime.IsZero() || time.Since(s.writeTime) < maxCopyDelay)
+	if len(s.pending) == 0 || isUrgent && s.batch == nil {
+		select {
+		case s.changes <- struct{}{}:
+		default:
+		}
+	}
+	if s.pending = append(s.pending, frame...); !isUrgent {
 		return nil, true
 	}
-	batch := make(chan struct{})
-	s.isWriting = true
-	s.batches <- batch
-	return batch, true
-}
-
-// takePending exchanges the pending frames for the empty buffer.
-func (s *stream) takePending(buffer []byte) (frames []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	frames, s.pending, s.isWriting = s.pending, buffer[:0], len(s.pending) > 0
-	return frames
+	if s.batch == nil {
+		s.batch = make(chan struct{})
+	}
+	return s.batch, true
 }
 
 func (s *stream) setConnected(isConnected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isConnected, s.isWriting, s.pending = isConnected, false, nil
-	if len(s.batches) > 0 {
-		close(<-s.batches)
+	if s.batch != nil {
+		close(s.batch)
 	}
+	s.isConnected, s.pending, s.batch = isConnected, nil, nil
 }
 
 func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
@@ -101,28 +106,50 @@ func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (
 	}()
 	s.setConnected(true)
 	defer s.setConnected(false)
-	for buffer := []byte(nil); ; {
+	for buffer := []byte(nil); err == nil && s.waitForFrames(ctx); {
+		startTime := time.Now()
+		buffer, err = s.writePending(connection, buffer)
+		_ = wait.Sleep(ctx, minWriteInterval-time.Since(startTime)) // The next write fails after the end of ctx.
+	}
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+// waitForFrames returns once a frame is urgent or has waited for maxFrameDelay, and false at the end of ctx.
+func (s *stream) waitForFrames(ctx context.Context) bool {
+	var timeout <-chan time.Time
+	for {
+		s.mutex.Lock()
+		isUrgent, isPending := s.batch != nil, len(s.pending) > 0
+		if s.mutex.Unlock(); isUrgent {
+			return true
+		}
+		if isPending && timeout == nil {
+			timeout = time.After(maxFrameDelay)
+		}
 		select {
-		case batch := <-s.batches:
-			if buffer, err = s.writePending(connection, buffer, batch); err != nil {
-				return err
-			}
+		case <-s.changes:
+		case <-timeout:
+			return true
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return false
 		}
 	}
 }
 
-// writePending closes batch after its first write, and continues until nothing is pending. It returns a buffer for the next call.
-func (s *stream) writePending(connection net.Conn, buffer []byte, batch chan struct{}) (_ []byte, err error) {
-	for buffer = s.takePending(buffer); len(buffer) > 0 && err == nil; buffer = s.takePending(buffer) {
-		_ = connection.SetWriteDeadline(time.Now().Add(streamTimeout)) // After Close, the write fails too.
-		if _, err = connection.Write(buffer); batch != nil {
-			close(batch)
-			batch = nil
-		}
+// writePending exchanges the pending frames for buffer, and returns them.
+func (s *stream) writePending(connection net.Conn, buffer []byte) ([]byte, error) {
+	s.mutex.Lock()
+	frames, batch := s.pending, s.batch
+	s.pending, s.batch, s.writeTime = buffer[:0], nil, time.Now()
+	s.mutex.Unlock()
+	_ = connection.SetWriteDeadline(time.Now().Add(streamTimeout)) // After Close, the write fails too.
+	_, err := connection.Write(frames)
+	s.mutex.Lock()
+	s.writeTime = time.Time{}
+	if s.mutex.Unlock(); batch != nil {
+		close(batch)
 	}
-	return buffer, err
+	return frames, err
 }
 
 func upgradeConnection(connection net.Conn) error {
