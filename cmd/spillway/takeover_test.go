@@ -137,7 +137,7 @@ func TestServiceAddressKeepsViewersBeyondTheRoomOfTheirSuccessor(t *testing.T) {
 		viewers = append(viewers, d.startViewers(22, edgeName)...)
 	}
 	endFault := machineFaults["kill"](d, 1)
-	d.waitForReloads(viewers)
+	d.requireUnlessStarved(findRefusal(d.waitForReloads(viewers)))
 	d.requireUnlessStarved(d.waitForViewerCount(len(viewers), "edge-2", "edge-3", "edge-4"))
 	// A full successor gives its viewers back.
 	endFault()

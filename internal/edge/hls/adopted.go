@@ -6,13 +6,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
-// adoptionLoadFraction of its limits leaves an edge room for the admissions that run concurrently with lacksRoomForAdopted.
+// adoptionLoadFraction of its limits leaves an edge room for the requests that it cannot redirect.
 const adoptionLoadFraction = 0.95
 
 // lacksRoomForAdopted reports whether a viewer that a takeover has brought here should be redirected. The takeover divides
 // viewers by a hash of their IP address, so one edge can get more than its share, and no steering manifest moves them on.
 func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket) bool {
-	if h.options.IsAdopted == nil || !h.options.IsAdopted(request) {
+	if !h.isAdopted(request) {
 		return false
 	}
 	if _, isRedirected := h.redirects.findRedirect(ticket.Session); isRedirected {
@@ -20,6 +20,10 @@ func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket
 	}
 	s, load := h.sessions.getSession(newSessionKey(ticket)), h.options.Ledger.GetLoad()
 	return (s == nil || !s.hasSlot()) && max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= adoptionLoadFraction
+}
+
+func (h *Handler) isAdopted(request *http.Request) bool {
+	return h.options.IsAdopted != nil && h.options.IsAdopted(request)
 }
 
 func (h *Handler) isHandingOver() bool {

@@ -281,12 +281,16 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.GetPlayer(&ticket, request.Header)}
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
 	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
-	if !mustStay && ((h.options.Edge.ShouldViewersMove() || h.isHandingOver()) && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket)) && h.redirectRequest(writer, request, &file, r.player) {
+	shouldMove := !mustStay && ((h.options.Edge.ShouldViewersMove() || h.isHandingOver()) && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket))
+	if shouldMove && h.redirectRequest(writer, request, &file, r.player) {
 		return nil
 	}
 	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
 	if r.session, err = h.openSession(r, &ticket, isReplay, mustStay); err != nil {
 		return err
+	}
+	if r.session == nil {
+		return h.redirectOrRefuse(r, &ticket, !mustStay && !shouldMove)
 	}
 	if isReplay || file.Playlist != "" {
 		r.session.isReplay.Store(isReplay)
@@ -346,7 +350,7 @@ func (h *Handler) bindConnection(r *mediaRequest) {
 	viewerhttp.CountSentBytes(r.Request, r.session.player.SetClient(audience.NewClient("hls", r.Request)))
 }
 
-// openSession finds or admits the session of request. Any media request can be
+// openSession finds or admits the session of request, or returns nil if the edge has no room. Any media request can be
 // the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
 func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mustStay bool) (*session, error) {
 	now := time.Now()
@@ -365,14 +369,6 @@ func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mu
 	newest := recent[len(recent)-1]
 	created := newSession(&h.options, h.pacer, ticket, newest)
 	s := h.sessions.admitSession(newSessionKey(ticket), created, newest, isReplay, now)
-	if s == nil {
-		h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
-		if now.Sub(ticket.IssuedAt) > maxFirstCandidateTicketAge {
-			h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), ticket)
-		}
-		h.holdRefusal(r.Context(), ticket)
-		return nil, errFull
-	}
 	if s == created {
 		h.options.Edge.RecordArrival()
 	}

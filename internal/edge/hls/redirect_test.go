@@ -80,3 +80,17 @@ func TestLeavingEdgeRedirectsNoMorePlayersThanFit(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorRedirectsAnAdoptedViewerThatItCannotAdmit(t *testing.T) {
+	for isAdopted, expectedStatus := range map[bool]int{false: http.StatusServiceUnavailable, true: http.StatusMovedPermanently} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, ampleCapacity)
+			// The rest is below adoptionLoadFraction, and is kept for live viewers.
+			for range testMaxViewers * 9 / 10 {
+				edge.getNewViewerText("0/live.m3u8")
+			}
+			edge.options.IsAdopted = func(*http.Request) bool { return isAdopted }
+			edge.expectStatus(edge.issueTicket(), "0/replay.m3u8?replay=24s&live_end=24s", expectedStatus, ffmpegFields...)
+		})
+	}
+}

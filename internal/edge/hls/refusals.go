@@ -29,6 +29,19 @@ func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Reques
 	h.writeError(writer, request, errFull)
 }
 
+// redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here has no other way to another edge.
+func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
+	if mayRedirect && h.isAdopted(r.Request) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
+		return nil
+	}
+	h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
+	if time.Since(ticket.IssuedAt) > maxFirstCandidateTicketAge {
+		h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), ticket)
+	}
+	h.holdRefusal(r.Context(), ticket)
+	return errFull
+}
+
 // recordRefusal remembers that the edge had no slot for the session with id. The caller holds t.mutex.
 func (t *sessionTable) recordRefusal(id wire.SessionID, now time.Time) {
 	if period, isKnown := t.refusalTimes[id]; isKnown || len(t.refusalTimes) < maxMoveCount {
