@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -203,7 +204,7 @@ func TestResponseIsFinishedAfterTheDeathOfEitherReplica(t *testing.T) {
 			r, owner := startRegion(t)
 			v := newViewer(owner, 1, 1<<32-20_000)
 			v.sendResponse(t, len(testFile))
-			time.Sleep(maxFrameDelay + minWriteInterval)
+			time.Sleep(2 * maxFrameDelay)
 			owner.kill()
 			synctest.Wait()
 			r.setPaused(deadName, true)
@@ -232,26 +233,32 @@ func TestFirstWorkingReplicaHasTheCopyBeforeTheResponseBegins(t *testing.T) {
 				t.Errorf("the %s replica lacks the response", name)
 			}
 			r.getMachine(name).kill()
-			time.Sleep(minWriteInterval)
+			synctest.Wait()
 		}
 	})
 }
 
-func TestPausedReplicaDelaysAtMostTwoResponsesAndHoldsBoundedMemory(t *testing.T) {
+func TestPausedReplicaDelaysOneResponseAndHoldsBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, owner := startRegion(t)
 		r.setPaused("first", true)
-		v := newViewer(owner, 1, 0)
-		delayedCount := 0
-		for range 2 * maxPendingLength / 1000 {
-			if v.sendResponse(t, 2000) > minWriteInterval {
-				delayedCount++
-			}
-			v.sealed = nil
+		var delayedCount atomic.Int64
+		for port := range uint16(2 * maxPendingLength / 1000) {
+			go func() {
+				if newViewer(owner, port, 0).sendResponse(t, 2000) > 0 {
+					delayedCount.Add(1)
+				}
+			}()
+			synctest.Wait()
 		}
+		blocked := owner.streams["first"]
+		blocked.mutex.Lock()
+		pendingLength := len(blocked.pending)
+		blocked.mutex.Unlock()
+		time.Sleep(writeTimeout)
 		synctest.Wait()
-		if pendingLength := len(owner.streams["first"].pending); delayedCount > 2 || pendingLength > maxPendingLength || pendingLength < maxPendingLength/2 {
-			t.Errorf("%d responses waited for the replica, and %d bytes are pending", delayedCount, pendingLength)
+		if delayedCount.Load() != 1 || pendingLength > maxPendingLength || pendingLength < maxPendingLength/2 {
+			t.Errorf("%d responses waited for the replica, and %d bytes were pending", delayedCount.Load(), pendingLength)
 		}
 	})
 }
@@ -277,7 +284,7 @@ func TestNoMachineSealsOtherBytesThanTheOwner(t *testing.T) {
 				case 3:
 					time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
 				case 4, 5, 6:
-					if delay := v.sendResponse(t, 1+random.IntN(len(testFile))>>random.IntN(8)); delay > maxCopyDelay {
+					if delay := v.sendResponse(t, 1+random.IntN(len(testFile))>>random.IntN(8)); delay > 2*maxWriteCount*writeTimeout {
 						t.Errorf("seed %d: a response waited %v", seed, delay)
 					}
 				default:

@@ -1,22 +1,16 @@
 package resumption
 
 import (
-	"cmp"
 	"net"
 	"net/netip"
 	"syscall"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
 )
 
-const (
-	// maxCopyDelay is the longest that a response waits for its first copy to reach the kernel.
-	maxCopyDelay = 10 * time.Millisecond
-	// A response of up to maxAtomicLength bytes enters the kernel in one write, so the death of the process cannot cut it.
-	maxAtomicLength = 16 << 10
-)
+// A response of up to maxAtomicLength bytes enters the kernel in one write, so the death of the process cannot cut it.
+const maxAtomicLength = 16 << 10
 
 // connectionLog implements checkpoint.Log.
 type connectionLog struct {
@@ -95,23 +89,10 @@ func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte
 	return appendFrame(make([]byte, 0, maxFrameLength/4), header, stripped.Encode)
 }
 
-// sendFrame waits for the first stream that works, so that frame leaves the machine before the response does.
+// sendFrame writes frame to the first stream that works, so that it leaves the machine before the response does.
 func sendFrame(frame []byte, streams []*stream) (hasCopy bool) {
-	if frame == nil {
-		return false
-	}
-	var firstBatch <-chan struct{}
 	for _, replica := range streams {
-		written, isAccepted := replica.addFrame(frame, firstBatch == nil)
-		firstBatch, hasCopy = cmp.Or(firstBatch, written), hasCopy || isAccepted
-	}
-	if firstBatch != nil {
-		timer := time.NewTimer(maxCopyDelay)
-		defer timer.Stop()
-		select {
-		case <-firstBatch:
-		case <-timer.C:
-		}
+		hasCopy = frame != nil && replica.addFrame(frame, !hasCopy) || hasCopy
 	}
 	return hasCopy
 }

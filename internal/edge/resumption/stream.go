@@ -2,7 +2,6 @@ package resumption
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -17,34 +16,34 @@ import (
 const (
 	// streamProtocol is the Upgrade header of a connection that carries frames to a replica.
 	streamProtocol = "spillway-responses/1"
-	// maxPendingLength bounds the frames that wait for a slow replica. Later ones are dropped.
+	// maxPendingLength bounds the frames that wait for a write. Later ones are dropped.
 	maxPendingLength = 1 << 20
-	// minWriteInterval lets the responses of a burst share a write. A frame for which no response waits is written within maxFrameDelay.
-	minWriteInterval, maxFrameDelay = 2 * time.Millisecond, 100 * time.Millisecond
-	// streamTimeout without progress ends a stream.
-	streamTimeout     = 5 * time.Second
-	reconnectInterval = 250 * time.Millisecond
+	// maxFrameDelay is how long a frame that is not urgent waits for others.
+	maxFrameDelay = 100 * time.Millisecond
+	// writeTimeout ends the stream to a replica that has let its buffers fill. It is the longest that one response can wait.
+	writeTimeout = 100 * time.Millisecond
+	// maxWriteCount lets a response also write the frames that have arrived during its first write.
+	maxWriteCount                     = 2
+	upgradeTimeout, reconnectInterval = 5 * time.Second, 250 * time.Millisecond
 )
 
-// stream sends frames to one replica. Its methods are safe for concurrent use.
+// stream sends frames to one replica. Its callers write them, because to wake another goroutine costs more than the write.
+// It is safe for concurrent use.
 type stream struct {
 	cancel func()
-	// changes has an element if pending or batch may have been set.
-	changes chan struct{}
 
-	mutex       sync.Mutex
-	isConnected bool
-	pending     []byte
-	// batch is nil unless a response waits for pending.
-	batch chan struct{}
-	// writeTime is the start of the write in progress, or zero.
-	writeTime time.Time
+	mutex sync.Mutex
+	// connection is nil until the replica has accepted the stream. disconnect closes it without blocking.
+	connection             net.Conn
+	disconnect             context.CancelCauseFunc
+	pending, spare         []byte
+	isWriting, isScheduled bool
 }
 
 // startStream connects with dial until ctx ends or stream.cancel is called.
 func startStream(ctx context.Context, dial func(context.Context) (net.Conn, error), reportError func(error)) *stream {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{cancel: cancel, changes: make(chan struct{}, 1)}
+	s := &stream{cancel: cancel}
 	go func() {
 		for {
 			err := s.runConnection(ctx, dial)
@@ -57,36 +56,59 @@ func startStream(ctx context.Context, dial func(context.Context) (net.Conn, erro
 	return s
 }
 
-// addFrame never blocks. With isUrgent, written is closed once frame is in the kernel. It is nil if the replica has stopped reading.
-func (s *stream) addFrame(frame []byte, isUrgent bool) (written <-chan struct{}, isAccepted bool) {
+// addFrame returns false if it drops frame. With isUrgent it writes frame before it returns, unless another call is writing.
+func (s *stream) addFrame(frame []byte, isUrgent bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isConnected || len(s.pending)+len(frame) > maxPendingLength {
-		return nil, false
+	if s.connection == nil || len(s.pending)+len(frame) > maxPendingLength {
+		return false
 	}
-	isUrgent = isUrgent && (s.writeTime.IsZero() || time.Since(s.writeTime) < maxCopyDelay)
-	if len(s.pending) == 0 || isUrgent && s.batch == nil {
-		select {
-		case s.changes <- struct{}{}:
-		default:
-		}
+	if s.pending = append(s.pending, frame...); isUrgent {
+		s.writePending()
+	} else {
+		s.scheduleWrite()
 	}
-	if s.pending = append(s.pending, frame...); !isUrgent {
-		return nil, true
-	}
-	if s.batch == nil {
-		s.batch = make(chan struct{})
-	}
-	return s.batch, true
+	return s.connection != nil
 }
 
-func (s *stream) setConnected(isConnected bool) {
+// scheduleWrite requires s.mutex.
+func (s *stream) scheduleWrite() {
+	if s.isScheduled {
+		return
+	}
+	s.isScheduled = true
+	time.AfterFunc(maxFrameDelay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isScheduled = false
+		s.writePending()
+	})
+}
+
+// writePending requires s.mutex, and releases it during each write.
+func (s *stream) writePending() {
+	for writeCount := 0; !s.isWriting && s.connection != nil && len(s.pending) > 0; writeCount++ {
+		if writeCount == maxWriteCount {
+			s.scheduleWrite()
+			return
+		}
+		connection, frames := s.connection, s.pending
+		s.pending, s.isWriting = s.spare[:0], true
+		s.mutex.Unlock()
+		_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // After Close, the write fails too.
+		_, err := connection.Write(frames)
+		s.mutex.Lock()
+		if s.spare, s.isWriting = frames, false; err != nil && s.connection == connection {
+			s.connection = nil
+			s.disconnect(err)
+		}
+	}
+}
+
+func (s *stream) setConnection(connection net.Conn, disconnect context.CancelCauseFunc) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.batch != nil {
-		close(s.batch)
-	}
-	s.isConnected, s.pending, s.batch = isConnected, nil, nil
+	s.connection, s.disconnect, s.pending = connection, disconnect, nil
 }
 
 func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
@@ -100,60 +122,18 @@ func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (
 	if err := upgradeConnection(connection); err != nil {
 		return err
 	}
+	s.setConnection(connection, cancel)
+	defer s.setConnection(nil, nil)
 	go func() {
 		_, err := connection.Read(make([]byte, 1)) // The replica sends nothing.
 		cancel(err)
 	}()
-	s.setConnected(true)
-	defer s.setConnected(false)
-	for buffer := []byte(nil); err == nil && s.waitForFrames(ctx); {
-		startTime := time.Now()
-		buffer, err = s.writePending(connection, buffer)
-		_ = wait.Sleep(ctx, minWriteInterval-time.Since(startTime)) // The next write fails after the end of ctx.
-	}
-	return cmp.Or(err, context.Cause(ctx))
-}
-
-// waitForFrames returns once a frame is urgent or has waited for maxFrameDelay, and false at the end of ctx.
-func (s *stream) waitForFrames(ctx context.Context) bool {
-	var timeout <-chan time.Time
-	for {
-		s.mutex.Lock()
-		isUrgent, isPending := s.batch != nil, len(s.pending) > 0
-		if s.mutex.Unlock(); isUrgent {
-			return true
-		}
-		if isPending && timeout == nil {
-			timeout = time.After(maxFrameDelay)
-		}
-		select {
-		case <-s.changes:
-		case <-timeout:
-			return true
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-// writePending exchanges the pending frames for buffer, and returns them.
-func (s *stream) writePending(connection net.Conn, buffer []byte) ([]byte, error) {
-	s.mutex.Lock()
-	frames, batch := s.pending, s.batch
-	s.pending, s.batch, s.writeTime = buffer[:0], nil, time.Now()
-	s.mutex.Unlock()
-	_ = connection.SetWriteDeadline(time.Now().Add(streamTimeout)) // After Close, the write fails too.
-	_, err := connection.Write(frames)
-	s.mutex.Lock()
-	s.writeTime = time.Time{}
-	if s.mutex.Unlock(); batch != nil {
-		close(batch)
-	}
-	return frames, err
+	<-ctx.Done()
+	return context.Cause(ctx)
 }
 
 func upgradeConnection(connection net.Conn) error {
-	_ = connection.SetDeadline(time.Now().Add(streamTimeout)) // After Close, the write fails too.
+	_ = connection.SetDeadline(time.Now().Add(upgradeTimeout)) // After Close, the write fails too.
 	if _, err := io.WriteString(connection, "GET "+Path+" HTTP/1.1\r\nHost: edge\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n\r\n"); err != nil {
 		return err
 	}
