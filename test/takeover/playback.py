@@ -4,6 +4,7 @@ import dataclasses
 import http.server
 import itertools
 import json
+import mmap
 import os
 import re
 import subprocess
@@ -21,6 +22,8 @@ PLAYER_COMMANDS = {
     "gstreamer": ["gst-launch-1.0", "--quiet", "playbin3", "uri=URL", "audio-sink=fakesink sync=true",
                   "video-sink=videoconvert ! video/x-raw,format=I420 ! fdsink fd=1 sync=true"],
 }
+# Kodi draws on a screen of four times the picture's size, which the bar codes are read from.
+KODI_SCREEN_WIDTH, KODI_SCREEN_HEIGHT = 640, 384
 LUMA_LENGTH = 160 * 96
 FRAME_LENGTH = LUMA_LENGTH * 3 // 2
 UNPRIVILEGED_USER = 65534
@@ -56,6 +59,23 @@ class Playback:
         for function, stream in (self.read_messages, process.stderr), (read_output, open(reader, "rb")):
             threading.Thread(target=function, args=(stream,), daemon=True).start()
 
+    def start_kodi(self) -> None:
+        subprocess.Popen(f"Xvfb :77 -nolock -nolisten unix -screen 0 {KODI_SCREEN_WIDTH}x{KODI_SCREEN_HEIGHT}x24 -fbdir /dev/shm".split(), stderr=subprocess.DEVNULL)
+        time.sleep(2)
+        subprocess.Popen(["kodi", "--standalone", "--fullscreen", self.url], env=os.environ | {"DISPLAY": ":77", "HOME": os.getcwd()},
+                         stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        threading.Thread(target=self.read_screen, daemon=True).start()
+
+    def read_screen(self) -> None:
+        """Records the pictures whose two bar codes agree. It cannot see damage between them."""
+        with open("/dev/shm/Xvfb_screen0", "rb") as screen_file:
+            screen = mmap.mmap(screen_file.fileno(), 0, access=mmap.ACCESS_READ)
+        while True:
+            top, bottom = (sum((screen[-4 * (KODI_SCREEN_WIDTH * row - 64 * bit - 32)] > 128) << bit for bit in range(10)) for row in (KODI_SCREEN_HEIGHT - 32, 32))
+            if top ^ bottom == 1023:
+                self.frames.append(Frame(time.time(), top))
+            time.sleep(0.02)
+
     def read_messages(self, stream: IO[bytes]) -> None:
         for line in stream:
             if match := re.search(rb"plane_checksum:\[([0-9A-F]{8})", line):
@@ -79,7 +99,7 @@ class Playback:
         if sum(frame.time > end_time - 5 for frame in frames) < 5:
             return f"stopped@{frames[-1].time - fault_time:.0f}"
         # A busy page misses the callbacks of single frames.
-        max_step = 3 if self.player in BROWSER_PLAYERS else 1
+        max_step = 3 if self.player in [*BROWSER_PLAYERS, "kodi"] else 1
         intact = [frame.number for frame in frames if frame.number != DAMAGED_INDEX]
         defects = {
             "lost": sum(second - first - 1 for first, second in itertools.pairwise(intact) if second - first > max_step),

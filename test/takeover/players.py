@@ -160,16 +160,19 @@ def run_trial(arguments: argparse.Namespace) -> None:
     supervisors = start_deployment(executable)
     start_encoder(executable, output_directory / "source.mp4", arguments.container)
     playbacks = {}
-    for player in [*playback.BROWSER_PLAYERS, *playback.PLAYER_COMMANDS]:
+    for player in ["kodi"] if arguments.kodi else [*playback.BROWSER_PLAYERS, *playback.PLAYER_COMMANDS]:
         token = run_command(f"{executable} token final --protocol hls --subject {player}").strip()
         playbacks[player] = playback.Playback(player, f"https://198.18.0.106:8301/hls/{token}/final/index.m3u8")
     join_time = time.time()
     if arguments.phase == "join":
         threading.Thread(target=inject_fault, args=(arguments.fault, executable, supervisors["machine1"]), daemon=True).start()
         time.sleep(0.2)
-    playback.start_browser(playbacks, module_directory, "secrets/viewer.key")
-    for player in playback.PLAYER_COMMANDS:
-        playbacks[player].start_process()
+    if arguments.kodi:
+        playbacks["kodi"].start_kodi()
+    else:
+        playback.start_browser(playbacks, module_directory, "secrets/viewer.key")
+        for player in playback.PLAYER_COMMANDS:
+            playbacks[player].start_process()
     if arguments.phase == "join":
         time.sleep(FAULT_SECONDS - 1)
         print(name, *(f"{player}={result.frames[0].time - join_time:.1f}" if result.frames else f"{player}=not-playing" for player, result in playbacks.items()))
@@ -202,6 +205,7 @@ def main() -> None:
     parser.add_argument("--phase", choices=["idle", "transfer", "write", "join"], default="idle",
                         help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze, and write does so before the kernel has the segment; "
                              "join strikes their steering node too, and prints start times")
+    parser.add_argument("--kodi", action="store_true", help="play in Kodi alone, which needs Xvfb and Mesa")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.
