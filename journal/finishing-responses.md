@@ -31,8 +31,21 @@ with another date. The model in `internal/transport/checkpoint` finds that viola
 | To the future server of each client's bucket | Rejected. Buckets are assigned by the headroom at the takeover, and a second death would lose a share. |
 | To the first two candidates, which each server asks about the clients that reach it | Chosen. No node needs the kernel's hash, and either replica may die. |
 
-A response waits until its copies are in the kernel, for at most 5 ms, and not at all while an earlier write is blocked. So a paused replica delays one response.
 A response of one packet has no copy, because its client has all of it or none.
+
+## The cost
+
+600 viewers of 0.94 Mbit/s with separate audio, on three edges, is the costly case: small responses, and threads that sleep between them.
+Each row has three alternating pairs of `spillway bench`, with and without the copies, on six cores of a virtual machine.
+
+| Design | More CPU time of the edges |
+|---|---|
+| A goroutine for each replica, for which the response waits; the replica reads each frame | 38%, 18%, 32% |
+| It waits only for the first replica, writes are 2 ms apart, the second replica gets a batch each 100 ms, and replicas read each 25 ms | 17%, 17%, 30% |
+| The response's own goroutine writes, and a replica sleeps behind `SO_RCVLOWAT` until 64 KiB or a lookup | 4% (the generator was late), 2%, 7% |
+
+The guess after the first row was that the writes cost most. A profile of the second showed 9% in this code; the rest was the scheduler's wake-ups for handoffs and timers.
+A replica that stops reading fills its buffers, and then delays one response by 100 ms. The others do not wait for a write in progress.
 
 ## The sequence numbers
 
@@ -53,7 +66,14 @@ Linux discards an acknowledgment of bytes that it has not sent, so a socket that
 A killed supervisor takes its edge with it, and the kernel then ends each response with a FIN, before the lease does. A socket has a priority while it sends
 over 16 KiB, and the fence drops a FIN or reset with that priority. Delaying every FIN by a lease would have needed no mark, but costs each close five packets.
 
+## What still stops a player
+
+A reset of a connection that has not had a response yet is final for libavformat and GStreamer, which retry only on a reused one. No successor can continue a handshake
+without sealing new records. A dead machine exposes the two round trips of a handshake. A stopped process on a live kernel exposes the whole lease, because that kernel
+accepts the connection and acknowledges the ClientHello, which the client then never repeats.
+
 ## Wrong guesses
 
+- A restored socket has no sample of the round trip, so a lost FIN took 1 s. The supervisor sends a second one if the client has the whole response.
 - The list of replicas first reached the edge with the next heartbeat, up to 100 ms after the first client. A server that was no replica itself reset 1 to 3 of 12 connections. Each question now names the replicas.
 - `shutdown` on a socket that does not listen yet fails, but still ends the input of every connection that it later accepts.

@@ -107,7 +107,8 @@ A successor now drops the packets of others' buckets.
 
 A draining edge at first kept its address, and moved its viewers by Content Steering. The fault campaign found 7 players that kept their URLs and were refused for up to 7.5 s,
 and three scripts showed that video.js and hls.js met their bugs of a pathway change. The edge now serves them until it releases the address.
-It waits 4 s, because a reset in mid-segment stops some of the players that it can redirect.
+While a takeover reset responses, it also redirected the players that it could. That became harmful: libavformat keeps asking the first host, then with a new connection
+for each reload, and the handover reset one of those in 1 of 4 trials, which stopped mpv. Nobody is redirected now.
 
 ## Resets
 

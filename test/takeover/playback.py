@@ -61,9 +61,10 @@ class Playback:
 
     def start_kodi(self) -> None:
         subprocess.Popen(f"Xvfb :77 -nolock -nolisten unix -screen 0 {KODI_SCREEN_WIDTH}x{KODI_SCREEN_HEIGHT}x24 -fbdir /dev/shm".split(), stderr=subprocess.DEVNULL)
+        environment = os.environ | {"DISPLAY": ":77", "HOME": os.getcwd(), "XDG_RUNTIME_DIR": "/dev/shm"}
+        subprocess.Popen("pulseaudio -n --exit-idle-time=-1 -L module-null-sink -L module-native-protocol-unix".split(), env=environment, stderr=subprocess.DEVNULL)
         time.sleep(2)
-        subprocess.Popen(["kodi", "--standalone", "--fullscreen", self.url], env=os.environ | {"DISPLAY": ":77", "HOME": os.getcwd()},
-                         stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        subprocess.Popen(["kodi", "--standalone", "--fullscreen", self.url], env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         threading.Thread(target=self.read_screen, daemon=True).start()
 
     def read_screen(self) -> None:

@@ -205,7 +205,7 @@ def main() -> None:
     parser.add_argument("--phase", choices=["idle", "transfer", "write", "join"], default="idle",
                         help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze, and write does so before the kernel has the segment; "
                              "join strikes their steering node too, and prints start times")
-    parser.add_argument("--kodi", action="store_true", help="play in Kodi alone, which needs Xvfb and Mesa")
+    parser.add_argument("--kodi", action="store_true", help="play in Kodi alone, which needs Xvfb, Mesa and PulseAudio")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
         # Every process ends with the first of the new PID namespace.

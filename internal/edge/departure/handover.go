@@ -3,7 +3,7 @@ package departure
 import "time"
 
 const (
-	// handoverDelay lets native viewers move, and players that a reset could stop follow a redirect, while the address still works.
+	// handoverDelay lets native viewers move, and the last joins finish their handshakes, while the address still works.
 	handoverDelay = 4 * time.Second
 	// handoverTimeout without a successor ends a handover. The edge then takes its address back, and moves its viewers as without one.
 	handoverTimeout = 2 * time.Second

@@ -281,7 +281,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.GetPlayer(&ticket, request.Header)}
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
 	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
-	shouldMove := !mustStay && ((h.options.Edge.ShouldViewersMove() || h.isHandingOver()) && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket))
+	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket))
 	if shouldMove && h.redirectRequest(writer, request, &file, r.player) {
 		return nil
 	}

@@ -94,3 +94,12 @@ func TestSuccessorRedirectsAnAdoptedViewerThatItCannotAdmit(t *testing.T) {
 		})
 	}
 }
+
+// After a redirect, libavformat opens a connection for each reload, and stops if the takeover resets one.
+func TestEdgeThatHandsItsAddressOverRedirectsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		edge.options.IsHandingOver = func() bool { return true }
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK, ffmpegFields...)
+	})
+}
