@@ -286,7 +286,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 		return nil
 	}
 	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
-	if r.session, err = h.openSession(r, &ticket, isReplay, mustStay); err != nil {
+	if r.session, err = h.openSession(&ticket, isReplay, mustStay); err != nil {
 		return err
 	}
 	if r.session == nil {
@@ -350,9 +350,9 @@ func (h *Handler) bindConnection(r *mediaRequest) {
 	viewerhttp.CountSentBytes(r.Request, r.session.player.SetClient(audience.NewClient("hls", r.Request)))
 }
 
-// openSession finds or admits the session of request, or returns nil if the edge has no room. Any media request can be
+// openSession finds or admits the session of ticket, or returns nil if the edge has no room. Any media request can be
 // the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
-func (h *Handler) openSession(r *mediaRequest, ticket *auth.Ticket, isReplay, mustStay bool) (*session, error) {
+func (h *Handler) openSession(ticket *auth.Ticket, isReplay, mustStay bool) (*session, error) {
 	now := time.Now()
 	if s := h.sessions.findSession(newSessionKey(ticket), now); s != nil {
 		s.extendAdmission(ticket.GetSessionEndTime())
