@@ -1,7 +1,9 @@
 package sessioncount
 
 import (
+	"bufio"
 	"encoding/binary"
+	"io"
 	"math"
 	"time"
 
@@ -14,7 +16,8 @@ const (
 	// MaxRecordCount bounds the records of a Message, and of each queue.
 	MaxRecordCount = 1 << 16
 	// MaxMessageLength holds that many records with the longest subject.
-	MaxMessageLength = 160 * MaxRecordCount
+	MaxMessageLength = maxRecordLength * MaxRecordCount
+	maxRecordLength  = 160
 )
 
 // Message carries records between two nodes, whose clocks need not agree.
@@ -56,19 +59,53 @@ func appendIntegers(buffer []byte, values ...int64) []byte {
 // Parse decodes data, which it does not retain, and reuses the storage of m.Records. The subjects share one allocation.
 // It shortens each interval by the uncertainty of the clocks, so no delay makes two intervals overlap.
 func (m *Message) Parse(data []byte) error {
-	reader, text := wire.NewReader(data), string(data)
-	readInteger := func() int32 { return int32(reader.ReadUvarint(math.MaxInt32)) }
+	reader := wire.NewReader(data)
+	m.readRecords(&reader, string(data), m.readHeader(&reader), -1)
+	return reader.Err()
+}
+
+// ParseStream is Parse with the memory of one buffer of input, which must exceed 1 KiB. It calls handleBatch with each
+// consecutive part of the records in m.Records, so the parts before an error have been handled.
+func (m *Message) ParseStream(input *bufio.Reader, handleBatch func(*Message)) error {
+	for count := -1; count != 0; count -= len(m.Records) {
+		data, err := input.Peek(input.Size())
+		reservedLength := maxRecordLength
+		if err == io.EOF {
+			reservedLength = -1
+		} else if err != nil {
+			return err
+		}
+		reader := wire.NewReader(data)
+		if count < 0 {
+			count = m.readHeader(&reader)
+		}
+		if m.readRecords(&reader, string(data), count, reservedLength); reader.Err() != nil {
+			return reader.Err()
+		}
+		handleBatch(m)
+		_, _ = input.Discard(len(data) - reader.GetRemainingLength()) // These bytes are buffered.
+	}
+	return nil
+}
+
+func readInteger(reader *wire.Reader) int32 { return int32(reader.ReadUvarint(math.MaxInt32)) }
+
+func (m *Message) readHeader(reader *wire.Reader) (recordCount int) {
 	m.ClockID, m.Edge = reader.ReadUint64(), wire.EdgeID(reader.ReadUint64())
 	m.EarliestTime, m.LatestTime = reader.ReadDuration(), reader.ReadDuration()
-	m.PositionCount, m.Position, m.Records = int(readInteger()), int(readInteger()), m.Records[:0]
-	for count := reader.ReadUvarint(MaxRecordCount); count > 0 && reader.Err() == nil; count-- {
+	m.PositionCount, m.Position = int(readInteger(reader)), int(readInteger(reader))
+	return int(reader.ReadUvarint(MaxRecordCount))
+}
+
+// readRecords replaces m.Records by up to count records, and stops once reader has at most reservedLength bytes left. text is a copy of all its bytes.
+func (m *Message) readRecords(reader *wire.Reader, text string, count, reservedLength int) {
+	for m.Records = m.Records[:0]; len(m.Records) < count && reader.GetRemainingLength() > reservedLength && reader.Err() == nil; {
 		subjectLength := len(reader.ReadPrefixed())
-		subjectEnd := len(data) - reader.GetRemainingLength()
+		subjectEnd := len(text) - reader.GetRemainingLength()
 		m.Records = append(m.Records, Record{
 			Subject: text[subjectEnd-subjectLength : subjectEnd], Session: wire.SessionID(reader.ReadUint64()), Edge: wire.EdgeID(reader.ReadUint64()),
-			Limit: readInteger(), Count: readInteger(),
-			StartTime: m.LatestTime - time.Duration(readInteger())*time.Millisecond, ActivityTime: m.EarliestTime - time.Duration(readInteger())*time.Millisecond,
+			Limit: readInteger(reader), Count: readInteger(reader),
+			StartTime: m.LatestTime - time.Duration(readInteger(reader))*time.Millisecond, ActivityTime: m.EarliestTime - time.Duration(readInteger(reader))*time.Millisecond,
 		})
 	}
-	return reader.Err()
 }

@@ -1,8 +1,12 @@
 package sessioncount
 
 import (
+	"bufio"
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -105,6 +109,28 @@ func FuzzMessage(f *testing.F) {
 		var message Message
 		if message.Parse(data) == nil && len(FindExcess(message.Records)) > max(len(message.Records)-1, 0) {
 			t.Error("every session is excess")
+		}
+	})
+}
+
+func TestParseStreamAgreesWithParse(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sent := Message{ClockID: 1, Edge: 2, LatestTime: time.Hour, EarliestTime: time.Hour}
+		for index, length := range rapid.SliceOfN(rapid.IntRange(1, 96), 0, 200).Draw(t, "subject lengths") {
+			sent.Records = append(sent.Records, newRecord(index, 2, 1, index, 300))
+			sent.Records[index].Subject = strings.Repeat("s", length)
+		}
+		data := sent.Append(nil, time.Hour)
+		var message Message
+		var actual []Record
+		parseStream := func(data []byte) error {
+			return message.ParseStream(bufio.NewReaderSize(iotest.HalfReader(bytes.NewReader(data)), 1100), func(batch *Message) { actual = append(actual, batch.Records...) })
+		}
+		if err := parseStream(data); err != nil || message.Edge != sent.Edge || message.Parse(data) != nil || !slices.Equal(actual, message.Records) || len(actual) != len(sent.Records) {
+			t.Fatalf("got %v and the error %v, expected %v", actual, err, sent.Records)
+		}
+		if length := rapid.IntRange(0, len(data)-1).Draw(t, "truncated length"); parseStream(data[:length]) == nil {
+			t.Fatalf("%d of %d bytes give no error", length, len(data))
 		}
 	})
 }

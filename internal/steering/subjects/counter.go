@@ -1,7 +1,7 @@
 package subjects
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -24,13 +24,15 @@ const (
 	maxVerdictCount = 4096
 	// maxMailboxCount is far above a node's share of the edges.
 	maxMailboxCount = 4096
+	// requestBufferSize bounds the memory of a request, and keeps its records in the CPU's cache between decoding and routing.
+	requestBufferSize = 16 << 10
 )
 
 // requestBuffers holds *requestBuffer.
-var requestBuffers = sync.Pool{New: func() any { return &requestBuffer{} }}
+var requestBuffers = sync.Pool{New: func() any { return &requestBuffer{body: bufio.NewReaderSize(nil, requestBufferSize)} }}
 
 type requestBuffer struct {
-	body    bytes.Buffer
+	body    *bufio.Reader
 	message sessioncount.Message
 }
 
@@ -66,7 +68,7 @@ type mailbox struct {
 // NewCounter returns the Counter of the steering node called name. Run must be called.
 func NewCounter(name string, httpClient *http.Client) *Counter {
 	c := &Counter{
-		clockID: rand.Uint64() | 1, table: table{singles: map[uint64]entry{}, subjects: map[uint64]*subject{}},
+		clockID: rand.Uint64() | 1, table: table{subjects: map[uint64]*subject{}},
 		queues: map[int]*queue{}, mailboxes: map[wire.EdgeID]*mailbox{},
 	}
 	c.Client = overlay.Client{HTTPClient: httpClient, Epoch: time.Now(), LocalName: name, HandleLocally: c.handleMessage}
@@ -136,15 +138,16 @@ func (c *Counter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (c *Counter) handleRequest(writer http.ResponseWriter, request *http.Request) (wire.EdgeID, error) {
 	buffer := requestBuffers.Get().(*requestBuffer)
 	defer requestBuffers.Put(buffer)
-	buffer.body.Reset()
-	_, err := buffer.body.ReadFrom(http.MaxBytesReader(writer, request.Body, sessioncount.MaxMessageLength))
-	if err == nil {
-		err = buffer.message.Parse(buffer.body.Bytes())
-	}
+	buffer.body.Reset(http.MaxBytesReader(writer, request.Body, sessioncount.MaxMessageLength))
+	defer buffer.body.Reset(nil)
+	err := buffer.message.ParseStream(buffer.body, func(batch *sessioncount.Message) {
+		if batch.ClockID == c.clockID {
+			c.handleMessage(batch)
+		}
+	})
 	if err != nil || buffer.message.ClockID != c.clockID {
 		return 0, err
 	}
-	c.handleMessage(&buffer.message)
 	return buffer.message.Edge, nil
 }
 
@@ -159,6 +162,7 @@ func (c *Counter) handleMessage(message *sessioncount.Message) {
 
 // routeRecords acts for position. The caller holds c.mutex.
 func (c *Counter) routeRecords(now time.Duration, topology sessioncount.Topology, position int, records []sessioncount.Record) {
+	counted := make([]*sessioncount.Record, 0, maxBatchLength)
 	for index := range records {
 		record := &records[index]
 		switch next := topology.FindNextPosition(position, record); {
@@ -177,9 +181,13 @@ func (c *Counter) routeRecords(now time.Duration, topology sessioncount.Topology
 				box.changed.Notify()
 			}
 		default:
-			c.table.addRecord(now, record)
+			if counted = append(counted, record); len(counted) == maxBatchLength {
+				c.table.addRecords(now, counted)
+				counted = counted[:0]
+			}
 		}
 	}
+	c.table.addRecords(now, counted)
 }
 
 // openMailbox returns an unlisted mailbox if there are too many. The caller holds c.mutex.

@@ -5,7 +5,6 @@ package subjects
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,8 @@ const (
 	maxEntryCount = 1 << 19
 	// TopCount bounds the subjects in a list of those with the most sessions.
 	TopCount = 10
+	// maxBatchLength bounds the records of one call of addRecords.
+	maxBatchLength = 32
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -47,8 +48,8 @@ func SelectTop(counts []Count) (top []Count) {
 // table holds the records of a node's share of the subjects. It has no I/O, clock or lock.
 type table struct {
 	// singles holds the subjects with one session, without pointers or names, and subjects the others.
-	// A key is a hash with a secret seed. Two of maxEntryCount collide with a probability under 10^-8.
-	singles  map[uint64]entry
+	// A key is a hash with a secret seed. Two of maxEntryCount collide with a probability under 10^-7.
+	singles  singleTable
 	subjects map[uint64]*subject
 	// changed holds the subjects with isChanged.
 	changed []*subject
@@ -88,30 +89,40 @@ func compareEntries(a, b entry) int {
 	return cmp.Or(cmp.Compare(a.session, b.session), cmp.Compare(a.edge, b.edge))
 }
 
-func (t *table) addRecord(now time.Duration, record *sessioncount.Record) {
+// addRecords loads the slots of all records first, so that their cache misses overlap.
+func (t *table) addRecords(now time.Duration, records []*sessioncount.Record) {
+	var keys [maxBatchLength]uint64
+	for index, record := range records {
+		keys[index] = maphash.String(hashSeed, record.Subject) | 1
+	}
+	t.singles.prefetchSlots(keys[:len(records)])
+	for index, record := range records {
+		t.addRecord(now, keys[index], record)
+	}
+}
+
+func (t *table) addRecord(now time.Duration, key uint64, record *sessioncount.Record) {
 	added := entry{record.Session, record.Edge, record.Limit, record.Count, record.StartTime, record.ActivityTime, now + sessioncount.RecordLifetime}
-	key := maphash.String(hashSeed, record.Subject)
-	single, isSingle := t.singles[key]
-	if isSingle && compareEntries(single, added) == 0 {
+	single := t.singles.findEntry(key)
+	if single != nil && compareEntries(*single, added) == 0 {
 		single.mergeEntry(added)
-		t.singles[key] = single
 		return
 	}
-	if len(t.singles)+t.entryCount >= maxEntryCount {
+	if t.singles.count+t.entryCount >= maxEntryCount {
 		return
 	}
 	s := t.subjects[key]
-	if s == nil && !isSingle && added.count == 1 {
-		t.singles[key] = added
+	if s == nil && single == nil && added.count == 1 {
+		t.singles.insertEntry(key, added)
 		return
 	}
 	if s == nil {
 		s = &subject{name: strings.Clone(record.Subject)} // The record's own keeps its whole message in memory.
 		t.subjects[key] = s
 	}
-	if isSingle {
-		s.entries, t.entryCount = append(s.entries, single), t.entryCount+1
-		delete(t.singles, key)
+	if single != nil {
+		s.entries, t.entryCount = append(s.entries, *single), t.entryCount+1
+		t.singles.removeSlot(t.singles.findSlot(key))
 	}
 	if !s.isChanged {
 		t.changed = append(t.changed, s)
@@ -153,7 +164,7 @@ func (t *table) copyRecords(s *subject) []sessioncount.Record {
 // removeExpired must directly follow findExcess. It returns the subjects with the most sessions, of those that have several.
 func (t *table) removeExpired(now time.Duration) (top []Count) {
 	minCount := 2
-	maps.DeleteFunc(t.singles, func(_ uint64, e entry) bool { return e.expiryTime <= now })
+	t.singles.removeExpired(now)
 	for key, s := range t.subjects {
 		t.entryCount -= len(s.entries)
 		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return e.expiryTime <= now })
