@@ -65,14 +65,18 @@ The segment after a dropout keeps the encoder's bytes, and is not known when the
 
 ## Continuity counters
 
-They step where the encoder's bytes follow MPEG-TS filler. VLC loses up to 1 s more there, and `ffmpeg -xerror` exited, which failed two rolling upgrade campaigns:
+They stepped where the encoder's bytes follow MPEG-TS filler. VLC lost up to 1.9 s more there, and `ffmpeg -xerror` exited, which failed two rolling upgrade campaigns:
 ffmpeg discards a keyframe while the publisher is down, so a restart across a segment's end leaves filler.
 
 | Option | Outcome |
 |---|---|
 | Counters that fit both neighbours | The next segment is not known when the filler is made. |
-| A `discontinuity_indicator`, or new counters, after the filler | Not built. Either changes the bytes of a stream's first encoder. |
-| **State the length of the filler's last video PES packet** | libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
+| A `discontinuity_indicator` after the filler | Not built. A late segment would need one too, and a player may reset its decoder at it. |
+| New counters in all later segments | Not built. One lost upload would change every later segment, and each late one would step at both ends. |
+| **Fit the first segment after the filler** | It begins at the filler's counters and ends at its own, through repeated tables and a split packet. A rendition's late segment gets its filler's counters at both ends. Separate audio's does not, because its files have other boundaries than their filler. |
+| **State the length of the filler's last video PES packet** | It remains for a publisher's crash. libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
+
+In `TestPlayerMatrix/gap/ts/uniform`, where 2 s are missing, VLC froze for 3.9 and 3.6 s on a busy machine before the fit, and for 2.0 s on idle cores with it.
 
 **Wrong guess:** that the upgrade leaves a gap, because 0.5.1 stores no keyframe for filler. The retried segment supplies one.
 `TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.
