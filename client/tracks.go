@@ -112,7 +112,7 @@ func (p *Program) NeedsSeparateAudio() bool {
 }
 
 func formatSelection(audio, subtitles string, codecs []string, keepsAudioSeparate bool) string {
-	selection := bundle.WithRemainders(bundle.WithCodecs(bundle.FormatSelection(audio, subtitles), codecs), wire.MaxTracksLength)
+	selection := bundle.WithRemainders(bundle.WithCodecs(bundle.FormatSelection(audio, subtitles), codecs, wire.MaxTracksLength), wire.MaxTracksLength)
 	if keepsAudioSeparate {
 		return bundle.WithWholeTracks(selection)
 	}

@@ -2,6 +2,7 @@ package steering
 
 import (
 	"context"
+	"math/bits"
 	"maps"
 	"slices"
 	"sync"
@@ -121,10 +122,12 @@ func (c *startCatalog) refreshChannel(name string, channel *startChannel) {
 		}
 		added := &startEntry{entry, c.server.relay.GetDueTime(entry).Sub(c.server.startTime), make([][]byte, entry.CountSegments()), map[bundle.Key]*fec.Encoded{}, false}
 		channel.entries = append(channel.entries, added)
+		baseRenditions := bundle.SelectRenditions(entry, "", false)
+		added.hasSeveralCodecs = bits.OnesCount16(uint16(baseRenditions)) < len(entry.Renditions)
 		for index := range added.segments {
 			isNeeded := index >= len(entry.Renditions) && firstpart.CanSend(entry, 0)
-			if index < len(entry.Renditions) && media.FindLowestOfCodec(entry.Renditions, index) == index {
-				isNeeded, added.hasSeveralCodecs = firstpart.CanSend(entry, index), index > 0
+			if index < len(entry.Renditions) && (media.FindLowestOfCodec(entry.Renditions, index) == index || index == baseRenditions.GetLowest()) {
+				isNeeded = firstpart.CanSend(entry, index)
 			}
 			if isNeeded && !entry.GetSegment(index).IsGap() {
 				go c.fetchSegment(added, index)

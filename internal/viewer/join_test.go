@@ -277,7 +277,7 @@ func TestViewerThatKeepsCodecsGetsOnlyThoseOfTheLowestRendition(t *testing.T) {
 	for keepsCodecs, expected := range map[bool]int64{false: 1_600_000, true: 800_000} {
 		s := newSimulation(t, 1)
 		s.renditionCount, s.codecs, s.config.KeepsCodecs = 3, map[int]string{0: "avc1.42c00b", 1: "avc1.640028", 2: "hvc1.1.6.L93"}, keepsCodecs
-		s.config.Tracks = bundle.WithCodecs(bundle.FormatSelection("", ""), []string{"hvc1"})
+		s.config.Tracks = bundle.WithCodecs(bundle.FormatSelection("", ""), []string{"hvc1"}, wire.MaxTracksLength)
 		s.start()
 		s.runFor(20 * second)
 		if bitrate := s.getLastEvent(EventSegment).Bitrate; bitrate != expected {

@@ -78,7 +78,7 @@ func (h *host) startViewer(now time.Duration, arguments []js.Value) {
 
 func formatTracks(tracks js.Value) string {
 	selection := bundle.FormatSelection(tracks.Get("audio").String(), tracks.Get("subtitles").String())
-	return bundle.WithRemainders(bundle.WithCodecs(selection, strings.Fields(tracks.Get("codecs").String())), wire.MaxTracksLength)
+	return bundle.WithRemainders(bundle.WithCodecs(selection, strings.Fields(tracks.Get("codecs").String()), wire.MaxTracksLength), wire.MaxTracksLength)
 }
 
 func (h *host) selectTracks(now time.Duration, arguments []js.Value) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -82,7 +83,7 @@ func TestViewersOfAMixedLadderStayWithTheirCodecOnEveryLink(t *testing.T) {
 	var listEvents []func() []playout.Event
 	for _, test := range tests {
 		viewer := s.addViewer(40*time.Second, newFixedLink(test.linkRate, 0), func(config *playout.Config) {
-			config.Tracks, config.MaxBitrate = bundle.WithCodecs(bundle.FormatSelection("", ""), test.codecs), test.maxBitrate
+			config.Tracks, config.MaxBitrate = bundle.WithCodecs(bundle.FormatSelection("", ""), test.codecs, wire.MaxTracksLength), test.maxBitrate
 		})
 		listEvents = append(listEvents, func() []playout.Event { return viewer.events })
 	}

@@ -33,7 +33,8 @@ type Settings struct {
 	SegmentCount int
 	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
 	ReplayDuration time.Duration
-	// EndTime, unless zero, ends playback before the first segment from that time on. ClipDuration, unless 0, ends it after that much media.
+	// EndTime, unless zero, ends playback before the first segment from that time on. ClipDuration, unless 0, ends
+	// it that much media after the end of the first segment, because the clip can start anywhere within that one.
 	EndTime      time.Time
 	ClipDuration time.Duration
 	// RequestedTracks holds the names or languages that the stream has asked for.
@@ -68,16 +69,19 @@ func Run(ctx context.Context, stream Stream, settings Settings) error {
 
 func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 	startTime, recorder := time.Now(), newRecorder(&settings)
-	var playedDuration, skippedDuration time.Duration
-	var playedUntil time.Time
-	for segmentCount := 0; (settings.SegmentCount == 0 || segmentCount < settings.SegmentCount) && !settings.endsClip(playedUntil, playedDuration+skippedDuration); {
+	var playedDuration time.Duration
+	var progress clipProgress
+	for segmentCount := 0; settings.SegmentCount == 0 || segmentCount < settings.SegmentCount; {
+		if settings.endsClip(progress) {
+			return checkClip(segmentCount)
+		}
 		event, err := stream.ReadEvent(ctx)
 		if err != nil {
 			return convertReadError(ctx, err, segmentCount)
 		}
 		// The clip can end in a gap, or between two streams.
-		if segment, isSegment := event.(client.Segment); isSegment && settings.endsClip(segment.ProgramTime, 0) {
-			return nil
+		if segment, isSegment := event.(client.Segment); isSegment && settings.endsClip(clipProgress{endTime: segment.ProgramTime}) {
+			return checkClip(segmentCount)
 		}
 		if err := settings.PrintEvent(time.Since(startTime), event); err != nil {
 			return fmt.Errorf("print event: %w", err)
@@ -87,12 +91,14 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			err = recorder.writePart(&event)
 		case client.Segment:
 			err = recorder.writeSegment(&event)
-			segmentCount, playedUntil = segmentCount+1, event.ProgramTime.Add(event.Duration)
+			segmentCount, progress.endTime = segmentCount+1, event.ProgramTime
+			progress.addMedia(event.Duration, 1)
 			if playedDuration += event.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
 				stream.ReturnToLive()
 			}
 		case client.Skip:
-			skippedDuration, err = skippedDuration+event.Duration, recorder.writeRemainder(event.Remainder)
+			progress.addMedia(event.Duration, event.Last-event.First+1)
+			err = recorder.writeRemainder(event.Remainder)
 		case client.End:
 			if settings.stopsAt(event) {
 				return nil
@@ -116,14 +122,9 @@ func convertReadError(ctx context.Context, err error, segmentCount int) error {
 	return err
 }
 
-// endsClip reports whether the clip is complete at programTime, or after duration.
-func (s *Settings) endsClip(programTime time.Time, duration time.Duration) bool {
-	return !s.EndTime.IsZero() && !programTime.Before(s.EndTime) || s.ClipDuration > 0 && duration >= s.ClipDuration
-}
-
-// stopsAt reports whether end ends the playback. A replay that is to return to live passes the end of an earlier stream.
+// stopsAt reports whether end ends the playback. A clip, and a replay that is to return to live, pass the end of an earlier stream.
 func (s *Settings) stopsAt(end client.End) bool {
-	return !s.IgnoresEnd && (s.ReplayDuration == 0 || !end.HasRestarted)
+	return !s.IgnoresEnd && (s.ReplayDuration == 0 && s.ClipDuration == 0 && s.EndTime.IsZero() || !end.HasRestarted)
 }
 
 // PrintEvent writes the lines of an event to s.Events.

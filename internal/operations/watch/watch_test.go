@@ -86,8 +86,9 @@ func TestClipEndsWithoutWaitingForALaterSegment(t *testing.T) {
 		expected       string
 		remainingCount int
 	}{
-		{Settings{EndTime: start.Add(4 * time.Second)}, "ab", 2}, {Settings{EndTime: start.Add(5 * time.Second)}, "ab", 0}, {Settings{EndTime: start.Add(7 * time.Second)}, "abd", 0},
-		{Settings{ClipDuration: 3 * time.Second}, "ab", 2}, {Settings{ClipDuration: 6 * time.Second}, "ab", 1},
+		{Settings{EndTime: start.Add(4 * time.Second)}, "ab", 2}, {Settings{EndTime: start.Add(5 * time.Second)}, "ab", 1}, {Settings{EndTime: start.Add(7 * time.Second)}, "abd", 0},
+		// The clip can start just before the end of the first segment.
+		{Settings{ClipDuration: 2 * time.Second}, "ab", 2}, {Settings{ClipDuration: 3 * time.Second}, "ab", 1}, {Settings{ClipDuration: 6 * time.Second}, "abd", 0},
 	} {
 		stream := &fakeStream{}
 		for index, data := range []string{"a", "b", "", "d"} {
@@ -101,6 +102,25 @@ func TestClipEndsWithoutWaitingForALaterSegment(t *testing.T) {
 		test.settings.Events, test.settings.Media = io.Discard, &media
 		if err := Run(t.Context(), stream, test.settings); err != nil || media.String() != test.expected || len(stream.events) != test.remainingCount {
 			t.Errorf("%v, %v: wrote %q with %d events left, error %v", test.settings.EndTime, test.settings.ClipDuration, &media, len(stream.events), err)
+		}
+	}
+}
+
+func TestClipContinuesInTheNextStream(t *testing.T) {
+	stream := &fakeStream{events: []client.Event{createSegment(1, "a"), client.End{Sequence: 2, HasRestarted: true}, createSegment(3, "b")}}
+	var media bytes.Buffer
+	if err := Run(t.Context(), stream, Settings{Events: io.Discard, Media: &media, ClipDuration: time.Second}); err != nil || media.String() != "ab" {
+		t.Errorf("wrote %q with error %v, expected both segments", &media, err)
+	}
+}
+
+func TestClipWithinAGapIsAnError(t *testing.T) {
+	later := createSegment(3, "a")
+	later.ProgramTime = time.Unix(1e9, 0)
+	for _, settings := range []Settings{{Events: io.Discard, ClipDuration: time.Second}, {Events: io.Discard, EndTime: later.ProgramTime}} {
+		stream := &fakeStream{events: []client.Event{client.Skip{First: 1, Last: 2, Duration: 4 * time.Second}, later}}
+		if err := Run(t.Context(), stream, settings); !errors.Is(err, errEmptyClip) {
+			t.Errorf("got error %v, expected %v", err, errEmptyClip)
 		}
 	}
 }
