@@ -32,3 +32,10 @@ A live playlist lowers a viewer by listing another rendition's segments. The fir
 rendition. hls.js compares the path of every segment that two playlists share (`mapFragmentIntersection`), and rejects the playlist at a difference. It ignores a query,
 but keeps the old initialization section, so a substitute in the query would decode wrongly. A session would thus have to remember all its substitutes, and get its
 own rendering of 3,600 entries at each change of rendition, which happens most on a full edge. A rewind viewer is lowered like a replay's instead: by its floor, and then by a refusal.
+
+## The next stream
+
+The playlist first listed the newest stream, as a live one does. A viewer that was 2 minutes behind saw `EXT-X-ENDLIST` and played on, but after the channel had started again,
+its next change of edge loaded the new stream: hls.js jumped there, and video.js froze for the remaining 10 s of the test. The name now has the join's discontinuity number, as a replay's has.
+The ticket's time would not reach the CDN. The previous stream's end would give all viewers one name, but a steering node that had missed it would send them to an earlier stream.
+Edges still render one text for all numbers of the newest stream; the CDN caches one for each.

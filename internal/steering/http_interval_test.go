@@ -29,9 +29,9 @@ func TestJoinSelectsARewindWindowOrAClip(t *testing.T) {
 		status int
 		text   string
 	}{
-		"dvr=30m":                         {http.StatusOK, "/0/dvr-30.m3u8\n"},
-		"dvr=90+S":                        {http.StatusOK, "/0/dvr-2.m3u8\n"},
-		"dvr=100h":                        {http.StatusOK, "/0/dvr-120.m3u8\n"},
+		"dvr=30m":                         {http.StatusOK, "/0/dvr-30-1.m3u8\n"},
+		"dvr=90+S":                        {http.StatusOK, "/0/dvr-2-1.m3u8\n"},
+		"dvr=100h":                        {http.StatusOK, "/0/dvr-120-1.m3u8\n"},
 		"dvr=30m&replay=10s":              {http.StatusOK, "/0/replay.m3u8?"},
 		"dvr=yes":                         {http.StatusBadRequest, `dvr must be a duration such as 30m, got "yes"`},
 		from + "&to=2027-01-07T20:00:15Z": {http.StatusOK, "/0/replay.m3u8?clip_end=16s&live_end=16s&replay=5s\n"},

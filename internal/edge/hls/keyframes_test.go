@@ -51,7 +51,7 @@ func TestIFramePlaylistsAreListedWhereAPlayerCanUseThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newKeyframeSource(4))
 		for _, test := range []struct{ query, agent, expected string }{
-			{"", "AppleCoreMedia", "iframes-0/live.m3u8 iframes-1/live.m3u8"}, {"dvr=1m", "unknown", "iframes-0/dvr-1.m3u8 iframes-1/dvr-1.m3u8"},
+			{"", "AppleCoreMedia", "iframes-0/live.m3u8 iframes-1/live.m3u8"}, {"dvr=1m", "unknown", "iframes-0/dvr-1-1.m3u8 iframes-1/dvr-1-1.m3u8"},
 			{"replay=8s", "unknown", "iframes-0/replay.m3u8 iframes-1/replay.m3u8"}, {"", "unknown", ""}, {"dvr=1m", "Lavf/61", ""},
 		} {
 			multivariant := edge.getPlacedPlaylist(test.query, 0, "Origin", "", "User-Agent", test.agent)

@@ -111,11 +111,13 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
 		}
 	}
-	if r.session.recordListing(&playlist); playlist.Kind == hlsformat.RewindPlaylist {
+	if playlist.Kind == hlsformat.RewindPlaylist {
 		playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
 		text, err = h.getRewindPlaylist(ctx, r, &playlist)
+		r.session.recordListing(&playlist)
 		return h.getStartTag(r, &playlist, route), text, err
 	}
+	r.session.recordListing(&playlist)
 	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
 		return "", text, err
 	}

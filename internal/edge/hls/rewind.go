@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -18,7 +19,21 @@ const historyRefreshTimeout = 10 * time.Second
 
 // getRewindPlaylist returns the text of the rewind playlist of r, whose live window is that of live.
 // Only the first request after each change of that window takes time in proportion to the playlist's length.
+// If a later stream has begun than the one that r names, it replaces live by the playlist of that one.
 func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+	if r.file.NextPeriod > r.getNewestEntry().Discontinuity+2 { // Steering can be one period ahead of this edge.
+		return viewerhttp.Text{}, errNotFound
+	}
+	if end := h.findEarlierEnd(r); end != nil {
+		history, err := h.store.listHistory(ctx, end.Channel)
+		if history = feed.ClipEntries(history, 0, int(end.Sequence)+1); len(history) == 0 {
+			return viewerhttp.Text{}, cmp.Or(err, media.ErrExpired)
+		}
+		options := live.Options
+		*live = hlsformat.NewRewindPlaylist(history, &r.file)
+		live.Options = options
+		return h.store.getPlaylist(r.getNewestEntry(), live)
+	}
 	version := hlsformat.PlaylistVersion{
 		Version: live.Presentation.ComputeVersion(), Track: live.Track, Kind: hlsformat.RewindPlaylist, Options: live.Options, RewindDuration: r.file.RewindDuration,
 	}
@@ -36,6 +51,18 @@ func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *
 		playlist.Options = live.Options
 		return h.store.renderText(&playlist), nil
 	})
+}
+
+// findEarlierEnd returns the end of the stream that the rewind playlist of r names, or nil if that is the newest stream.
+func (h *Handler) findEarlierEnd(r *mediaRequest) *media.Entry {
+	if newest := r.getNewestEntry(); r.file.NextPeriod > 0 && r.file.NextPeriod <= newest.Discontinuity {
+		for _, end := range h.options.Timeline.GetWindow().ListStreamEnds(newest.Channel) {
+			if end.Discontinuity+1 >= r.file.NextPeriod && end.Sequence < newest.Sequence {
+				return end
+			}
+		}
+	}
+	return nil
 }
 
 // knownHistory is a result of listHistory.

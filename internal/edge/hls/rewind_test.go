@@ -196,11 +196,48 @@ func TestRewindDurationReachesEveryPathway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newLongSource(time.Minute))
 		multivariant := edge.getPlacedPlaylist("dvr=90s", 0)
-		if !strings.Contains(multivariant, "/0/dvr-2.m3u8\n") || !strings.Contains(multivariant, "steering.json?dvr=2m0s") || path.Base(findPullPath(multivariant)) != "dvr-2-script.m3u8" {
+		if !strings.Contains(multivariant, "/0/dvr-2-1.m3u8\n") || !strings.Contains(multivariant, "steering.json?dvr=2m0s&next_period=1") || path.Base(findPullPath(multivariant)) != "dvr-2-1-script.m3u8" {
 			t.Errorf("a pathway lacks the rewind playlist in\n%s", multivariant)
 		}
-		for _, name := range []string{"dvr.m3u8", "dvr-0.m3u8", "dvr-01.m3u8", "dvr-1441.m3u8", "clip-5-5.m3u8", "clip--1-5.m3u8", "clip-1-99999999999999999.m3u8"} {
+		for _, name := range []string{"dvr.m3u8", "dvr-0.m3u8", "dvr-01.m3u8", "dvr-1441.m3u8", "dvr-1-0.m3u8", "dvr-1-3.m3u8", "clip-5-5.m3u8", "clip--1-5.m3u8", "clip-1-99999999999999999.m3u8"} {
 			edge.expectStatus(edge.issueTicket(), "0/"+name, http.StatusNotFound)
+		}
+	})
+}
+
+func TestRewindPlaylistStaysEndedWhenTheChannelStartsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newLongSource(3 * feedtest.SegmentDuration)
+		edge := startEdgeWithCDN(t, source)
+		appendEntry := func(discontinuity uint32, isEnd bool) {
+			entry, body := *source.GetWindow().ListRecent(testChannel)[0], []byte("video")
+			if isEnd {
+				entry.Duration, body = time.Millisecond, nil
+			}
+			entry.Renditions, entry.Discontinuity, entry.IsEnd, entry.SavedAt = []media.Rendition{{Bitrate: testBitrates[0]}}, discontinuity, isEnd, time.Now()
+			source.Append(entry, body)
+			synctest.Wait()
+		}
+		expectSegments := func(multivariant, expected string) {
+			t.Helper()
+			target := regexp.MustCompile(`0/dvr-[\d-]+\.m3u8`).FindString(multivariant)
+			for _, text := range []string{edge.getText(edge.issueTicket(), target), edge.sendPull(findPullPath(multivariant)).Body.String()} {
+				if actual := strings.Join(regexp.MustCompile(`\d+\.ts|ENDLIST`).FindAllString(text, -1), " "); actual != expected {
+					t.Errorf("%s lists %q, expected %q", target, actual, expected)
+				}
+			}
+		}
+		first := edge.getPlacedPlaylist("dvr=1m", 0)
+		appendEntry(1, false)
+		expectSegments(first, "1.ts 2.ts 3.ts 4.ts")
+		appendEntry(1, true)
+		appendEntry(2, false)
+		expectSegments(first, "1.ts 2.ts 3.ts 4.ts ENDLIST")
+		expectSegments(edge.getPlacedPlaylist("dvr=1m", 0), "6.ts")
+		source.ExpireBefore(testChannel, 6)
+		time.Sleep(10 * expiryLookupInterval) // The relay caches the origin's last answer.
+		if response := edge.sendPull(findPullPath(first)); response.Code != http.StatusNotFound {
+			t.Errorf("the playlist of an expired stream has status %d, expected 404:\n%s", response.Code, response.Body)
 		}
 	})
 }

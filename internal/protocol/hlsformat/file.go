@@ -49,8 +49,9 @@ type File struct {
 	JoinTime int64
 	// ClipStart and ClipEnd are whole milliseconds.
 	ClipStart, ClipEnd time.Duration
-	// RewindDuration is that of a RewindPlaylist.
+	// RewindDuration and NextPeriod are those of a RewindPlaylist, as in Route.
 	RewindDuration time.Duration
+	NextPeriod     uint32
 	// Number is the sequence number of a segment's entry, or the discontinuity number of an initialization section.
 	Number uint64
 	// Index selects one of a track's files in the entry.
@@ -75,7 +76,8 @@ func ParseFile(directory, name string) (file File, ok bool) {
 		return file, true
 	}
 	if strings.HasPrefix(name, RewindParameter) {
-		file.Playlist, file.RewindDuration = RewindPlaylist, parseRewindName(name)
+		file.Playlist = RewindPlaylist
+		file.RewindDuration, file.NextPeriod = parseRewindName(name)
 		return file, file.RewindDuration > 0
 	}
 	if rest, hasPrefix := strings.CutPrefix(name, clipPrefix); hasPrefix {

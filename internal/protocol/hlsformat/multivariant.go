@@ -187,7 +187,7 @@ func (m *Multivariant) formatOverflowPath(directory string) string {
 func (m *Multivariant) formatOverflowTarget() string {
 	profile := m.player.GetProfile(m.IsBlocking)
 	if m.RewindDuration > 0 {
-		return profile.formatName(formatRewindName(m.RewindDuration))
+		return profile.formatName(formatRewindName(m.RewindDuration, m.getNextPeriod()))
 	}
 	if m.ReplayOffset == 0 {
 		return profile.formatName(string(LivePlaylist))
@@ -205,7 +205,10 @@ func (m *Multivariant) getStartOffset() time.Duration { return m.ReplayOffset - 
 
 // newRoute counts a replay's position from the end of its own stream, so that its URLs name that stream.
 func (m *Multivariant) newRoute() *Route {
-	return &Route{Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, ClipEnd: m.ClipEnd, RewindDuration: m.RewindDuration, IsBlocking: m.IsBlocking}
+	return &Route{
+		Ticket: m.Ticket, ReplayOffset: m.getStartOffset(), LiveEnd: m.LiveEnd - m.unlistedDuration, ClipEnd: m.ClipEnd,
+		RewindDuration: m.RewindDuration, NextPeriod: m.getNextPeriod(), IsBlocking: m.IsBlocking,
+	}
 }
 
 func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {

@@ -33,7 +33,10 @@ type Route struct {
 	ClipEnd time.Duration
 	// RewindDuration, unless 0, is how far a live viewer can seek back. It is a result of RoundRewindDuration, and excludes ReplayOffset.
 	RewindDuration time.Duration
-	IsBlocking     bool
+	// NextPeriod, unless 0, is one above the discontinuity number at such a viewer's join. Its playlists end with that
+	// stream for good, because a player that is behind loads them again at each change of rendition or edge.
+	NextPeriod uint32
+	IsBlocking bool
 	// Primary is zero until a manifest has named it. HTTPSHost is needed only for an edge that the ticket does not list.
 	Primary wire.Candidate
 	// Pathway is the one that the player reports in its request.
@@ -81,7 +84,8 @@ func ParseRoute(ticket string, query url.Values) (route Route, err error) {
 		return duration
 	}
 	if query.Get("replay") == "" {
-		route.RewindDuration = RoundRewindDuration(readDuration(RewindParameter))
+		nextPeriod, _ := strconv.ParseUint(query.Get(nextPeriodParameter), 10, 32) // 0 if it is absent
+		route.RewindDuration, route.NextPeriod = RoundRewindDuration(readDuration(RewindParameter)), uint32(nextPeriod)
 	} else {
 		route.ReplayOffset, route.LiveEnd, route.ClipEnd = readDuration("replay"), readDuration("live_end"), readDuration("clip_end")
 	}
@@ -118,7 +122,7 @@ func (r *Route) formatPlaylistPath(directory string) string {
 	case r.ReplayOffset > 0:
 		path += string(ReplayPlaylist) + "?" + r.buildReplayQuery().Encode()
 	case r.RewindDuration > 0:
-		path += formatRewindName(r.RewindDuration)
+		path += formatRewindName(r.RewindDuration, r.NextPeriod)
 	default:
 		path += string(LivePlaylist)
 	}
@@ -148,6 +152,9 @@ func (r *Route) buildPlaybackQuery() url.Values {
 	}
 	if r.RewindDuration > 0 {
 		query.Set(RewindParameter, r.RewindDuration.String())
+	}
+	if r.NextPeriod > 0 {
+		query.Set(nextPeriodParameter, strconv.FormatUint(uint64(r.NextPeriod), 10))
 	}
 	return query
 }
