@@ -12,7 +12,8 @@ const downloadRetryInterval = admission.ObservationInterval / 2
 
 // getDownloadTime returns when the transfer of s.sendSequence may start ahead of its time, or NoDeadline. A viewer that does not read holds up the next ones.
 func (s *session) getDownloadTime() time.Duration {
-	if !s.isDownload || s.phase != phasePlaying || s.sendSequence >= s.nextSequence+wire.TransferSlotCount {
+	// A gap completes no transfer, so a download that begins with gaps stays in phaseStarting.
+	if !s.isDownload || s.phase == phaseAdmitted || s.phase == phaseStarting && s.hasOpenTransfer() || s.sendSequence >= s.nextSequence+wire.TransferSlotCount {
 		return NoDeadline
 	}
 	return s.downloadTime

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	playout "github.com/bolero-sports/spillway/internal/viewer"
 )
 
@@ -62,5 +63,33 @@ func TestDownloadTakesWhatTheLinkAndTheSpareCapacityAllow(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestDownloadPassesAGapAtItsStartAtOnce(t *testing.T) {
+	t.Parallel()
+	const gapCount = 20
+	s := newSimulation(t, 1e9, 100, 200e3)
+	firstSequence := uint64(len(s.channel.segments) + 1)
+	s.channel.editEntry = func(entry *media.Entry) {
+		if entry.Sequence < firstSequence+gapCount {
+			entry.Renditions[0].Length = 0
+		}
+	}
+	for range 100 {
+		s.channel.saveEntry()
+	}
+	download := s.addViewer(time.Second, newFixedLink(20e6, 0), func(config *playout.Config) { config.StartSequence, config.IsDownload = firstSequence, true })
+	s.runUntil(5 * time.Second)
+	skipCount, segmentCount := uint64(0), 0
+	for _, event := range download.events {
+		if event.Kind == playout.EventSkip {
+			skipCount += event.LastSequence - event.Sequence + 1
+		} else if event.Kind == playout.EventSegment {
+			segmentCount++
+		}
+	}
+	if skipCount != gapCount || segmentCount == 0 {
+		t.Errorf("after 4 s the download has %d skips and %d segments, expected %d skips and then media", skipCount, segmentCount, gapCount)
 	}
 }
