@@ -2,8 +2,8 @@ package steering
 
 import (
 	"context"
-	"math/bits"
 	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
