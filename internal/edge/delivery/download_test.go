@@ -83,10 +83,12 @@ func TestDownloadPassesAGapAtItsStartAtOnce(t *testing.T) {
 	s.runUntil(5 * time.Second)
 	skipCount, segmentCount := uint64(0), 0
 	for _, event := range download.events {
-		if event.Kind == playout.EventSkip {
+		switch event.Kind {
+		case playout.EventSkip:
 			skipCount += event.LastSequence - event.Sequence + 1
-		} else if event.Kind == playout.EventSegment {
+		case playout.EventSegment:
 			segmentCount++
+		default:
 		}
 	}
 	if skipCount != gapCount || segmentCount == 0 {
