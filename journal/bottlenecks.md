@@ -56,8 +56,38 @@ Native viewers of 2.5 Mbit/s, whose link narrows at ten phases of the segment in
 - **The lowest rendition after every deep cut.** With 60 real viewers whose floors took a quarter of the uplink, that stood idle for a second while native viewers stalled.
   Twelve runs had stall ratios of up to 0.013, against 0.0018 in six before. Restoring their allowance did not help. With the rule only for floors over a third, twelve runs had at most 0.0006, and no violation.
 
+## Silence as evidence
+
+We had blamed the stalls behind a queue of 1 s on the age of the reports. A trace showed the right delivered rate from 0.4 s after the narrowing, and no cut until 1.6 s.
+Two or three fiber viewers had filled the queue, so the others got nothing, reported nothing, and the quorum of eight was not met.
+
+Twenty native viewers in one prefix share 16 Mbit/s behind that queue, at twelve phases of the segment interval. Each row adds to the one before.
+
+| Change | With a viewer elsewhere: stall ratio, runs with a stall, longest wait in s | Without one |
+|---|---|---|
+| None | 0.025, 11, 9.1 | 0.0020, 4, 6.6 |
+| A prefix's estimate applies in the observation that ends the uplink's cut. It came one later, and the edge sent 49 Mbit in between. | 0.013, 12, 6.9 | The same |
+| A native viewer that misses two reminders counts as reached, as one on TCP with a timeout does. | 0.040, 12, 8.1 | 0.027, 10, 7.2 |
+| While most viewers are silent, or the queue is deep, the reported rate need not be near its peak. | 0.012, 5, 7.5 | 0, 0, 5.1 |
+| The estimate of a prefix with most sessions applies while the uplink's is not cut. One healthy transfer elsewhere had reset the uplink's evidence. | 0.0002, 1, 5.6 | The same |
+| **After a deep cut, a transfer is replaced before its next burst, and not at its next report.** | 0, 0, 4.9 | 0, 0, 4.9 |
+
+The third row made things worse by itself: it used up each viewer's one count in a period that the test of the peak then discarded.
+Of twelve further seeds, two had a stall ratio of 0.001 and a wait of 5.4 s with the viewer elsewhere, and one 0.004 and 6.1 s without. With 20 prefixes, three of 24 had up to 0.015 and 6.6 s.
+In the two that we traced, the link narrowed at the end of a round of transfers, and reached too few viewers or prefixes to tell it from their own links.
+
+With real processes, 40 HLS and 20 native viewers and an uplink that falls from 100 to 28 Mbit/s, these are 20 alternating runs each on a busy machine:
+
+| Version | Runs with a violation | Stall ratio of native viewers | Of HLS viewers |
+|---|---|---|---|
+| Before | 4 | 0.0137 | 0.0007 |
+| **The changes above** | 0, and 2 of 10 in other runs | 0.0038 | 0.0002 |
+| Also pacing every TCP backlog after a deep cut, to 85% of the estimate less the native viewers' rate | 3 | 0.0064 | 0.0002 |
+| The same to 100% | 2 | 0.0012 | 0.0003 |
+
+For about a second after a cut, the kernel's backlog takes the whole uplink and native viewers get nothing. The last two rows end that, but delay HLS viewers who already wait 4 s between two segments, so we did not keep them.
+
 ## Limits
 
-- A sudden narrowing behind a queue of 1 s still stalls viewers, because every report is that old.
 - A link that carries several prefixes, but under half of an edge's viewers, has one estimate for each prefix, and none for a prefix with under 8 viewers.
 - Separate links that slow together cause no cut while more transfers still deliver more. Once all are busy, they look like an uplink of their sum.

@@ -19,9 +19,11 @@ type Observation struct {
 
 	// newlyCongestedCount viewers had congestion or a timeout, after a segment interval with neither.
 	newlyCongestedCount int
+	// timeoutCount further viewers had only a timeout.
+	timeoutCount int
 	// deepCount of the QueuedCount viewers saw a queue that was longer than the interval throughout.
 	deepCount int
-	// The other fields describe only the uplink.
+	// scope describes only the uplink.
 	scope congestionScope
 	// hasFewPrefixes is set if the viewers may be on one host.
 	hasFewPrefixes bool
@@ -35,7 +37,7 @@ type PathSample struct {
 	HasVerdict bool
 	// IsCongested is set by an overflow or a recent rise in delay, and IsQueued by a standing queue.
 	IsCongested, IsQueued bool
-	// HasTimeout is set if the transport retransmits and hears nothing. Such a viewer has no verdict, but counts among those that congestion has reached.
+	// HasTimeout is set if the transport repeats a message and hears nothing. Such a viewer has no verdict, but counts among those that congestion has reached.
 	HasTimeout bool
 	// QueueDelay is the least time that a packet of the sample has waited, if the transport knows it.
 	QueueDelay time.Duration
@@ -50,7 +52,7 @@ type sessionPath struct {
 }
 
 func (p *sessionPath) isAffected() bool {
-	return p.DeliveredBytes < (1-maxUnexplainedLoss)*p.SentBytes || p.IsCongested || p.IsQueued
+	return p.DeliveredBytes < (1-maxUnexplainedLoss)*p.SentBytes || p.IsCongested || p.IsQueued || p.HasTimeout && p.DeliveredBytes == 0
 }
 
 // RecordPath adds sample to the current interval.
@@ -68,7 +70,7 @@ func (l *Ledger) RecordPath(now time.Duration, s *Session, sample PathSample) {
 		path.QueueDelay = min(path.QueueDelay, sample.QueueDelay)
 		return
 	}
-	path.QueueDelay = sample.QueueDelay
+	path.QueueDelay, path.HasTimeout = sample.QueueDelay, path.HasTimeout || sample.HasTimeout
 	path.HasVerdict, path.IsCongested, path.IsQueued = sample.HasVerdict, sample.IsCongested, sample.IsQueued
 	if sample.HasVerdict && sample.IsCongested || sample.HasTimeout {
 		path.isNewlyCongested, path.congestionEndTime = path.isNewlyCongested || now >= path.congestionEndTime, now+peakLength*ObservationInterval
@@ -97,6 +99,8 @@ func (o *sampleSum) addPath(path *sessionPath) {
 		o.CongestedCount += countIf(path.IsCongested)
 		o.QueuedCount += countIf(path.IsQueued)
 		o.deepCount += countIf(path.IsQueued && path.QueueDelay > ObservationInterval)
+	} else {
+		o.timeoutCount += countIf(path.HasTimeout)
 	}
 	o.newlyCongestedCount += countIf(path.isNewlyCongested)
 }

@@ -113,8 +113,7 @@ func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) conge
 	var receiverCount, congestedReceiverCount, sparedReceiverCount, onsetCount int
 	for prefix, state := range t.states {
 		l.judgePrefix(state, total)
-		// The uplink's estimate covers a prefix that has most of the sessions.
-		state.link.updateEstimate(state, interval, t.scope == scopeElsewhere || 2*state.sessionCount <= len(l.sessions))
+		state.link.updateEstimate(state, interval, l.mayShareUplinkCut(state))
 		state.samples = sampleSum{}
 		count := state.countReceivers()
 		if count == 0 {
@@ -143,6 +142,7 @@ func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) conge
 	default:
 		t.scope = scopeUnknown
 	}
+	l.applyLinkEstimates()
 	if t.cutLength++; l.uncutCapacity == 0 {
 		t.cutLength = 0
 	}
@@ -156,6 +156,19 @@ func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) conge
 	}
 	l.updateBypasses()
 	return t.scope
+}
+
+// applyLinkEstimates follows the update of the scope, so that a prefix's own estimate takes over in the observation that ends a cut of the uplink's.
+func (l *Ledger) applyLinkEstimates() {
+	for _, state := range l.prefixes.states {
+		// Until the uplink's estimate is cut, the other prefixes' transfers may be what prevents that.
+		state.link.applyEstimate(state, !l.mayShareUplinkCut(state) || l.uncutCapacity == 0 && l.prefixes.activeCount > 1)
+	}
+}
+
+// mayShareUplinkCut reports whether state has most of the sessions, and its link has not been told from the uplink.
+func (l *Ledger) mayShareUplinkCut(state *prefixState) bool {
+	return 2*state.sessionCount > len(l.sessions) && l.prefixes.scope != scopeElsewhere
 }
 
 // judgePrefix records whether state has shared the congestion of total, or has been spared.

@@ -96,7 +96,9 @@ func (f *saturationFilter) addObservation(observation *Observation, sent, delive
 	// A viewer notices a lost burst only when the next one arrives, which a cut delays.
 	// Without a queue, feedback on far more than limit is thus about the losses that the cut has ended.
 	isOutdated := !hasQueue && limit < 1 && sent > steadyRatio*limit
-	if hasSignal && !isOutdated && f.isNearPeak(limit) && (hasQueue || observation.ViewerCount >= minObservedViewers/2) {
+	// Reports cover little of what the edge sends while most viewers get nothing, and they cover it late behind a deep queue.
+	isNearPeak := f.isNearPeak(limit) || hasQueue && (observation.timeoutCount >= observation.ViewerCount || f.period.deepLength > 0)
+	if hasSignal && !isOutdated && isNearPeak && (hasQueue || observation.ViewerCount >= minObservedViewers/2) {
 		f.period.addObservation(observation, delivered)
 		return f.classifyCongestion(observation, minViewerCount, hasQueue || limit < 1)
 	}
@@ -118,7 +120,7 @@ func (f *saturationFilter) classifyCongestion(observation *Observation, minViewe
 		minLossyCount = unqueuedLossLength
 	}
 	switch {
-	case max(f.period.peakViewerCount, f.period.newlyCongestedCount) < minViewerCount || observation.ViewerCount < minObservedViewers/2 || len(f.period.steadyRates) < briefLength:
+	case max(f.period.peakViewerCount, f.period.newlyCongestedCount) < minViewerCount || observation.ViewerCount+observation.timeoutCount < minObservedViewers/2 || len(f.period.steadyRates) < briefLength:
 		return conditionCongested
 	case isRising(f.period.steadyRates):
 		return conditionSteady

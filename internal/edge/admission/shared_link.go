@@ -24,22 +24,27 @@ type sharedLink struct {
 	overcommitLength atomic.Int32
 }
 
-// updateEstimate takes the samples of prefix, which cover interval.
-func (k *sharedLink) updateEstimate(prefix *prefixState, interval time.Duration, isEnforced bool) {
-	k.overcommitLength.Store(max(k.overcommitLength.Load()-1, 0))
+// updateEstimate takes the samples of prefix, which cover interval. isMajority applies the uplink's caution about the pause of one host.
+func (k *sharedLink) updateEstimate(prefix *prefixState, interval time.Duration, isMajority bool) {
 	if prefix.sessionCount < minObservedViewers {
 		k.estimator = nil
-		k.pacer.Store(nil)
 		return
 	}
 	if k.estimator == nil {
 		k.estimator = NewCapacityEstimator(maxSharedLinkRate)
 	}
 	k.estimator.SetFloor(prefix.floor)
-	k.estimator.Update(prefix.samples.buildObservation(), max(interval, ObservationInterval/2))
-	rate := max(k.estimator.GetCapacity(), catchUpFactor*prefix.floor)
-	if !isEnforced {
-		rate = maxSharedLinkRate
+	observation := prefix.samples.buildObservation()
+	observation.hasFewPrefixes = isMajority
+	k.estimator.Update(observation, max(interval, ObservationInterval/2))
+}
+
+// applyEstimate follows updateEstimate, and sets or removes the limit.
+func (k *sharedLink) applyEstimate(prefix *prefixState, isEnforced bool) {
+	k.overcommitLength.Store(max(k.overcommitLength.Load()-1, 0))
+	rate := maxSharedLinkRate
+	if isEnforced && k.estimator != nil {
+		rate = max(k.estimator.GetCapacity(), catchUpFactor*prefix.floor)
 	}
 	if prefix.granted > overcommitFraction*rate {
 		k.overcommitLength.Store(int32(overcommitDuration / ObservationInterval))

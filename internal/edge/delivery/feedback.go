@@ -93,7 +93,7 @@ func (e *Engine) applyArrivals(now time.Duration, s *session, arrivals *wire.Arr
 	if hasNewPath {
 		s.meter.DiscardRuns(s.controller.DiscardFlight())
 	}
-	if e.shared.Ledger.IsOvercommitted() || s.admission.IsLinkOvercommitted() {
+	if e.isOvercommitted(s) {
 		// The edge's pacer now serves one transfer after the other, and the last must not be slow as well.
 		s.controller.ForgetHeavyLoss()
 	}

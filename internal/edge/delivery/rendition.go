@@ -254,7 +254,7 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 		return
 	}
 	rendition := int(t.rendition)
-	if e.shared.Ledger.IsOvercommitted() || s.admission.IsLinkOvercommitted() {
+	if e.isOvercommitted(s) {
 		granted, _ := e.requestGrant(s, t.segment)
 		rendition = min(rendition, granted)
 	}
@@ -276,6 +276,11 @@ func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missi
 		// Among viewers with equal deadlines, the one whose previous segment came first has waited longest.
 		t.priority = min(t.priority, now+available-s.segmentDuration+s.startOffset/2)
 	}
+}
+
+// isOvercommitted reports whether a bottleneck on the path to s has just been cut to far below its grants.
+func (e *Engine) isOvercommitted(s *session) bool {
+	return e.shared.Ledger.IsOvercommitted() || s.admission.IsLinkOvercommitted()
 }
 
 // isPlaying reports whether the viewer has begun to play sequence, and so can use no other rendition of it.

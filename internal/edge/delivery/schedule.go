@@ -3,6 +3,8 @@ package delivery
 import (
 	"math"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 )
 
 // Times in this file that are plain numbers are in segment durations.
@@ -58,10 +60,17 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 	}
 	if t := s.findSendable(); t != nil && !s.controller.IsWindowFull() {
 		if s.getSendTime() <= now {
+			if e.isOvercommitted(s) { // A report can take as long as the queue that has caused the cut.
+				e.abandonIfLate(now, s, t, int(t.pendingCount)*t.encoding.GetLayout().GetSymbolSize())
+			}
 			e.sendBurst(now, s, t)
 			s.queueTrailingRepair(t)
 		}
 	} else if s.hasOpenTransfer() && s.reminderTime <= now {
+		// A few fast flows can fill a narrowed link, so that the others have nothing to report.
+		if s.reminderCount > 0 && s.phase == phasePlaying {
+			e.shared.Ledger.RecordPath(now, s.admission, admission.PathSample{HasTimeout: true})
+		}
 		e.repeatAnnouncements(now, s)
 	}
 	e.scheduleSession(now, s)

@@ -107,18 +107,23 @@ func TestViewersRecoverOnASharedLinkThatCarriesTheirLowestRendition(t *testing.T
 
 func TestLinkThatNarrowsBehindADeepQueueStallsNobody(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
-	s.addViewer(0, fiberLinks)
-	s.prefixCount = 1
-	viewers, sharedLink := s.addViewers(20, 2*time.Second, fiberLinks), newDropTailQueue(16e6, time.Second)
-	s.runUntil(6 * time.Second)
-	for _, viewer := range viewers {
-		viewer.sharedLink = sharedLink
-	}
-	testutil.ExpectFailure(t, "deep-queue-stalls-viewers", `stall ratio is 0\.0`, func() error {
-		if ratio := s.measurePlayback(20*time.Second, viewers...).stallRatio; ratio > 0 {
-			return fmt.Errorf("stall ratio is %.4f, expected 0", ratio)
+	for phase := time.Duration(0); phase < testSegmentDuration; phase += testSegmentDuration / 5 {
+		for _, otherViewerCount := range []int{0, 1} {
+			if testing.Short() && phase > 0 {
+				continue
+			}
+			t.Run(fmt.Sprintf("phase=%v/others=%d", phase, otherViewerCount), func(t *testing.T) {
+				t.Parallel()
+				s := newSimulation(t, 1e9, 100, fullLadder[:3]...)
+				s.addViewers(otherViewerCount, 0, fiberLinks)
+				s.prefixCount = 1
+				viewers, sharedLink := s.addViewers(20, 2*time.Second, fiberLinks), newDropTailQueue(16e6, time.Second)
+				s.runUntil(6*time.Second + phase)
+				for _, viewer := range viewers {
+					viewer.sharedLink = sharedLink
+				}
+				requireAtMost(t, "stall ratio", s.measurePlayback(20*time.Second, viewers...).stallRatio, 0)
+			})
 		}
-		return nil
-	})
+	}
 }
