@@ -37,7 +37,8 @@ The first version took the delay from the HLS start position. That rounds to who
 ## The end
 
 A dynamic MPD with a duration never ended dash.js. A static one makes it stop requesting at once, which would cut off a viewer that is behind. The first fix changed the type once the session had requested the last segments. Shaka Player then shifted its periods by the start of its seek range, and never ended.
-The ended MPD now stays dynamic, and its `Location` names a static one. An expiry event in its last second makes only dash.js request that.
+The ended MPD now stays dynamic, and its `Location` names a static one once the session has requested the last segment. Shaka Player shifts nothing if a dynamic MPD has had the duration first. That duration is the shorter of video and audio, or it waits for the rest.
+The CDN has no session, so its ended MPD is not reloaded, and an expiry event in the last second makes only dash.js request the static one.
 
 ## Addressing
 

@@ -270,4 +270,13 @@ func TestPlayerMatrixOverDASHOnTheCDN(t *testing.T) {
 	if cdn.countRequests(`(?m)^HIT 200`) == requestCount {
 		t.Error("the CDN has answered no request from its cache")
 	}
+	_ = c.Encoder.Stop(time.Second) // ffmpeg ends its playlists, and exits with an error status.
+	const hasEnded = "viewers[0].video.ended || viewers[0].hasEnded === true"
+	players[0].page.WaitUntil(hasEnded)
+	testutil.ExpectFailure(t, "shaka-never-ends-dash-on-cdn", "has not ended", func() error {
+		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](players[1].page, hasEnded) {
+			return fmt.Errorf("%s has not ended %s after %s", players[1].name, settlingTime, players[0].name)
+		}
+		return nil
+	})
 }

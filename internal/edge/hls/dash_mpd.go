@@ -22,6 +22,9 @@ import (
 // libavformatLeadCount entries of a replay are listed from the playhead of libavformat on. It starts a minute before the end of an MPD.
 const libavformatLeadCount = 6
 
+// minEndLead is how long before the end of an MPD a segment must start for every player to request it.
+const minEndLead = 100 * time.Millisecond
+
 // maxInitDescriptionCount bounds an initDescriptionTable.
 const maxInitDescriptionCount = 4096
 
@@ -95,7 +98,7 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	header, envelope := r.writer.Header(), h.getEnvelope(r)
 	header["Content-Type"], header["Cache-Control"] = []string{dashformat.ContentType}, []string{"max-age=1"}
 	encoder := viewerhttp.NewTextEncoder(header, r.Request)
-	prefix := envelope.FormatPrefix(*r.dash.selection, &text.summary, time.Now())
+	prefix := envelope.FormatPrefix(*r.dash.selection, &text.summary, r.findProgress(listed, &text.summary), time.Now())
 	body := slices.Concat(encoder.EncodeLiteral(prefix), encoder.EncodePart(text.periods), encoder.EncodeEnd(envelope.FormatSuffix(), mpdFooter))
 	if r.session != nil {
 		h.detectFailover(r)
@@ -103,6 +106,22 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	}
 	h.sendBody(&responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist != hlsformat.ReplayPlaylist}, body)
 	return nil
+}
+
+// findProgress compares the requests of a browser with the last entry of listed that has video.
+func (r *mediaRequest) findProgress(listed presentation.Presentation, summary *mpd.Summary) dashformat.Progress {
+	if !summary.HasEnded || r.session == nil || r.player.IsPinned() {
+		return dashformat.ProgressUnknown
+	}
+	for _, entry := range slices.Backward(listed.Entries) {
+		if entry.Start+minEndLead < summary.End && len(entry.Renditions) > 0 && !slices.ContainsFunc(entry.Renditions, func(rendition media.Rendition) bool { return rendition.Length == 0 }) {
+			if r.session.getRequestedSequence() < entry.Sequence {
+				return dashformat.ProgressBehind
+			}
+			break
+		}
+	}
+	return dashformat.ProgressComplete
 }
 
 // waitForUnrequestedEntry blocks a reload until it lists a segment that the player lacks. libavformat would request the next one by its expected name.

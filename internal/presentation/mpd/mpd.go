@@ -64,6 +64,9 @@ type period struct {
 	lacksAudio, isMultiplexed bool
 }
 
+// endMargin exceeds the rounding of the times in a SegmentTimeline.
+const endMargin = time.Millisecond
+
 // Render returns the Period elements of s.
 func (s *Source) Render() (text []byte, summary Summary, err error) {
 	periods, timeOffset := s.listPeriods(), time.Duration(0)
@@ -88,6 +91,10 @@ func (s *Source) Render() (text []byte, summary Summary, err error) {
 		}
 		encoded, _ := xml.Marshal(element) // No field has a type that can fail.
 		text, summary.End = append(append(text, encoded...), '\n'), p.getEnd()-timeOffset
+		// Shaka Player waits for the rest of an audio track whose last segment it has seen in a dynamic MPD.
+		if shortfall := p.getEnd() - p.listedEnd; !s.IsStatic && shortfall > endMargin && shortfall < summary.TargetDuration {
+			summary.End = p.listedEnd - endMargin
+		}
 		summary.MeetsDVBLimits = summary.MeetsDVBLimits && !p.isMultiplexed && len(element.AdaptationSets) <= maxDVBSetCount && len(text) <= maxDVBLength &&
 			p.entries[0].TargetDuration >= minDVBSegmentDuration && p.entries[0].TargetDuration <= maxDVBSegmentDuration
 	}

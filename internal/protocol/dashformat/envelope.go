@@ -49,8 +49,20 @@ func NewEnvelope(pathways []Pathway, steeringURL string) (e Envelope) {
 	return e
 }
 
+// Progress is what an edge knows about a viewer of an ended stream.
+type Progress uint8
+
+const (
+	// ProgressUnknown leaves the request for the static MPD to the expiry event, which only dash.js follows.
+	ProgressUnknown Progress = iota
+	// ProgressBehind makes the player reload the dynamic MPD.
+	ProgressBehind
+	// ProgressComplete means that it has requested the last segment, and makes it reload the static MPD.
+	ProgressComplete
+)
+
 // FormatPrefix returns the text that precedes the periods with summary, at the time now.
-func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, now time.Time) string {
+func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progress Progress, now time.Time) string {
 	isStatic := summary.HasEnded && (selection.Kind == Clip || selection.IsFinal)
 	text := append(make([]byte, 0, 2*(len(header)+len(e.baseURLs)+len(dvbProfiles))), header...)
 	if summary.MeetsDVBLimits {
@@ -75,10 +87,12 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, now t
 		// The depth reaches the first segment also while the stream is behind the clock. Players would otherwise drop what they have yet to play.
 		depth := max(now.Sub(time.UnixMilli(selection.StartUnixMillis))-summary.Start, selection.Delay+summary.TargetDuration)
 		addAttribute("timeShiftBufferDepth", mpd.FormatDuration((depth + summary.TargetDuration).Truncate(summary.TargetDuration)))
+	}
+	if !summary.HasEnded || !isStatic && progress != ProgressUnknown {
 		addAttribute("minimumUpdatePeriod", mpd.FormatDuration(summary.TargetDuration))
 	}
 	text = append(append(text, "\">\n"...), e.baseURLs...)
-	selection.IsFinal = summary.HasEnded
+	selection.IsFinal = isStatic || summary.HasEnded && progress != ProgressBehind
 	name, locations := selection.FormatName(), e.locations
 	if locations == nil && summary.HasEnded {
 		locations = []string{"<Location>"}

@@ -58,8 +58,8 @@ type Selection struct {
 	Start, End time.Duration
 	// RenditionCount, unless 0, omits the higher renditions.
 	RenditionCount int
-	// IsFinal makes the MPD of an ended stream static. Only dash.js requests it, at its last second: it never ends a dynamic MPD, and requests
-	// no further segment of a static one. Shaka Player would shift its periods at that change.
+	// IsFinal makes the MPD of an ended stream static. No browser player ends a dynamic MPD. They get this name last, because dash.js requests
+	// no further segment of a static one, and Shaka Player shifts its periods unless a dynamic one has had the duration.
 	IsFinal bool
 }
 
