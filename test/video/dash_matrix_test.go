@@ -207,11 +207,23 @@ func TestPlayerMatrixOverDASHPlaysReplaysToTheirEnd(t *testing.T) {
 	time.Sleep(settlingTime)
 	c.expectPlayback(static, joinTime.Add(settlingTime/2), maxFreeze)
 	for _, player := range slices.Concat(live, players, static) {
-		if player.page != nil {
+		if player.page != nil && player != players[1] {
 			t.Logf("waiting for the end in %s", player.name)
-			player.page.WaitUntil("viewers[0].video.ended || viewers[0].hasEnded")
+			player.page.WaitUntil(hasEndedScript)
 		}
 	}
+	expectMissingEnd(t, "shaka-misses-end-of-dash-replay", players[1])
+}
+
+const hasEndedScript = "viewers[0].video.ended || viewers[0].hasEnded === true"
+
+func expectMissingEnd(t *testing.T, bugName string, player *runningPlayer) {
+	testutil.ExpectFailure(t, bugName, "has not ended", func() error {
+		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](player.page, hasEndedScript) {
+			return fmt.Errorf("%s has not ended %s after dash.js", player.name, settlingTime)
+		}
+		return nil
+	})
 }
 
 func TestPlayerMatrixOverDASHDecryptsWithClearKey(t *testing.T) {
@@ -271,12 +283,6 @@ func TestPlayerMatrixOverDASHOnTheCDN(t *testing.T) {
 		t.Error("the CDN has answered no request from its cache")
 	}
 	_ = c.Encoder.Stop(time.Second) // ffmpeg ends its playlists, and exits with an error status.
-	const hasEnded = "viewers[0].video.ended || viewers[0].hasEnded === true"
-	players[0].page.WaitUntil(hasEnded)
-	testutil.ExpectFailure(t, "shaka-never-ends-dash-on-cdn", "has not ended", func() error {
-		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](players[1].page, hasEnded) {
-			return fmt.Errorf("%s has not ended %s after %s", players[1].name, settlingTime, players[0].name)
-		}
-		return nil
-	})
+	players[0].page.WaitUntil(hasEndedScript)
+	expectMissingEnd(t, "shaka-never-ends-dash-on-cdn", players[1])
 }
