@@ -20,6 +20,8 @@ const (
 	// batchInterval separates the requests to one position, and the searches for an excess.
 	// A record and its verdict wait for it at most 7 times among 4,096 nodes.
 	batchInterval = 400 * time.Millisecond
+	// earlySendCount records in a queue are sent without waiting for batchInterval, so that a burst of reports needs no large buffer.
+	earlySendCount = 4096
 	// maxVerdictCount bounds the verdicts that wait for one edge. A verdict that is dropped is repeated after the session's next report.
 	maxVerdictCount = 4096
 	// maxMailboxCount is far above a node's share of the edges.
@@ -41,6 +43,8 @@ type Counter struct {
 	// Client needs SetMembership before the Counter is used.
 	Client  overlay.Client
 	clockID uint64
+	// longQueue holds a value once a queue has earlySendCount records.
+	longQueue chan struct{}
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -56,6 +60,8 @@ type queue struct {
 	// spare is the storage of the last request's records.
 	spare     []sessioncount.Record
 	isSending bool
+	// expiryTime is postponed by each record, so that the storage outlasts the interval between two reports.
+	expiryTime time.Duration
 }
 
 type mailbox struct {
@@ -68,7 +74,7 @@ type mailbox struct {
 // NewCounter returns the Counter of the steering node called name. Run must be called.
 func NewCounter(name string, httpClient *http.Client) *Counter {
 	c := &Counter{
-		clockID: rand.Uint64() | 1, table: table{subjects: map[uint64]*subject{}},
+		clockID: rand.Uint64() | 1, longQueue: make(chan struct{}, 1), table: table{subjects: map[uint64]*subject{}},
 		queues: map[int]*queue{}, mailboxes: map[wire.EdgeID]*mailbox{},
 	}
 	c.Client = overlay.Client{HTTPClient: httpClient, Epoch: time.Now(), LocalName: name, HandleLocally: c.handleMessage}
@@ -89,7 +95,17 @@ func (c *Counter) Run(ctx context.Context) {
 	defer c.Client.WaitForProbes()
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for sweepTime := c.getTime(); wait.Sleep(ctx, batchInterval) == nil; {
+	ticker := time.NewTicker(batchInterval)
+	defer ticker.Stop()
+	for sweepTime := c.getTime(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.longQueue:
+			c.sendQueues(ctx, &requests, earlySendCount)
+			continue
+		case <-ticker.C:
+		}
 		now, membership := c.getTime(), c.Client.Membership.Load()
 		c.mutex.Lock()
 		if verdicts := c.table.findExcess(); len(verdicts) > 0 {
@@ -99,22 +115,30 @@ func (c *Counter) Run(ctx context.Context) {
 		if now >= sweepTime {
 			sweepTime, c.top = now+sessioncount.ReportInterval, c.table.removeExpired(now)
 			maps.DeleteFunc(c.mailboxes, func(_ wire.EdgeID, box *mailbox) bool { return now > box.expiryTime })
-			maps.DeleteFunc(c.queues, func(_ int, q *queue) bool { return !q.isSending && len(q.records) == 0 })
-		}
-		for position, q := range c.queues {
-			if records := q.records; !q.isSending && len(records) > 0 {
-				q.records, q.isSending = q.spare, true
-				requests.Go(func() {
-					// The next reports replace records that no node takes.
-					_, _ = c.Client.SendMessage(ctx, membership, sessioncount.Message{Position: position, Records: records})
-					clear(records)
-					c.mutex.Lock()
-					defer c.mutex.Unlock()
-					q.spare, q.isSending = records[:0], false
-				})
-			}
+			maps.DeleteFunc(c.queues, func(_ int, q *queue) bool { return !q.isSending && now > q.expiryTime })
 		}
 		c.mutex.Unlock()
+		c.sendQueues(ctx, &requests, 1)
+	}
+}
+
+// sendQueues starts a request for each queue that has none, and at least minCount records.
+func (c *Counter) sendQueues(ctx context.Context, requests *sync.WaitGroup, minCount int) {
+	membership := c.Client.Membership.Load()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for position, q := range c.queues {
+		if records := q.records; !q.isSending && len(records) >= minCount {
+			q.records, q.isSending = q.spare, true
+			requests.Go(func() {
+				// The next reports replace records that no node takes.
+				_, _ = c.Client.SendMessage(ctx, membership, sessioncount.Message{Position: position, Records: records})
+				clear(records)
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				q.spare, q.isSending = records[:0], false
+			})
+		}
 	}
 }
 
@@ -172,8 +196,14 @@ func (c *Counter) routeRecords(now time.Duration, topology sessioncount.Topology
 				q = &queue{}
 				c.queues[next] = q
 			}
-			if len(q.records) < sessioncount.MaxRecordCount {
+			if q.expiryTime = now + sessioncount.RecordLifetime; len(q.records) < sessioncount.MaxRecordCount {
 				q.records = append(q.records, *record)
+			}
+			if len(q.records)%earlySendCount == 0 {
+				select {
+				case c.longQueue <- struct{}{}:
+				default:
+				}
 			}
 		case record.IsVerdict():
 			if box := c.openMailbox(now, record.Edge); len(box.verdicts) < maxVerdictCount {
