@@ -202,6 +202,10 @@ func TestOnlyAnUnsteeredPlayerMayWaitForItsLostRegion(t *testing.T) {
 	runCases(t, []checkCase{
 		{"unsteered", buildWait(scenario.PlatformUnsteered, true), nil},
 		{"steered", buildWait(scenario.PlatformMedia3, true), violations},
+		{"its whole link", func(s *historytest.Script) {
+			buildWait(scenario.PlatformUnsteered, false)(s)
+			s.Faults[0].IsWholeLink = true
+		}, nil},
 		{"part of the region", buildWait(scenario.PlatformUnsteered, false), violations},
 	})
 }

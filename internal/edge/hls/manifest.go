@@ -3,6 +3,7 @@ package hls
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -334,14 +335,18 @@ func (h *Handler) needsOtherServer(r *manifestRequest) bool {
 }
 
 // updateServer sets r.server so that one failure cannot take both the manifest and the primary's region, or at least
-// not the backup. It leaves that to the next request if it would have to wait for a poll, which would delay an urgent move.
+// not its machine or the backup. It leaves that to the next request if it would have to wait for a poll, which would delay an urgent move.
 func (h *Handler) updateServer(r *manifestRequest) {
 	if !h.needsOtherServer(r) && !h.options.Edge.SharesRegion(r.route.Primary.ID) {
 		return
 	}
 	peers, inside := h.options.Edge.ListPeers(r.route.Primary.ID)
+	primaryHost := getHostName(h.options.Edge.GetViewerAddress(r.route.Primary.ID))
+	elsewhere := slices.DeleteFunc(slices.Clone(inside), func(peer wire.Candidate) bool { return getHostName(peer.HTTPSHost) == primaryHost })
 	if h.needsOtherServer(r) || slices.Contains(r.listPlacedEdges(), r.self.ID) {
-		peers = append(peers, inside...)
+		peers = slices.Concat(peers, elsewhere, inside)
+	} else if getHostName(r.self.HTTPSHost) == primaryHost {
+		peers = slices.Concat(peers, elsewhere)
 	}
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer wire.Candidate) bool { return !h.mayUseEdge(r.Request, peer.ID) })
 	if r.moveReason == wire.ReasonRebalance && len(peers) > 0 {
@@ -356,6 +361,8 @@ func (h *Handler) updateServer(r *manifestRequest) {
 		}
 	}
 }
+
+func getHostName(hostAndPort string) string { return (&url.URL{Host: hostAndPort}).Hostname() }
 
 // HasManifestViewers reports whether a player may still ask this edge for its next steering
 // manifest. Such a player could never be moved again if the edge exited.

@@ -3,6 +3,7 @@ package hls
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -280,6 +281,26 @@ func TestBackupPassesManifestToThirdEdge(t *testing.T) {
 		manifest := backup.getManifest(ticket, getReloadQuery(backup.getManifest(ticket, "")))
 		if !slices.Equal(manifest.Priority, formatPathways(primaryID, backupID, spareEdge.ID)) || !strings.Contains(manifest.ReloadURI, spareEdge.HTTPSHost) {
 			t.Errorf("manifest %+v, expected an unchanged primary and the next manifest from %s", manifest, spareEdge.HTTPSHost)
+		}
+	})
+}
+
+func TestManifestLeavesTheMachineOfThePrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, spareEdge.ID)
+		server.otherEdges = []wire.Candidate{{ID: 4, HTTPSHost: "edge-1.test:8443"}, {ID: 5, HTTPSHost: "other.test:443"}}
+		for host, expected := range map[string]string{"spare.test": "spare.test", "edge-1.test:9443": "other.test"} {
+			ticket, query := server.issueTicket(), ""
+			var manifest hlsformat.Manifest
+			for range 2 {
+				request, recorder := httptest.NewRequest(http.MethodGet, "https://"+host+hlsformat.PathPrefix+ticket+"/"+hlsformat.SteeringFileName+"?"+query, nil), httptest.NewRecorder()
+				server.ServeHTTP(recorder, request)
+				testutil.RequireSuccess(t, json.Unmarshal(recorder.Body.Bytes(), &manifest))
+				query = getReloadQuery(manifest)
+			}
+			if !strings.Contains(manifest.ReloadURI, expected) {
+				t.Errorf("the manifest of %s continues at %s, expected %s", host, manifest.ReloadURI, expected)
+			}
 		}
 	})
 }
