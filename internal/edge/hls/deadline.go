@@ -78,7 +78,7 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load():
 		// Only the lag limit applies, because the link may be far faster.
 		plan.expectedRate, plan.lowestRate = math.MaxInt32, stepUpRateFactor*float64(newest.Renditions[presentation.ClampRenditionIndex(newest, s.playlistIndex)].Bitrate)
-	case path.hasLoss():
+	case path.hasLoss() && !s.hasOnlyStartLoss(now, newest):
 		plan.lowestRate = s.getLowestRate()
 	default:
 		return downloadPlan{}
@@ -94,6 +94,15 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	}
 	plan.playTime = lag + requestRoundTripCount*path.minRTT - newest.TargetDuration
 	return plan
+}
+
+// hasOnlyStartLoss reports whether the viewer has just moved here with a full buffer, and has lost packets only in the queue that
+// the slow start of its new connection has overflowed. The caller holds s.mutex.
+func (s *session) hasOnlyStartLoss(now time.Time, newest *media.Entry) bool {
+	const startSegmentCount = 2
+	randomLoss, _ := s.path.getLoss()
+	return s.creationTime.Sub(s.ticket.IssuedAt) >= maxJoinTicketAge && !s.hasFailedOver.Load() &&
+		now.Sub(s.creationTime) < startSegmentCount*newest.TargetDuration && randomLoss <= congestion.RadioLoss
 }
 
 // detectFailover marks a session that has lost its edge. Its variant can be far above what that edge has listed, and its buffer is short.

@@ -98,6 +98,36 @@ func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *test
 	}
 }
 
+func TestOverflowOfASlowStartLowersNoRenditionAfterAMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		ticketAge time.Duration
+		expected  string
+	}{"join": {0, "\n../2/5.ts\n"}, "move": {time.Minute, "\n5.ts\n"}} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 20*time.Millisecond)
+			s := v.sessions.listSessions()[0]
+			synctest.Wait()
+			s.mutex.Lock()
+			s.ticket.IssuedAt = s.ticket.IssuedAt.Add(-test.ticketAge)
+			s.mutex.Unlock()
+			v.getText(v.ticket, "3/live.m3u8")
+			v.getText(v.ticket, "0/4.ts")
+			for range 40 {
+				s.ObservePath(viewerhttp.PathMeasurement{
+					RTT: 100 * time.Millisecond, MinRTT: 20 * time.Millisecond, PacketLength: 1500,
+					AcknowledgedLength: 50_000, RetransmittedLength: 2000, DeliveryRate: 8e6, BacklogDuration: time.Second / 20,
+				})
+			}
+			time.Sleep(time.Second)
+			v.saveEntry()
+			time.Sleep(1500 * time.Millisecond)
+			if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, test.expected) {
+				t.Errorf("%s: expected %q at the end of\n%s", name, test.expected, text)
+			}
+		})
+	}
+}
+
 func TestRadioLinkGetsWhatTheSlowRadioLinksDeliverWithinTheLagLimit(t *testing.T) {
 	for name, test := range map[string]struct {
 		loss      float64

@@ -54,6 +54,7 @@ type session struct {
 	ticket       auth.Ticket
 	idleTimeout  time.Duration
 	variantCount int
+	creationTime time.Time
 	// mediaLimiter has one token per millisecond of media.
 	mediaLimiter *rate.Limiter
 	// fetchLimiter is the same for the whole replay segments that the edge fetches to answer ranges.
@@ -151,7 +152,7 @@ func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, newe
 	variantCount = max(variantCount, minVariantCount)
 	metadataCount := metadataRequestCount * variantCount
 	return &session{
-		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true, variantCount: variantCount,
+		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true, creationTime: time.Now(), variantCount: variantCount,
 		mediaLimiter: newMediaLimiter(targetDuration, variantCount), fetchLimiter: newMediaLimiter(targetDuration, variantCount),
 		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/time.Duration(metadataCount)), 2*metadataCount),
 		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
