@@ -117,3 +117,6 @@ Six sites of that scenario, side by side on busy cores; the first row is the ran
 Each datagram had set a write deadline, whose timer then fired 50 ms later. What remains is the kernel's work for the datagrams and the fence. Slower renewals were not tried, because a pause would then fence an edge sooner.
 A timer slack cannot be set for the monitor thread without privilege. With the monitor thread asleep nothing preempts a goroutine, so a reader that finds 16 messages in a row makes an ordinary system call.
 The first version passed `MSG_CMSG_CLOEXEC` to a packet socket, which refuses it, and spun.
+
+With that, `many-sites.yaml` and a thousandth of `cup-final-broadcast.yaml` still saturated 32 cores, and the first never recovered. In a profile of saturated edges, mutual TLS handshakes took a third of the time, and viewers an eighth:
+each overdue status poll closed its connection and asked witnesses. A request now outlives the polls that wait for it. Without that loop the profile is flat. An edge with 25 viewers takes 50 to 60 ms/s, of which the monitor thread has 11%, and no other function over 7%.
