@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
 
@@ -28,6 +29,9 @@ const (
 	extraReportInterval = 150 * time.Millisecond
 	// isolationReplyTimeout is how long a reply about missed heartbeats counts.
 	isolationReplyTimeout = time.Second
+	// An edge whose updates are over maxUpdateInterval apart has not run. It then gets
+	// resumeDelay to read the heartbeats in its sockets, or a reply, as it does without a pause.
+	maxUpdateInterval, resumeDelay = 2 * admission.ObservationInterval, loadreport.IsolationAge - loadreport.OverdueAge
 	// slownessReplyTimeout outlasts the delay of reports on a lossy link.
 	slownessReplyTimeout = 2 * loadreport.Interval
 )
@@ -57,6 +61,9 @@ type Policy struct {
 	// replyTime is the last reply to a report of missed heartbeats. behindTime and slowerTime
 	// are the last replies that other nodes are ahead, to such a report and to one of slow fetches.
 	replyTime, behindTime, slowerTime time.Time
+
+	// updateTime is that of the latest Update, and resumeTime that of the first after the latest pause.
+	updateTime, resumeTime time.Time
 
 	cause           Cause
 	extraReportTime time.Time
@@ -92,6 +99,10 @@ func (p *Policy) HandleReply(now time.Time, report *loadreport.Report, reply loa
 
 // Update decides whether all viewers must leave. Call it several times a second, and after each reply.
 func (p *Policy) Update(now time.Time, health Health) Decision {
+	if !p.updateTime.IsZero() && now.Sub(p.updateTime) > maxUpdateInterval && now.Sub(p.resumeTime) > loadreport.Interval {
+		p.resumeTime = now
+	}
+	p.updateTime = now
 	decision := Decision{Cause: p.findCause(now, health), ShouldEvict: p.IsDraining() && now.After(p.drainDeadline)}
 	decision.HasChanged = decision.Cause != p.cause
 	isImpaired := health.HeartbeatAge >= loadreport.OverdueAge || health.HasSlowFetches || p.hasUnreportedDelay(now, health.Transfers)
@@ -118,7 +129,7 @@ func (p *Policy) findCause(now time.Time, health Health) Cause {
 	switch {
 	case p.IsDraining():
 		return CauseDraining
-	case health.HeartbeatAge >= loadreport.IsolationAge && isBehind:
+	case health.HeartbeatAge >= loadreport.IsolationAge && isBehind && (p.cause == CauseIsolated || now.Sub(p.resumeTime) >= resumeDelay):
 		return CauseIsolated
 	case health.HasSlowFetches && now.Sub(p.slowerTime) < slownessReplyTimeout:
 		// Overloaded shields make every edge slow, so without a reply the viewers stay.
