@@ -226,6 +226,8 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 	}
 	for status := h.peers.waitForCurrentStatus(r.Context(), r.route.Primary.ID); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
 		move, shouldMove := status.findMove(r.ticket.Session)
+		// A new edge would not make the player skip the backlog of a pause.
+		shouldMove = shouldMove && (move.Reason != wire.ReasonRebalance || !h.isChannelLate(r.ticket.Channel))
 		if !shouldMove && status.lacksArrival(&r.ticket) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
 		}
@@ -245,6 +247,11 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 			break
 		}
 	}
+}
+
+func (h *Handler) isChannelLate(channel string) bool {
+	recent := h.options.Timeline.ListRecent(channel)
+	return len(recent) > 0 && hlsformat.IsStreamLate(recent[len(recent)-1], time.Since(h.options.Timeline.GetSavedTime(recent[len(recent)-1])))
 }
 
 // isArrivalOverdue reports whether the first edge of a recent join should have had a request. That edge cannot report a viewer

@@ -360,6 +360,21 @@ func TestManifestLeavesTheRegionToWhichItsViewerIsRebalanced(t *testing.T) {
 	})
 }
 
+func TestLateStreamPostponesARebalancingMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		home, remote := startEdgeWithID(t, source, ampleCapacity, backupID), startEdgeWithID(t, source, ampleCapacity, 7)
+		home.peer, home.placement = remote, []wire.Candidate{spareEdge}
+		ticket := auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{7, backupID}}
+		time.Sleep(2 * feedtest.SegmentDuration)
+		synctest.Wait()
+		remote.sessionStatus.Store(&Status{Moves: map[wire.SessionID]Move{ticket.Session: {Reason: wire.ReasonRebalance}}})
+		if priority := home.getManifest(hlsformat.SealTicket(home.cipher, &ticket, time.Now().Add(time.Hour)), "").Priority; priority[0] != hlsformat.FormatPathwayID(7) {
+			t.Errorf("the priority is %v, expected the present edge first", priority)
+		}
+	})
+}
+
 func TestReserveThatCannotPollPrimaryLeavesManifestToBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reserve := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity, spareEdge.ID)
