@@ -77,8 +77,11 @@ func newClient(network Network, role pki.Role, getState func() *state) *http.Cli
 	backoff := dialBackoff{retryTimes: map[string]time.Time{}}
 	transport := &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			if role == pki.RoleAdmin || role == pki.RoleMonitor || httpcall.GetPool(ctx) == httpcall.ControlPoolIndex {
+			if role == pki.RoleAdmin || role == pki.RoleMonitor {
 				return dialTLS(ctx, network, getState(), address)
+			}
+			if httpcall.GetPool(ctx) == httpcall.ControlPoolIndex {
+				return dialTLS(ctx, network, getState(), address, probeProtocol)
 			}
 			return backoff.dialPeer(address, func() (net.Conn, error) { return dialTLS(ctx, network, getState(), address, dataProtocol) })
 		},

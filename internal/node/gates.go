@@ -13,6 +13,8 @@ const (
 	// dataProtocol is offered in ALPN by the connections that carry the nodes' own traffic. No server selects it.
 	// It marks those, and not the operator's, because Prometheus and health checks cannot mark theirs.
 	dataProtocol = "spillway-data"
+	// probeProtocol marks the connections of httpcall.ControlPoolIndex likewise. Probes reconnect at each timeout, and would fill the operator's queue.
+	probeProtocol = "spillway-probe"
 	// maxHandshakeWait is well below connectTimeout. A caller that is refused sooner only dials again.
 	maxHandshakeWait = 2 * time.Second
 	// unadmittedShare of a saturated node's CPU time goes to each kind of new connection.
@@ -25,6 +27,7 @@ const (
 type Gates struct {
 	// OperatorGate admits the connections of commands, monitoring and health probes, NodeGate those of other nodes, and ViewerGate those of viewers.
 	OperatorGate, NodeGate, ViewerGate overload.Gate
+	probeGate                          overload.Gate
 	// RequestGate orders the requests for media on open connections.
 	RequestGate overload.Gate
 }
@@ -32,6 +35,7 @@ type Gates struct {
 func (g *Gates) configureGates(role pki.Role) {
 	g.OperatorGate.Share, g.NodeGate.Share, g.ViewerGate.Share = unadmittedShare, unadmittedShare, unadmittedShare
 	g.OperatorGate.MaxWait, g.NodeGate.MaxWait = maxHandshakeWait, maxHandshakeWait
+	g.probeGate.Share, g.probeGate.MaxWait = unadmittedShare, maxHandshakeWait
 	if role == pki.RoleShield {
 		g.NodeGate.Share = shieldHandshakeShare
 	}
@@ -41,6 +45,9 @@ func (g *Gates) selectNodeGate(clientHello []byte) *overload.Gate {
 	if bytes.Contains(clientHello, []byte(dataProtocol)) {
 		return &g.NodeGate
 	}
+	if bytes.Contains(clientHello, []byte(probeProtocol)) {
+		return &g.probeGate
+	}
 	return &g.OperatorGate
 }
 
@@ -48,5 +55,5 @@ func (g *Gates) selectNodeGate(clientHello []byte) *overload.Gate {
 func (g *Gates) GetViewerGate(net.Addr) *overload.Gate { return &g.ViewerGate }
 
 func (g *Gates) countRefusals() uint64 {
-	return g.OperatorGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() + g.ViewerGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
+	return g.OperatorGate.RefusalCount.Load() + g.probeGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() + g.ViewerGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
 }

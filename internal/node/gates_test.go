@@ -7,6 +7,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 func TestOperatorDoesNotQueueWithOtherNodes(t *testing.T) {
@@ -19,5 +21,16 @@ func TestOperatorDoesNotQueueWithOtherNodes(t *testing.T) {
 		if hasPassed := !server.NodeGate.Charge(0).IsZero(); hasPassed != (role == pki.RoleSteering) {
 			t.Errorf("the handshake of role %s has passed NodeGate: %t", role, hasPassed)
 		}
+	}
+}
+
+func TestOperatorDoesNotQueueWithProbes(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{EdgeCount: 1})
+	server := deployment.StartHandlers("edge-1", registerNothing)
+	ctx := httpcall.WithPool(t.Context(), httpcall.ControlPoolIndex)
+	response, err := httpcall.GetResponse(ctx, deployment.NewClient(pki.RolePublisher), "https://"+server.GetNode().Address+node.HealthPath)
+	testutil.RequireSuccess(t, err)
+	if response.Body.Close(); !server.OperatorGate.Charge(0).IsZero() || !server.NodeGate.Charge(0).IsZero() {
+		t.Error("the handshake of a probe has passed OperatorGate or NodeGate")
 	}
 }
