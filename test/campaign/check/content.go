@@ -37,15 +37,17 @@ type timeline struct {
 // convertFillerToGaps returns a copy of run in which filler renditions have no length. Filler needs the same cause as a gap, and viewers must report the same skip.
 func convertFillerToGaps(run *record.Record) *record.Record {
 	converted := *run
-	converted.Uploads = slices.Clone(run.Uploads)
-	for uploadIndex, upload := range run.Uploads {
-		renditions := slices.Clone(upload.Renditions)
-		for index, rendition := range renditions {
-			if rendition.IsFiller {
-				renditions[index].Length = 0
+	converted.Uploads, converted.UnnumberedUploads = slices.Clone(run.Uploads), slices.Clone(run.UnnumberedUploads)
+	for _, uploads := range [][]record.Upload{converted.Uploads, converted.UnnumberedUploads} {
+		for uploadIndex, upload := range uploads {
+			renditions := slices.Clone(upload.Renditions)
+			for index, rendition := range renditions {
+				if rendition.IsFiller {
+					renditions[index].Length = 0
+				}
 			}
+			uploads[uploadIndex].Renditions = renditions
 		}
-		converted.Uploads[uploadIndex].Renditions = renditions
 	}
 	return &converted
 }

@@ -83,6 +83,9 @@ func TestCandidatesWithoutASequenceNumber(t *testing.T) {
 	runRecordCases(t, []recordCase{
 		{"covered repeat", addEvents(false, "upload", "refused"), nil},
 		{"covered media of the only encoder", addEvents(true, "upload", "held", "refused"), []string{check.Ingest}},
+		{"covered filler of a publisher with an old disk", applyAll(addEvents(true, "upload", "refused"), func(run *record.Record) {
+			run.UnnumberedUploads[0].Renditions[0].IsFiller = true
+		}), nil},
 		{"missed media of the only encoder", addEvents(true, "upload", "missed"), []string{check.Ingest}},
 	})
 }
