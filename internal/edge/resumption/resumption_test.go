@@ -151,7 +151,7 @@ type closedSocket struct{ syscall.RawConn }
 func (closedSocket) Control(func(uintptr)) error { return net.ErrClosed }
 
 // sendResponse returns the time for which the copies have delayed it. No two responses have the same header.
-func (v *viewer) sendResponse(t *testing.T, bodyLength int) time.Duration {
+func (v *viewer) sendResponse(t testing.TB, bodyLength int) time.Duration {
 	saved := &checkpoint.Checkpoint{Input: []byte("secret"), Session: []byte("session")}
 	saved.SendKeys, saved.Offsets.Sent = v.sender.GetState()
 	saved.Receiver.Keys = saved.SendKeys
@@ -160,9 +160,10 @@ func (v *viewer) sendResponse(t *testing.T, bodyLength int) time.Duration {
 	}}
 	startTime := time.Now()
 	testutil.RequireSuccess(t, v.log.Save(saved, true))
+	delay := time.Since(startTime)
 	v.sender.SetOutputs(saved.Outputs, testFile[:bodyLength])
 	v.responseOffset, v.sealed = len(v.sealed), v.sender.AppendRecords(v.sealed, v.sender.GetUnsentLength())
-	return time.Since(startTime)
+	return delay
 }
 
 // takeOver returns all that successor sends to a viewer that has offset bytes, and errReset for a reset.
