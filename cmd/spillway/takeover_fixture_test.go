@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -41,7 +42,7 @@ import (
 // IPv6 service address. The link's router has the other nodes and the viewers.
 type linkDeployment struct {
 	*testDeployment
-	router *lan.Namespace
+	router, ownNamespace *lan.Namespace
 	// machines and supervisors are indexed from 1.
 	machines    []*lan.Machine
 	supervisors []*process.Process
@@ -71,6 +72,8 @@ func initLinkDeployment(t *testing.T, machineCount, maxViewers int) *linkDeploym
 	network := testutil.RequireValue(lan.NewNetwork(router, lan.InterfaceName, netip.MustParsePrefix("198.18.0.99/24"), netip.MustParsePrefix("2001:db8::99/64")))
 	t.Cleanup(func() { network.Close() })
 	d := &linkDeployment{testDeployment: &testDeployment{workspace: newWorkspace(t)}, router: router, machines: []*lan.Machine{nil}, supervisors: make([]*process.Process, 1+machineCount)}
+	d.ownNamespace = testutil.RequireValue(lan.OpenOwnNamespace())
+	t.Cleanup(func() { d.ownNamespace.Close() })
 	d.environment = []string{testResolverVariable + "=1"}
 	var hosts []string
 	for address := netip.MustParseAddr("198.18.0.1"); len(hosts) < machineCount; address = address.Next() {
@@ -220,11 +223,17 @@ func (d *linkDeployment) dialNode(ctx context.Context, viewerIndex int, nodeName
 	if viewerIndex%2 == 1 {
 		source, destination = netip.MustParseAddr(fmt.Sprintf("2001:db8:1::%x", viewerIndex)), node.ServiceAddresses.IPv6
 	}
-	err = d.router.CallInside(func() error {
-		connection, err = new(net.Dialer{KeepAlive: -1}).DialTCP(ctx, "tcp", netip.AddrPortFrom(source, 0), netip.AddrPortFrom(destination, 443))
-		return err
+	// Only the socket's creation needs the namespace. A thread for each waiting dial would delay thousands of viewers by seconds.
+	runtime.LockOSThread()
+	leaveNamespace := sync.OnceValue(func() error {
+		defer runtime.UnlockOSThread()
+		return d.ownNamespace.MoveThread()
 	})
-	return connection, err
+	if err = d.router.MoveThread(); err == nil {
+		dialer := net.Dialer{KeepAlive: -1, Control: func(string, string, syscall.RawConn) error { return leaveNamespace() }}
+		connection, err = dialer.DialTCP(ctx, "tcp", netip.AddrPortFrom(source, 0), netip.AddrPortFrom(destination, 443))
+	}
+	return connection, errors.Join(err, leaveNamespace())
 }
 
 func (d *linkDeployment) newTLSConfig() *tls.Config {
