@@ -70,7 +70,7 @@ over 16 KiB, and the fence drops a FIN or reset with that priority. Delaying eve
 
 A reset of a connection that has not had a response yet is final for libavformat and GStreamer, which retry only on a reused one. No successor can continue a handshake
 without sealing new records. A dead machine exposes the two round trips of a handshake. A stopped process on a live kernel exposes the whole lease, because that kernel
-accepts the connection and acknowledges the ClientHello, which the client then never repeats.
+accepts the connection and acknowledges the ClientHello, which the client then never repeats. GStreamer did not start in the trial that pauses its steering node during the join.
 
 ## Wrong guesses
 

@@ -134,3 +134,8 @@ On links with up to 7.5% loss, about one viewer in 40 waited 8 to 10 s after a t
 A packet trace showed the client repeating only the second of two packets: a probe had acknowledged the first, which the server had never received.
 The probe's acknowledgment came from the captured request, and the capture sees a packet that arrives after a lost one too.
 A probe now acknowledges 32 KiB less, and its bytes end before the client's position. The list of connections to probe is also fixed 130 ms after the takeover.
+
+## The takeover of 2,500 viewers
+
+It measured 2.7 to 4.7 s. A trace of each request showed most of that in the test's own dials, which held a new thread each until they connected.
+With only the socket's creation on such a thread, six cores gave 1.5, 2.1 and 2.1 s instead of 4.3, 2.7 and 2.7 s. Saturated cores gave 1.3 and 6.2 s, the latter with 2,812 failed attempts.
