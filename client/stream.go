@@ -1,8 +1,3 @@
-// Package client plays a Spillway channel, live or from the replay window.
-//
-// A Stream joins through steering, verifies every segment, changes edges when
-// one fails, and falls back to HTTPS on networks that block UDP. The application
-// reads its events in order.
 package client
 
 import (

@@ -12,7 +12,7 @@ every live viewer until an operator acted. After a restart of all nodes without 
 | Trust the disk after a clean stop, by a marker file | Not built. A backup of a stopped replica contains the marker, and that is the usual kind of backup. |
 | Let the peer remember the log position of the clean stop | Not built. It does nothing for a crash or an old disk, and the peer's memory must survive its own restart. |
 | Remove the dead replica with Raft's membership change | Not built. The library applies a change when it is committed, restores it from snapshots, and we already use it to reset a follower's progress. |
-| **Commit a suspension, and ignore that replica's responses (chosen)** | Dropping messages cannot break Raft, so only recovery needs a new argument. It is in [the manual](../docs/reference/replication.md). |
+| **Commit a suspension, and ignore that replica's responses (chosen)** | Dropping messages cannot break Raft, so only recovery needs a new argument. It is in [the package comment](../internal/origin/replica/doc.go). |
 
 The two directions are not symmetric. A suspension must bind a leader as soon as it is in the log, and a readmission only once it is committed. Otherwise the readmission could
 be committed by the returning replica and one survivor, and the other survivor's log would still say that it may recover alone.

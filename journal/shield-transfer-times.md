@@ -10,7 +10,7 @@ Waiting for the other edges had been rejected, because a faulty edge must lose i
 ## Design
 
 Each report lists, for each shield, the transfers that no later one has equalled, and the oldest in progress. That is one element on a healthy link, and it gives the longest transfer since any time.
-An edge reports at once when that rises. [Steering compares](../docs/reference/steering.md#slow-edges) a slow transfer with what the others measured at its time.
+An edge reports at once when that rises. [Steering compares](../internal/steering/placement/doc.go) a slow transfer with what the others measured at its time.
 
 `has_slow_fetches` remains as the edge's request for that comparison, since only the edge knows which waits an outage of the origin has caused. The other two flags are gone.
 A steering node of 0.5 decides by that flag alone. An edge of 0.5 counts as fast without the flag, and with it as having one transfer of 900 ms.

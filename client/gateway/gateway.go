@@ -1,7 +1,3 @@
-// Package gateway gives a stock HLS player a loopback address for a channel that it receives through package client.
-//
-// The player's first request joins the channel. The address contains a random secret, so only the
-// application that started the gateway, and the players to which it gives the address, can use it.
 package gateway
 
 import (

@@ -1,5 +1,3 @@
-// Package edge is the node that sends segments to viewers. It connects the
-// delivery engines to their sockets, to the shields and to steering.
 package edge
 
 import (

@@ -1,5 +1,3 @@
-// Package origin is the server of an origin replica. It connects the state
-// machine of package replica to the disk, the peers, publishers and shields.
 package origin
 
 import (

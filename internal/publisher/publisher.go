@@ -1,5 +1,3 @@
-// Package publisher saves channels at the origin. It syncs each submission to
-// a spool directory, and uploads it until the origin acknowledges it.
 package publisher
 
 import (

@@ -1,9 +1,3 @@
-// Package viewer is the viewer's state machine: it joins, assembles and verifies
-// segments, keeps the playhead within the live lag limit and changes edges.
-//
-// It has no I/O, clock or goroutine. The host passes the time, as a duration on
-// any monotonic clock, to every method, and reads GetDeadline after each call.
-// A datagram may be passed with its arrival time, even if a timeout has run since.
 package viewer
 
 import (

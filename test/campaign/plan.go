@@ -1,5 +1,3 @@
-// Package campaign injects seeded faults into a deployment of real processes under load, records
-// what the clients send and receive, and checks the record. docs/guarantees.md describes its use.
 package campaign
 
 import (

@@ -1,6 +1,3 @@
-// Package checker evaluates the five promises on what viewers and the publisher
-// observed. It shares no logic with the nodes or the viewer, works while the
-// run goes on, and keeps a few words of state for each viewer.
 package checker
 
 import (

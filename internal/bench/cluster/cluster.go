@@ -1,5 +1,3 @@
-// Package cluster runs a scenario's nodes as child processes, and injects the server side of its faults.
-// Nodes are identified by their index in the scenario.
 package cluster
 
 import (

@@ -1,6 +1,3 @@
-// Package hlsplayer is a stock HLS player without a decoder. It makes the requests that
-// hls.js 1.7 makes in Chromium with its default settings, at the same times.
-// journal/hls-viewers.md compares the two. Config.IsPlatform makes it the built-in player of a television or phone.
 package hlsplayer
 
 import (

@@ -1,9 +1,3 @@
-// Package loadgen runs a scenario's audience against a cluster. Each viewer has its own emulated link.
-// A native viewer is the real viewer.Viewer, on a shard that is one event loop with its own UDP
-// sockets. An HLS viewer is an hlsplayer on the kernel's TCP, whose packets an hlsShard forwards.
-//
-// Every impairment between viewers and servers is applied here, so the servers
-// use plain sockets. journal/load-generator.md explains the design.
 package loadgen
 
 import (

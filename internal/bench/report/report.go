@@ -19,7 +19,7 @@ import (
 // Version identifies the JSON form of a Report.
 const Version = 1
 
-// Report is the outcome of a run. docs/reference/metrics.md defines every field. A nil
+// Report is the outcome of a run. docs/reference/metrics.md defines the fields. A nil
 // distribution or ratio has no sample.
 type Report struct {
 	Version int `json:"version"`

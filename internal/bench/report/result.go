@@ -1,6 +1,3 @@
-// Package report measures a run as docs/reference/metrics.md defines. A Recorder turns
-// viewers' events into a Result; the Results of all threads and machines
-// merge; and Build turns their sum into a Report, which has text and HTML forms.
 package report
 
 import (

@@ -1,5 +1,3 @@
-// Package feed is the read protocol that origin replicas and shields serve: a
-// pushed timeline, ranges of older entries, and segments by digest.
 package feed
 
 import (

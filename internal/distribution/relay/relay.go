@@ -1,5 +1,3 @@
-// Package relay mirrors the origin's timeline and caches its segments. A shield
-// runs one Relay over the origin replicas or other shields, and an edge runs one over the shields.
 package relay
 
 import (

@@ -1,6 +1,3 @@
-// Package admission is an edge's session model, for every transport. The Ledger admits viewers, shares capacity
-// among them, evicts them and collects their path samples, from which the CapacityEstimator finds the real capacity.
-// All rates are wire rates in bit/s. A viewer's floor is the wire rate of its lowest rendition.
 package admission
 
 import (

@@ -1,5 +1,3 @@
-// Package audience turns what viewers report, or what the edge observes of a stock
-// player, into the edge's qoe.Table and one Record per session. It does no I/O.
 package audience
 
 import (

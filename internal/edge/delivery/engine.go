@@ -1,6 +1,3 @@
-// Package delivery is the UDP side of an edge without its I/O: it admits
-// viewers, chooses renditions, schedules bursts and repairs loss. An Engine has
-// no socket, clock or goroutine, so simulations run the production code.
 package delivery
 
 import (

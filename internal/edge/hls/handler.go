@@ -1,4 +1,3 @@
-// Package hls serves a channel's timeline from an edge as HTTP Live Streaming, and with the same sessions as DASH.
 package hls
 
 import (

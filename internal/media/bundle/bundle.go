@@ -1,10 +1,3 @@
-// Package bundle packs a rendition's segment with the tags, keys and tracks of its entry, so that
-// the sender and the viewer's state machine move one run of bytes and know nothing of tracks.
-//
-// A bundle is signature, a version digit, the length of a JSON header as 4 big-endian bytes, the header, and the
-// segments of the selected tracks and of the rendition. Version 1 has each segment whole. Version 2 interleaves
-// audio and video in stripes and ends in padding, so that each quarter of it completes a quarter of both.
-// An entry without tags, keys or tracks needs no bundle.
 package bundle
 
 import (

@@ -1,5 +1,3 @@
-// Package overview derives from the statuses of a deployment's nodes whether its channels are on air and
-// what its viewers see. It does no I/O. `spillway status` and the dashboard show its result.
 package overview
 
 import (

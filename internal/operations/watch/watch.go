@@ -1,4 +1,3 @@
-// Package watch implements the watch command: it prints a stream's events and writes its media.
 package watch
 
 import (

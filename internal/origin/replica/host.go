@@ -1,7 +1,3 @@
-// Package replica is the state machine of one origin replica: Raft, recovery
-// after every start, and the bookkeeping of segment files. It has no I/O, clock
-// or goroutine, so the server and the simulation run the same code.
-// docs/reference/origin.md gives the safety argument.
 package replica
 
 import (

@@ -1,5 +1,3 @@
-// Package selection builds one channel's timeline from the saved candidates of its encoder sessions.
-// It has no I/O or clock, so every origin replica reaches the same decisions.
 package selection
 
 import (

@@ -1,5 +1,3 @@
-// Package timeline is the origin's replicated state: every channel's retained
-// entries. Applying the same commands gives the same State on every replica.
 package timeline
 
 import (

@@ -1,5 +1,3 @@
-// Package auth implements playback tokens, the tickets that steering issues
-// for edges, and the authentication of both ends of the join exchange.
 package auth
 
 import (

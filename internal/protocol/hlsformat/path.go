@@ -1,7 +1,3 @@
-// Package hlsformat defines the URLs, tickets and multivariant playlist that steering nodes and edges share.
-//
-// A steering node answers JoinPattern with a multivariant playlist, whose URLs
-// hold a ticket and name two edges. The edges serve everything else, except for a player's first seconds.
 package hlsformat
 
 import (

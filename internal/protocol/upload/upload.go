@@ -1,5 +1,3 @@
-// Package upload is the protocol with which a publisher saves segments at the
-// origin. Any replica accepts an upload, and repeating one is safe.
 package upload
 
 import (

@@ -1,5 +1,3 @@
-// Package wire encodes the datagrams that viewers exchange with steering nodes
-// and edges. docs/reference/protocol.md describes the exchanges.
 package wire
 
 import (

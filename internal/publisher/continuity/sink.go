@@ -1,6 +1,3 @@
-// Package continuity hides an encoder's holes and restarts from players. Between ingest and the spool, it replaces gaps by
-// marked filler, moves a restarted encoder's timestamps onto its predecessor's clock, and states each segment's first timestamp.
-// Whatever it cannot repair passes as ingest has submitted it. See docs/reference/timeline.md.
 package continuity
 
 import (

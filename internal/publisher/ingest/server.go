@@ -1,5 +1,3 @@
-// Package ingest receives an encoder's HLS push, DASH push or CMAF ingest over HTTP, or pulls from an HLS origin.
-// It turns those into one submission per segment interval, with explicit gaps and discontinuities.
 package ingest
 
 import (

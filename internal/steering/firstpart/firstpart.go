@@ -1,6 +1,3 @@
-// Package firstpart decides which symbols of a viewer's first part a steering node sends with
-// its ticket, so that playback starts after one round trip. It has no I/O or clock.
-// docs/reference/security.md argues its bounds, and journal/first-part.md compares the options.
 package firstpart
 
 import (

@@ -1,8 +1,3 @@
-// Package placement decides which edges a joining viewer is sent to.
-//
-// It is a state machine without I/O, clocks or goroutines. Methods take now, a
-// non-negative reading of any one monotonic clock, and all randomness comes from
-// the seed. docs/reference/steering.md describes the algorithm.
 package placement
 
 import "github.com/bolero-sports/spillway/internal/config"

@@ -1,5 +1,3 @@
-// Package subjects is a steering node's part in counting each subject's sessions. It forwards the records of package
-// sessioncount, counts those of its share of the subjects, and holds verdicts for its share of the edges.
 package subjects
 
 import (

@@ -1,6 +1,3 @@
-// Package overload lets a node serve what it has admitted first, and refuse new work before it pays for it.
-// It needs no estimate of the CPU's speed, so it works alike under a quota, beside other processes, and for
-// work of any cost. See journal/overload.md.
 package overload
 
 import (

@@ -1,4 +1,3 @@
-// Package viewerhttp is the HTTPS server that steering nodes and edges offer to viewers.
 package viewerhttp
 
 import (

@@ -1,9 +1,3 @@
-// Package egress measures one edge's UDP delivery: its throughput for each core
-// against nginx, its scaling over cores, its memory for each viewer, and its
-// behavior under a flood of attach requests and beyond the limit of its core.
-//
-// Servers and viewers are in two network namespaces, joined by a veth pair at
-// MTU 1500. The server under test has cores of its own.
 package egress
 
 import (

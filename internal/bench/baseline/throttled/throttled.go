@@ -1,5 +1,3 @@
-// Package throttled measures the useful work of an edge, a steering node, a shield or the origin
-// that is offered several times the load that its CPU time allows.
 package throttled
 
 import (

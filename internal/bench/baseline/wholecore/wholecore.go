@@ -1,5 +1,3 @@
-// Package wholecore measures how many viewers one core serves, with all of the kernel's work for them. Modelled players
-// watch a live channel over a scenario's links, from an edge or from nginx. journal/whole-core.md explains the method.
 package wholecore
 
 import (

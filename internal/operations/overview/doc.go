@@ -1,0 +1,15 @@
+// Package overview derives from the statuses of a deployment's nodes whether its channels are on air and
+// what its viewers see. It does no I/O. `spillway status` and the dashboard show its result.
+//
+// # Viewers of failed edges
+//
+// The dashboard and status take the last reported audience of each edge that is down, has stopped or has restarted. They subtract
+// the failovers since then, or the growth of the other edges' audience if that is larger, in all regions. The rest is a lower
+// bound, which a surge can hide.
+//
+// From 9 s after the last report, that rest counts as frozen if it is at least 3 viewers and over 5% of the loss. Those that
+// reach no node have the player unknown. After 2 minutes they count as having left. They are not frozen while an overflow CDN
+// works, or while the edge itself tells the dashboard that it serves them. Prometheus has no such figure.
+//
+// An edge is stopped if its reports end during a drain. One that the configuration does not list is then no longer shown.
+package overview

@@ -1,0 +1,26 @@
+// Package selection builds one channel's timeline from the saved candidates of its encoder sessions.
+// It has no I/O or clock, so every origin replica reaches the same decisions.
+//
+// # Ambiguous cases
+//
+//   - A takeover would skip time that a disconnected publisher may hold, or an outage has just ended: The origin waits up to 5 s.
+//   - Two encoders stop within one segment of each other, with equally short last segments: Without shared timestamps, these
+//     count as the same segment, unless one is its encoder's only segment.
+//   - The next stream starts while the end of the last is in a disconnected spool: After 5 s, a discontinuity replaces the end
+//     (journal/bug-standby-ends-running-stream.md).
+//
+// Shared timestamps align encoders whose delays differ by up to 30 s, also across the 33-bit wrap of MPEG-TS and a reset of their
+// input's timestamps. A stopping encoder's short last segment yields to a standby's whole one, and if that arrives too late, it
+// becomes missed media. So does audio that only the standby has for saved pictures. Without shared timestamps, those pictures are
+// repeated if over half a segment lacks it.
+//
+// Equal timestamps within 30 s mean equal frames, so a new encoder with the channel's recent timestamps is a delayed standby. It
+// has another input (journal/shared-timestamp-rewind.md) only if all others have stopped, and:
+//
+//   - the stream has ended, or the last encoder was on its publisher and is idle, or
+//   - it begins at the last input's first timestamp, over one segment later, and the last encoder sent EXT-X-ENDLIST or was on
+//     its publisher.
+//
+// The origin tracks 32 sessions per channel, and holds up to 1,024 undecided candidates or 256 MiB for each. Further ones wait in
+// the spool.
+package selection

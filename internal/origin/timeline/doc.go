@@ -1,0 +1,6 @@
+// Package timeline is the origin's replicated state: every channel's retained
+// entries. Applying the same commands gives the same State on every replica.
+//
+// The origin holds at most 4,096 channels that have retained entries. When it needs room, it frees the names of the others. A
+// channel that is created after that continues above every freed sequence number, so that no number is used twice under one name.
+package timeline
