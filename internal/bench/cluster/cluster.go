@@ -41,6 +41,8 @@ var ErrDirectoryNotEmpty = errors.New("the directory is not empty")
 type Options struct {
 	// Executable is the spillway program. It defaults to the running one.
 	Executable string
+	// MayBeEarlierVersion keeps the settings that an earlier Executable does not know from it.
+	MayBeEarlierVersion bool
 	// Directory receives the configuration, logs and data, and keeps the first two after Close.
 	// It must be empty or absent.
 	Directory string

@@ -108,12 +108,8 @@ func (c *Cluster) buildConfig() (*config.Config, error) {
 
 // applySettings returns deployment with each "section.key=value" applied. An invalid one gives a *strictyaml.KeyError.
 func applySettings(deployment *config.Config, settings []string) (*config.Config, error) {
-	text, err := yaml.Marshal(deployment)
+	document, err := convertToDocument(deployment)
 	if err != nil {
-		return nil, err
-	}
-	var document map[string]any
-	if err := yaml.Unmarshal(text, &document); err != nil {
 		return nil, err
 	}
 	for _, setting := range settings {
@@ -121,7 +117,8 @@ func applySettings(deployment *config.Config, settings []string) (*config.Config
 			return nil, err
 		}
 	}
-	if text, err = yaml.Marshal(document); err != nil {
+	text, err := yaml.Marshal(document)
+	if err != nil {
 		return nil, err
 	}
 	result := config.NewDefault()
@@ -168,11 +165,11 @@ func (c *Cluster) writeConfigs() error {
 				regional.Regions[otherRegion].Edges = nil
 			}
 		}
-		if err := config.Write(c.getRegionConfigPath(region), &regional); err != nil {
+		if err := c.writeConfig(c.getRegionConfigPath(region), &regional); err != nil {
 			return err
 		}
 	}
-	return config.Write(c.GetConfigPath(), c.Config)
+	return c.writeConfig(c.GetConfigPath(), c.Config)
 }
 
 // GetConfigPath returns the path of the configuration that lists every node.

@@ -112,7 +112,7 @@ func (r run) measureNode(ctx context.Context) (_ testbed.Figures, err error) {
 	if err != nil {
 		return nil, err
 	}
-	options := cluster.Options{Executable: r.Executable, Settings: append([]string{"edge.workers=1"}, r.Settings...), PrepareCommand: r.cores.PinRole(r.role)}
+	options := cluster.Options{Executable: r.Executable, MayBeEarlierVersion: r.Executable != "", Settings: append([]string{"edge.workers=1"}, r.Settings...), PrepareCommand: r.cores.PinRole(r.role)}
 	if r.ProfileDirectory != "" {
 		if options.Directory, err = os.MkdirTemp(r.ProfileDirectory, fmt.Sprintf("%s-%s-%g-", r.role, r.throttle, r.factor)); err != nil {
 			return nil, err

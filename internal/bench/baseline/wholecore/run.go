@@ -81,7 +81,7 @@ func (b *benchmark) measureContender(ctx context.Context, server contender, seed
 		options.Cluster.PrepareCommand = b.cores.PinRole(scenario.RoleEdge)
 	}
 	if server.isBaseline {
-		options.Cluster.Executable = b.BaselineExecutable
+		options.Cluster.Executable, options.Cluster.MayBeEarlierVersion = b.BaselineExecutable, true
 	}
 	partial, err := bench.Run(ctx, options)
 	cancel()
