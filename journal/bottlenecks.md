@@ -76,18 +76,26 @@ The third row made things worse by itself: it used up each viewer's one count in
 Of twelve further seeds, two had a stall ratio of 0.001 and a wait of 5.4 s with the viewer elsewhere, and one 0.004 and 6.1 s without. With 20 prefixes, three of 24 had up to 0.015 and 6.6 s.
 In the two that we traced, the link narrowed at the end of a round of transfers, and reached too few viewers or prefixes to tell it from their own links.
 
-With real processes, 40 HLS and 20 native viewers and an uplink that falls from 100 to 28 Mbit/s, these are 20 alternating runs each on a busy machine:
+With real processes, 40 HLS and 20 native viewers and an uplink that falls from 100 to 28 Mbit/s, traces showed two more causes of native viewers' stalls.
+
+- For over a second after the cut, TCP sent 44 Mbit/s of its backlog and native viewers nothing. Most connections held under the four writes that made an excess, and the debt of their bytes stopped the pacer.
+- The native viewers' prefix had measured its rate beside that TCP, taken it for its link, and then sent single packets while the uplink was idle.
+
+The first four rows alternated for 20 runs each on a busy machine, and the last two for 24.
 
 | Version | Runs with a violation | Stall ratio of native viewers | Of HLS viewers |
 |---|---|---|---|
 | Before | 4 | 0.0137 | 0.0007 |
-| **The changes above** | 0, and 2 of 10 in other runs | 0.0038 | 0.0002 |
-| Also pacing every TCP backlog after a deep cut, to 85% of the estimate less the native viewers' rate | 3 | 0.0064 | 0.0002 |
-| The same to 100% | 2 | 0.0012 | 0.0003 |
+| A: the changes above | 0, and 2 of 10 in other runs | 0.0038 | 0.0002 |
+| A, and every TCP backlog is paced after a deep cut, to 85% of the estimate less the native viewers' rate | 3 | 0.0064 | 0.0002 |
+| The same to 100% (B) | 2 | 0.0012 | 0.0003 |
+| A, and a smaller prefix forgets what it measures while the others are congested too (C) | 2 | 0.0027 | 0.0002 |
+| **A, B and C** | 2 | 0.0003 | 0.0006 |
 
-For about a second after a cut, the kernel's backlog takes the whole uplink and native viewers get nothing. The last two rows end that, but delay HLS viewers who already wait 4 s between two segments, so we did not keep them.
+We had first rejected B, because it gained little while the prefix's limit held the same viewers back. The code has the pacer's 98% in place of the 100%.
 
 ## Limits
 
+- An HLS player that has just filled its buffer requests nothing for 4 s. If the uplink narrows then, its next segment can miss the 5 s before any cut.
 - A link that carries several prefixes, but under half of an edge's viewers, has one estimate for each prefix, and none for a prefix with under 8 viewers.
 - Separate links that slow together cause no cut while more transfers still deliver more. Once all are busy, they look like an uplink of their sum.

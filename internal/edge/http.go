@@ -79,7 +79,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	s.peers.Store(newPeerNodes(env.GetConfig(), env.Name))
 	env.OnReload(func(deployment *config.Config) { s.replacePeers(newPeerNodes(deployment, env.Name)) })
 	s.meter = viewerhttp.NewMeter(viewerhttp.MeterOptions{
-		Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress,
+		Pacer: shared.Pacer, Epoch: shared.Epoch, RecordRetransmission: s.RecordEgress, IsOvercommitted: shared.Ledger.IsOvercommitted,
 		GetCapacity: func() float64 { return float64(env.GetNode().Capacity) },
 	})
 	s.handler = hls.NewHandler(hls.Options{

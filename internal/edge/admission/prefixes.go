@@ -113,7 +113,7 @@ func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) conge
 	var receiverCount, congestedReceiverCount, sparedReceiverCount, onsetCount int
 	for prefix, state := range t.states {
 		l.judgePrefix(state, total)
-		state.link.updateEstimate(state, interval, l.mayShareUplinkCut(state))
+		l.updateLinkEstimate(state, total, interval)
 		state.samples = sampleSum{}
 		count := state.countReceivers()
 		if count == 0 {
@@ -156,6 +156,17 @@ func (l *Ledger) comparePrefixes(total *sampleSum, interval time.Duration) conge
 	}
 	l.updateBypasses()
 	return t.scope
+}
+
+// updateLinkEstimate discards what a smaller prefix has measured while the other prefixes were congested too, and the uplink's estimate is cut.
+// That was its part of the uplink, which can be next to nothing beside TCP.
+func (l *Ledger) updateLinkEstimate(state *prefixState, total *sampleSum, interval time.Duration) {
+	isMajority, own := l.mayShareUplinkCut(state), &state.samples
+	hasCongestedOthers := 2*(total.affectedCount-own.affectedCount) > max(total.activeCount-own.activeCount, 0)
+	if l.uncutCapacity > 0 && l.prefixes.scope == scopeShared && hasCongestedOthers && !isMajority && !state.isSpared() {
+		state.link.estimator = nil
+	}
+	state.link.updateEstimate(state, interval, isMajority)
 }
 
 // applyLinkEstimates follows the update of the scope, so that a prefix's own estimate takes over in the observation that ends a cut of the uplink's.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -96,6 +97,27 @@ func TestManyPrefixesThatBecomeCongestedTogetherNeedNotWaitForTheOthers(t *testi
 	for index := range 2 * peakLength {
 		if scope := observeCongestion(ledger, 0, sessions[:representativeCount]).scope; (scope == scopeShared) != (index < peakLength) {
 			t.Errorf("observation %d: got scope %d, expected scopeShared only until the others must have had a transfer", index, scope)
+		}
+	}
+}
+
+func TestSmallPrefixDoesNotTakeItsPartOfANarrowedUplinkForItsLink(t *testing.T) {
+	for _, isUplinkCongested := range []bool{false, true} {
+		ledger := NewLedger(configuredCapacity, 100)
+		others, members := openInPrefixes(ledger, 12), []*Session(nil)
+		for index := range minObservedViewers {
+			viewer := Viewer{Subject: fmt.Sprint(index), Prefix: netip.MustParsePrefix("198.19.0.0/24")}
+			members = append(members, ledger.Open(Request{Viewer: viewer, Floor: wireRates[0]}))
+		}
+		congested := members
+		if ledger.SetUncutCapacity(configuredCapacity); isUplinkCongested {
+			congested = slices.Concat(members, others)
+		}
+		for range sustainedLength {
+			observeCongestion(ledger, 0, congested)
+		}
+		if hasLimit := members[0].GetLinkPacer() != nil; hasLimit == isUplinkCongested {
+			t.Errorf("isUplinkCongested %t: the prefix's limit is %t, expected the opposite", isUplinkCongested, hasLimit)
 		}
 	}
 }

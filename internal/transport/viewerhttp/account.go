@@ -48,6 +48,13 @@ func (a *account) addCharge(byteCount int) {
 	a.creditLength += byteCount
 }
 
+// getChargedLength returns the charges since the previous reconciliation.
+func (a *account) getChargedLength() int {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.chargedLength
+}
+
 // consumeCredit returns how many of byteCount bytes no charge covers.
 func (a *account) consumeCredit(byteCount int) int {
 	a.mutex.Lock()

@@ -11,16 +11,16 @@ import (
 
 // At a deep cut, the kernel holds seconds of the new capacity, which no pacer of the edge can delay. See journal/bottlenecks.md.
 const (
-	// A connection has an excess if it holds over excessWriteCount writes of the current length.
+	// A connection has an excess if it holds over excessWriteCount writes of the current length, or anything while the edge is overcommitted.
 	excessWriteCount = 4
-	// The excess gets what the paced senders leave of maxDrainFraction of the capacity, and at least minDrainFraction.
-	minDrainFraction, maxDrainFraction = 0.25, 0.85
+	// The excess gets what the paced senders leave of the pacer's rate, and at least minDrainFraction of the capacity.
+	minDrainFraction = 0.25
 )
 
 // measureExcess returns the bytes from before a cut that the kernel has yet to send on connection, or 0.
-func (m *Meter) measureExcess(connection *viewerConnection, info *unix.TCPInfo) int {
+func (m *Meter) measureExcess(connection *viewerConnection, info *unix.TCPInfo, isOvercommitted bool) int {
 	length := int(info.Notsent_bytes) + int(info.Lost)*int(info.Snd_mss)
-	if length <= excessWriteCount*m.GetMaxWriteLength() || connection.bypassesCut.Load() || m.options.Pacer.DiscountBytes(length) == length {
+	if !isOvercommitted && length <= excessWriteCount*m.GetMaxWriteLength() || connection.bypassesCut.Load() || m.options.Pacer.DiscountBytes(length) == length {
 		return 0
 	}
 	return length
@@ -34,11 +34,12 @@ type excessDrain struct {
 }
 
 // computeRate returns the rate in bit/s for all connections' excess. It calls chargeKernelBytes, whose charges are not those of a paced sender.
-func (d *excessDrain) computeRate(now time.Duration, pacer *pacing.Pacer, chargeKernelBytes func()) float64 {
+// Nor are those for the addedLength bytes that have been written behind an excess.
+func (d *excessDrain) computeRate(now time.Duration, pacer *pacing.Pacer, addedLength int, chargeKernelBytes func()) float64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	pacedRate := 8 * float64(pacer.GetChargedByteCount()-d.chargedLength) / max(now-d.sampleTime, reconcileInterval).Seconds()
+	pacedRate := 8 * float64(pacer.GetChargedByteCount()-d.chargedLength-int64(addedLength)) / max(now-d.sampleTime, reconcileInterval).Seconds()
 	chargeKernelBytes()
 	d.sampleTime, d.chargedLength = now, pacer.GetChargedByteCount()
-	return max(maxDrainFraction*pacer.GetCapacity()-max(pacedRate, 0), minDrainFraction*pacer.GetCapacity())
+	return max(pacing.PacedFraction*pacer.GetCapacity()-max(pacedRate, 0), minDrainFraction*pacer.GetCapacity())
 }

@@ -42,6 +42,8 @@ type MeterOptions struct {
 	Epoch time.Time
 	// GetCapacity returns the configured capacity, which the rate of Pacer can be below. It defaults to that rate.
 	GetCapacity func() float64
+	// IsOvercommitted, if not nil, reports whether the rate of Pacer has just been cut to far below what viewers were granted.
+	IsOvercommitted func() bool
 	// RecordRetransmission is called concurrently.
 	RecordRetransmission func(byteCount int)
 }
@@ -134,20 +136,24 @@ func (m *Meter) reconcileActive() {
 
 	var total correction
 	resuming := make([]resumingConnection, 0, len(connections))
-	now, stalledLength, excessLength := time.Now(), 0, 0
+	now, stalledLength, excessLength, addedLength := time.Now(), 0, 0, 0
+	isOvercommitted := m.options.IsOvercommitted != nil && m.options.IsOvercommitted()
 	for _, connection := range connections {
 		connection.isActive.Store(false)
-		info := connection.getTCPInfo()
+		info, chargedLength := connection.getTCPInfo(), connection.account.getChargedLength()
 		total.add(m.reconcileConnection(connection, &info))
 		length := connection.account.measureStalledLength(now, &info)
-		each := resumingConnection{connection, length, m.measureExcess(connection, &info), info.Unacked == 0 && info.Notsent_bytes == 0, info.Bytes_acked}
+		each := resumingConnection{connection, length, m.measureExcess(connection, &info, isOvercommitted), info.Unacked == 0 && info.Notsent_bytes == 0, info.Bytes_acked}
 		stalledLength, excessLength, resuming = stalledLength+length, excessLength+each.excessLength, append(resuming, each)
+		if each.excessLength > 0 {
+			addedLength += chargedLength
+		}
 		connection.reportPath(now, &info, m.getUnchargedFraction())
 		if !each.isIdle {
 			m.markActive(connection)
 		}
 	}
-	drainRate := m.drain.computeRate(time.Since(m.options.Epoch), m.options.Pacer, func() { m.applyCorrection(total) })
+	drainRate := m.drain.computeRate(time.Since(m.options.Epoch), m.options.Pacer, addedLength, func() { m.applyCorrection(total) })
 	m.reserve.reserveBytes(time.Since(m.options.Epoch), m.options.Pacer, m.options.GetCapacity(), stalledLength)
 	for _, each := range resuming {
 		if each.excessLength > 0 {
