@@ -33,8 +33,6 @@
 //   - No UDP answer from steering for 1 s: It uses UDP and HTTPS at once, and keeps the one that delivers media first. If only
 //     edges are silent, it waits 2 s, or 10 s once one has answered. On HTTPS it probes UDP at least every 8 s, and returns when
 //     its edge answers. If UDP fails again within a minute, it waits 15 s, and then 4 times longer each time.
-//   - Large datagrams dropped for 1.5 s, or five corrupt parts without a good segment: It moves the session to HTTPS, and stays
-//     there until HTTPS fails.
 //   - A replay starts at the live point, or stalls there: It waits until the segment is one segment duration old, which leaves
 //     the buffer that higher renditions need.
 package client

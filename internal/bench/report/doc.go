@@ -27,8 +27,4 @@
 // proportional to media time, and it freezes when the buffer is empty. The client contributes only its start offset, its jumps, a
 // speed between 0.95 and 1.05, and any wait that it chooses. A wait before the first part delays the start, and any other counts
 // as frozen.
-//
-//   - max_load_ratio: Largest ratio of a working edge's utilization to its region's, sampled every 250 ms while the region is
-//     above 10% and averages at least 100 viewers per edge. Utilization is the sum of the attached viewers' references, before
-//     the capacity limit, / capacity.
 package report

@@ -10,9 +10,6 @@
 //   - The limits fall below what is admitted: Sends viewers elsewhere: replay first, then the sessions that a subject must yield,
 //     then the address prefixes that shared the edge's congestion, each by the newest ticket.
 //
-// A viewer that has taken no media for four segment durations, because it or its channel has paused, keeps only its slot and its
-// floor.
-//
 // While the lowest rendition is missing, the floor is the lowest one that exists. A live viewer for whom that does not fit gets a
 // marked gap, and a refusal at the second in a row. A viewer whose bitrate limit excludes it gets gaps.
 //

@@ -12,14 +12,10 @@
 //   - Waiting viewers: The delays in steering's refusals, per second. That is the mean number of viewers between two attempts,
 //     without those that count as frozen. Their wait so far comes from their requests; HLS players do not state it.
 //
-// A viewer that has lost its edge reports its stall to the next one. What an edge had not yet reported is lost when it dies.
-//
 // A viewer can report anything, so the edge gives each session the weight of one viewer. It counts one start and one move. It
 // accepts watch and stall time no faster than the clock runs, at most two stalls, skips or jumps a second, and no bitrate above
 // the channel's highest. Its stall time never exceeds its watch time. Of an excess, as after a jump over minutes, only 3 s count
 // later. Each of these limits has an allowance of 30 s, for the time between two edges.
-//
-// An edge keeps 256 groups of channel and player, and reports the largest 16. The others are merged under the channel *.
 //
 // The modelled playhead starts with the first segment and runs at normal speed. It is frozen when it has played all delivered
 // segments while the player downloads one, has failed to get one, or already has the newest. A player that leaves available

@@ -4,9 +4,6 @@
 //
 // # Renditions, rate and repair
 //
-// A transfer that would nearly empty the buffer is replaced by a lower rendition, unless the viewer has begun to play it. A link
-// below the lowest rendition gets marked skips and jumps.
-//
 // If a fetch from a shield is late, a viewer with little buffer gets the highest lower rendition that the edge already has, or
 // else the lowest.
 //

@@ -26,17 +26,12 @@
 //   - The session downloads faster than 1.25 times real time, after a burst of 3 segments per variant, and at least 24: A delay,
 //     of which at most 0.6 target durations precede the first byte, and then a refusal. One ticket is one viewer's share, however
 //     many people use it.
-//   - The session fetches over 2 playlists and initialization sections per variant, and at least 16, in a target duration, after
-//     a burst of twice that: The same.
-//   - A response takes over 6 target durations: The connection is closed.
 //   - The edge is leaving, and a script player has waited 1 s for a segment from upstream: 503 with Spillway-Move, so that hls.js
 //     repeats the request on its current pathway.
 //
-// These response headers let a player do better. Stock players need none of them.
+// The browser player reads these response headers, besides those in docs/reference/hls.md.
 //
-//   - Spillway-Max-Rendition: The highest rendition that the viewer may fetch. A playlist response without it lifts the limit.
 //   - Spillway-Move: The edge is leaving.
-//   - Spillway-Age: Milliseconds since the playlist's newest segment was saved.
 //   - Spillway-Target, Spillway-Tracks: With reload=blocking: that segment's own target duration, and its TRACK names. A player
 //     that knows other tracks should join again.
 //   - Spillway-End: With reload=blocking, and on the CDN: the media time of the live point, in milliseconds.
@@ -47,9 +42,9 @@
 //
 // # Moves
 //
-// An edge of another region serves the steering manifest, because it must outlive the primary and the backup. With one region, a third edge does, on another host if there is one.
-// It polls both for the viewers that should move, holds each manifest request for about 2 s while nothing
-// changes, and sets a TTL of 1 s. Its configuration must list them.
+// An edge of another region serves the steering manifest, because it must outlive the primary and the backup. With one region, a
+// third edge does, on another host if there is one. It polls both for the viewers that should move, holds each manifest request
+// for about 2 s while nothing changes, and sets a TTL of 1 s. Its configuration must list them.
 //
 // The node of the join answers the first manifest, first-steering.json, because a player without a TTL repeats a failed request
 // only after 300 s. It redirects Shaka Player to the manifest's edge if the primary does not work.

@@ -1,4 +1,3 @@
-// Package supervisor keeps a set of node processes running.
 package supervisor
 
 import (

@@ -19,9 +19,6 @@
 //
 // # Amplification
 //
-// A forged source address gains an attacker at most a factor of 3, unless it has a ticket for that address or has captured a
-// request that contains one.
-//
 //   - Steering: The replies and symbols for one request have at most 3 times the UDP payload of its copies from that address and
 //     port. Proof: A ticket that any steering node issued to that IP address in the last 20 minutes, and after this node started.
 //     Each node accepts it once. What a proof allows: One first part with its repair: at most 73 symbols, or 87 kB. Up to 16

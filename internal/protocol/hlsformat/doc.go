@@ -21,8 +21,6 @@
 //   - iframes-RENDITION/live.m3u8 and so on: The same files with only each segment's first frame, or gaps under AES-128. Apple's
 //     players always get up to two such playlists per codec, and other players that are not pinned in a replay or with dvr. As
 //     above.
-//   - steering.json, index.m3u8: The Content Steering manifest, and the multivariant playlist of a viewer that the backend has
-//     placed. no-store.
 //
 // # Media playlists
 //

@@ -18,15 +18,6 @@
 // symbols, which keep a slow link busy until the edge answers. Steering omits those when its budget is short. Each copy of the
 // Attach tells the edge how many symbols of the first part the viewer still expects to lack.
 //
-// A viewer gets a ticket alone, and starts after two round trips, in these cases:
-//
-//   - It has no home region yet, and so asks all regions.
-//   - It replays, uses HTTPS, moves from another edge, or has just been refused.
-//   - Its edge might refuse it: the region has under 5% of its slots free, fewer free slots than twice its joins since the last
-//     load reports, or a demand of over 1.5 times its capacity.
-//   - The stream is late, or the part has over 64 symbols (a lowest rendition above about 1.2 Mbit/s).
-//   - The node has had no join for the channel in 10 minutes, holds 256 other channels, or has used up steering.media_budget.
-//
-// On a round trip of more than about 270 ms, the viewer also waits for its edge before it starts, because the second part would
-// be late.
+// A viewer gets no media if its edge might refuse it: the region has under 5% of its slots free, fewer free slots than twice its
+// joins since the last load reports, or a demand of over 1.5 times its capacity. docs/reference/join.md lists the other cases.
 package firstpart

@@ -93,8 +93,6 @@
 //   - A viewer moves only between two transfers, and only with enough buffer for the move.
 //   - A viewer whose rendition takes most of its own link, or is the highest that a link with over 1% loss carries, leaves only a
 //     degraded edge, because a move could cost it that rendition.
-//   - A viewer is not moved within 4 s of joining an edge, or within 30 s of its last rebalancing move. An HLS player stays for
-//     33 s on any edge.
 //   - No viewer leaves a region for 10 s after steering has noticed, within 3 s, that one of its edges has failed or restarted,
 //     or while an edge there is overdue with both report and probe.
 //   - A viewer returns only if steering knows its home region, from a region hint or from client_prefixes.

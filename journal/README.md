@@ -1,0 +1,783 @@
+# Journal
+
+Each entry states a problem, the options that were tried with their numbers, and the reason for the choice, including the wrong guesses.
+An entry describes the code of its time. [The manual](../README.md#documentation) describes today's product.
+
+[Design decisions](#design-decisions) come first, each topic beginning with its foundations. [Measurements](#measurements), [audits](#audits-and-reviews) and [bugs](#bugs) follow.
+
+## Design decisions
+
+### Ingest
+
+- [Ingest: align renditions by media time](ingest-alignment.md)
+- [Ingest: one session for each encoder process](encoder-sessions.md)
+- [Redundant encoders: tell them apart by their timestamps](redundant-encoders.md)
+- [DASH push, CMAF ingest and pull](ingest-formats.md)
+- [The position of a segment that cannot be read](opaque-position.md)
+- [Filler, and one clock across restarts](filler.md)
+- [Tracks: multiplex one, separate several](tracks.md)
+- [Tracks as the encoder's files](track-files.md)
+- [A standby replaces an encoder that has lost a track](stopped-tracks.md)
+- [A new input that reuses shared timestamps](shared-timestamp-rewind.md)
+- [A broadcaster's ladder](broadcaster-ladder.md)
+
+### Origin and publisher
+
+- [Recovery of an origin replica](origin-recovery.md)
+- [Restarting a replica beside a dead one](origin-suspension.md)
+- [Telling a foreign log from a recent one](origin-lineage.md)
+- [When the origin loses entries](origin-loss.md)
+- [Only the origin selects among encoders](origin-selection.md)
+- [The publisher uploads candidates, and decides nothing](candidate-uploads.md)
+- [The path of an upload](origin-upload-path.md)
+- [Saving a backlog](backlog.md)
+- [Live uploads pass a backlog](live-first.md)
+- [Due time: compute it once, at the origin](due-time.md)
+- [Early saves: foresee them, and do not wait for a hung shield](early-saves.md)
+- [Clips and retention for each channel](clips.md)
+
+### Distribution
+
+- [Timeline stream: one window, merged from any number of streams](timeline-stream.md)
+- [From saved to ready: where the milliseconds go](shield-fetch.md)
+- [Hedged fetches, and the handshake storm that they caused](hedging.md)
+- [Fanning a segment out to a region's edges](fan-out.md)
+- [Fetching from a distant origin](distant-origin.md)
+- [Feeding 1,000 regions from one origin](shield-tree.md)
+- [Transport and credentials between nodes](node-transport.md)
+- [A node whose link loses a fifth of its packets](lossy-edge.md)
+
+### Steering and placement
+
+- [Placing a flash crowd on 2-second reports](placement.md)
+- [Spilling to other regions](region-spill.md)
+- [Moving viewers after the join](rebalancing.md)
+- [One rule for leaving an edge](who-moves.md)
+- [Steering by network quality](network-quality.md)
+- [A region that loses its backbone](cut-off-region.md)
+- [Viewers leave a slow edge only for a measurably faster one](shield-transfer-times.md)
+- [Finding a steering node's neighbors among 1,000 regions](neighbor-discovery.md)
+- [Polling dead and unlisted edges](dead-peer-polling.md)
+- [Edges that other files do not list](unlisted-edges.md)
+- [Mapping addresses to regions and countries](client-map.md)
+- [Placements per steering core](steering-throughput.md)
+- [Overflow to a CDN](overflow.md)
+
+### The join over UDP
+
+- [The first picture from steering](first-part.md)
+- [Parts, and the buffer that an early start leaves](parts.md)
+- [The rest of the first segment](global-repair.md)
+- [Repeating a join before its answer is due](join-retransmission.md)
+- [When a join asks another node](join-hedging.md)
+- [A network's prior that one viewer cannot change](network-prior.md)
+
+### Rate control and repair
+
+- [Finding a viewer's rate without being told](rate-controller.md)
+- [Erasure code: one repair symbol at a time](erasure-code.md)
+- [How much repair to send in advance](repair-share.md)
+- [Sharing a bottleneck with TCP](sharing-with-tcp.md)
+- [Sharing a link behind PIE and CoDel, and beside BBR](queue-management.md)
+- [One budget, and finding the real uplink](shared-budget.md)
+- [The uplink estimate under pauses](uplink-estimate.md)
+- [The uplink estimate as a filter and four states](uplink-states.md)
+- [An estimator for each bottleneck](bottlenecks.md)
+- [Ordering transfers on a full edge](edge-scheduling.md)
+- [Control messages that displace media](control-traffic.md)
+- [Ablation of the delivery rules](delivery-ablation.md)
+
+### Edge throughput
+
+- [What is left between an edge core and its targets](core-throughput.md)
+- [What an edge core spends its time on](edge-send-path.md)
+- [Symbols that are the same for every viewer](identical-symbols.md)
+- [Sending a burst without a copy](zero-copy.md)
+- [How datagrams reach the kernel](udp-system-calls.md)
+- [The cost of one message](message-cost.md)
+- [HLS throughput against nginx](hls-throughput.md)
+- [Viewers per whole core](whole-core.md)
+- [HTTPS viewers and the egress budget](tcp-egress.md)
+
+### Admission and overload
+
+- [One session model on the edge](session-model.md)
+- [CPU time as capacity](cpu-headroom.md)
+- [No collapse under overload](overload.md)
+- [Fixed shares for unadmitted work](overload-shares.md)
+- [A separate queue and share for attach requests](attach-queue.md)
+- [Slots of HLS players that have left](departed-players.md)
+- [HLS viewers under the edge's cap](hls-on-a-shared-edge.md)
+
+### Stock players
+
+- [One presentation and one renderer](presentation-model.md)
+- [What a stock player can decode](stock-players.md)
+- [A shorter HLS join](hls-join.md)
+- [The floor of an HLS join](hls-join-floor.md)
+- [Where a stock player starts](hls-start-position.md)
+- [Stock players on radio links](hls-deadlines.md)
+- [An HLS viewer whose link slows](hls-slowed-links.md)
+- [Lowering and moving stock HLS players](hls-moves.md)
+- [Who serves the steering manifest](hls-manifest-server.md)
+- [Live stock players after a pause](live-after-pause.md)
+- [Playlists and planned stops for Media3](media3-rules.md)
+- [Pause and rewind](pause-and-rewind.md)
+- [Where a replay playlist begins](replay-window-start.md)
+- [I-frame playlists](iframe-playlists.md)
+- [DASH from the saved segments](dash.md)
+
+### Failover
+
+- [Telling a dead edge from a lossy link](failover-detection.md)
+- [An edge that is slow, but never silent](slow-edge.md)
+- [Service addresses](service-addresses.md)
+- [Connections that survive the edge's process](connection-checkpoints.md)
+- [Finishing a failed machine's responses](finishing-responses.md)
+- [Built-in players and a lost region](lost-region-and-built-in-players.md)
+- [Restarting every node during a match](rolling-restart.md)
+
+### Native viewers and the gateway
+
+- [Where the playhead stands](playhead.md)
+- [A position is a sequence number](viewer-position.md)
+- [The viewer's phases, and which special cases remain](viewer-phases.md)
+- [The lag limit behind an edge that has lost the timeline](lag-behind-stale-edge.md)
+- [What the Go client does when UDP is blocked](http-fallback.md)
+- [The client's CPU time](client-cpu.md)
+- [The loopback HLS gateway](gateway.md)
+- [The gateway gives each segment its own audio](gateway-audio-alignment.md)
+
+### The browser player
+
+- [The browser player](browser-player.md)
+- [One engine, one watchdog and one failover in the browser](browser-sources.md)
+- [The browser player's routing and replays](browser-routing.md)
+- [The transport for browsers, and its cost](browser-transport.md)
+
+### Security and rights
+
+- [Key rotation and strict configuration](key-rotation.md)
+- [When a session ends](session-end.md)
+- [Counting a subject's sessions across the fleet](session-limit.md)
+- [Revocation](revocation.md)
+- [What HTTP, TLS and Linux require of the listeners](listener-conformance.md)
+
+### Operations
+
+- [The dashboard](dashboard.md)
+- [What viewers see](viewer-figures.md)
+- [Session records for billing](session-records.md)
+- [A reload that cannot empty the fleet](staged-reload.md)
+- [Rehearsing against a running deployment](rehearsal.md)
+
+### Benchmarks
+
+- [The load generator: 50 Gbit/s through the real client](load-generator.md)
+- [Checking the promises online, for every viewer](checker.md)
+- [Stock HLS players in the benchmark](hls-viewers.md)
+- [Three models of a built-in player](built-in-player-models.md)
+- [An edge's egress queue, shared by threads that run at different times](egress-queue.md)
+- [Impairing the network between servers](server-network-emulation.md)
+- [75 edges on each core](idle-cost.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Comparing with nginx and BBR behind the same links](peer-lossy-links.md)
+- [One region between machines](one-region.md)
+- [Running 2,400 edges and 6.6 million viewers](scale.md)
+- [The cup final with every viewer on another machine](cup-final-between-machines.md)
+
+## Audits and reviews
+
+- [An independent audit of the promises](audit.md)
+- [The audit's new faults, and the upgrade](audit-faults.md)
+- [Auditing every host](audit-hosts.md)
+- [Auditing encrypted channels, forwarding edges and the upgrade](audit-broadcasts.md)
+- [Long campaigns on version 0.5.0](audit-final.md)
+- [The last long campaigns of 0.5.1](campaign-final-runs.md)
+- [Three checks of the campaign misread the record](campaign-check-corrections.md)
+- [Making the checker fail on defects that it passed](checker-defects.md)
+- [Tests that had been loosened](loosened-tests.md)
+- [A second reading of the origin and the publisher](origin-audit.md)
+- [Reading the code against what it relies on](dependency-review.md)
+- [A maintainer's review](maintainer-review.md)
+
+## Bugs
+
+Each entry has one bug's symptom and cause. The [known issues](../README.md#known-issues) say which are still open.
+
+### Bugs: ingest
+
+- [The last audio file before a splice or the end was lost](bug-audio-before-splice.md)
+- [A restart near a splice lost audio](bug-audio-lost-after-restart-near-splice.md)
+- [A publisher that started at a splice discarded the audio after it](bug-audio-lost-after-start-at-splice.md)
+- [A backup's first audio silenced the stream](bug-backup-audio-at-start-silences-stream.md)
+- [A backup displaced a healthy encoder without a multivariant playlist](bug-backup-displaces-encoder.md)
+- [A burst lost the segments that later uploads had overtaken](bug-burst-loses-overtaken-segments.md)
+- [Clear tracks were late or absent beside AES-128 video](bug-clear-tracks-beside-aes.md)
+- [A jump of a continuity counter lost two segments](bug-continuity-counter-jump.md)
+- [A crash in a restarted encoder's first segment stops fMP4 (a limit)](bug-crash-in-first-fmp4-segment.md)
+- [A cue that a splice had overtaken was lost](bug-cue-overtaken-by-splice.md)
+- [A cue was two entries late after a crash](bug-cue-two-entries-late-after-crash.md)
+- [Dates lead after a stall of both encoders](bug-dates-lead-after-encoder-stall.md)
+- [Ingest declared HE-AAC as AAC-LC](bug-declared-he-aac-replaced.md)
+- [Segments that were skipped during downtime left no gaps](bug-downtime-without-gaps.md)
+- [A source that dropped frames lost two thirds of its video](bug-dropped-frames-taken-for-outage.md)
+- [An encoder that started in a downtime got its predecessor's initialization section](bug-earlier-init-section-after-downtime.md)
+- [Early audio without timestamps became gaps (partly open)](bug-early-audio-without-timestamps.md)
+- [An early restart filled a gap of the previous process](bug-early-restart-mixes-runs.md)
+- [A restart that changed only the edit list had no discontinuity](bug-edit-list-restart.md)
+- [Segments that a restarted encoder's playlist overtakes are discarded](bug-encoder-restart-discards-overtaken-segments.md)
+- [An encoder's restart during a pause of the publisher lost segments](bug-encoder-restart-in-pause.md)
+- [A long outage of an encrypted stream left no gaps](bug-encrypted-outage-without-gaps.md)
+- [An overtaken playlist cancelled the end of a stream](bug-end-cancelled-by-older-playlist.md)
+- [The Go client repeated an `End` after a track change](bug-end-repeats-after-track-change.md)
+- [ffmpeg with fMP4 exits if it starts while the publisher is down (a limit)](bug-ffmpeg-exits-if-fmp4-starts-without-publisher.md)
+- [A filled audio gap changed its listed duration](bug-filled-audio-gap-changes-duration.md)
+- [A rendition's first upload after a downtime overtakes segments that stay gaps](bug-first-upload-overtakes-two-segments.md)
+- [An fMP4 stream with a track title never started](bug-fmp4-unknown-boxes.md)
+- [A backup's hung upload stopped the encoder on air](bug-hung-init-upload.md)
+- [Encoders with equal names and timestamps were mixed](bug-indistinguishable-encoders.md)
+- [A long encrypted segment ended the publisher](bug-ingest-panic.md)
+- [A trailing slash in the channel's URL dropped every upload](bug-ingest-trailing-slash.md)
+- [Advertisements evicted the program's initialization sections](bug-init-section-evicted.md)
+- [fMP4 needs an initialization section that the publisher has received (a limit)](bug-init-section-never-received.md)
+- [A killed encoder's last audio was missing without a gap](bug-killed-encoder-leaves-no-audio-gap.md)
+- [A takeover ignored the lag that an encoder gained after a discontinuity](bug-lag-forgotten-after-discontinuity.md)
+- [A lagging rendition makes the publisher drop a restarted encoder's first segment](bug-lagging-rendition-drops-restarted-encoder-segment.md)
+- [A restart turned late and repeated files into new entries](bug-late-and-repeated-files-after-restart.md)
+- [Late audio and cues were lost before a splice or the end](bug-late-audio-before-splice.md)
+- [Late audio was listed as a gap and again as a file](bug-late-audio-listed-twice.md)
+- [A shutdown between two late audio files lost the second](bug-late-audio-split-by-shutdown.md)
+- [Late cues of a failed encoder were lost](bug-late-cues-of-failed-encoder.md)
+- [A late or lost segment lost its tags, and misplaced or lost others](bug-late-or-lost-segment.md)
+- [One late subtitle file delayed every later cue](bug-late-subtitle-file-delays-all-cues.md)
+- [An upload that was 11 s late became the live picture](bug-late-upload-published-as-live.md)
+- [Audio files that outlast a video segment became gaps](bug-long-audio-files-lost.md)
+- [Long encrypted audio files followed gaps for their own time](bug-long-encrypted-audio-follows-its-gaps.md)
+- [The backlog of a long pause loses overtaken files](bug-long-pause-loses-overtaken-files.md)
+- [Encrypted segments became gaps when the encoder made them longer](bug-longer-encrypted-segments.md)
+- [Each low-latency part counted as an error](bug-low-latency-parts-counted-as-errors.md)
+- [A new encoder inherited the lag of its predecessor](bug-new-encoder-inherits-lag.md)
+- [A late rendition's old segments are saved after those of the restarted encoder](bug-old-segments-follow-restarted-encoder.md)
+- [An outage of both encoders left no gaps](bug-outage-of-both-encoders.md)
+- [A segment overlapped its predecessor by one frame](bug-overlap-at-discarded-keyframe.md)
+- [Segments above 15.5 MiB became gaps](bug-oversize-segment.md)
+- [An audio file that its successor had overtaken was lost](bug-overtaken-audio-file.md)
+- [A restarted publisher discarded late files that a later one had overtaken](bug-overtaken-files-lost-after-restart.md)
+- [An overtaken first segment was lost](bug-overtaken-first-segment.md)
+- [A long pause discarded segments that were only waiting](bug-pause-expires-waiting-segments.md)
+- [Playlists with a base URL matched no upload](bug-playlist-base-url.md)
+- [A playlist with CR line endings is ignored](bug-playlist-with-cr-is-ignored.md)
+- [A replica was ready without a saved segment](bug-ready-without-a-segment.md)
+- [Renamed audio tracks changed a live playlist's numbers](bug-renamed-audio-changes-numbers.md)
+- [A restart with continued numbers lost audio or its discontinuity](bug-restart-with-continued-numbers.md)
+- [A restarted encoder's AES-128 segment fills a gap of an earlier downtime](bug-restarted-encrypted-encoder-fills-old-gap.md)
+- [A retried upload went on air again](bug-retried-upload-aired-again.md)
+- [A retry after EXT-X-ENDLIST was broadcast again](bug-retry-after-endlist.md)
+- [A restarted publisher put a new encoder's files into the previous one's gaps](bug-saved-gaps-take-files-of-next-encoder.md)
+- [A second multivariant playlist dropped renditions](bug-second-multivariant-playlist.md)
+- [Segments that were listed over 10 s earlier were dropped](bug-segments-listed-early.md)
+- [Encrypted segments that differed only in their query got false gaps](bug-segments-named-by-query.md)
+- [Segments with their own initialization section vanished](bug-self-initializing-segments.md)
+- [The second group that named a playlist was empty](bug-shared-track-playlist.md)
+- [A short video dropout shortened the timeline](bug-short-dropout-shortens-timeline.md)
+- [A standby repeated the last two segments of a stream](bug-short-last-segment-repeated.md)
+- [One long AES-128 segment becomes gaps (a limit)](bug-single-long-encrypted-segment.md)
+- [The browser player showed an advertisement 2 s early](bug-stale-playlist-misplaces-splice.md)
+- [A stall of both encoders lost segments](bug-stall-of-both-encoders-loses-segments.md)
+- [Subtitles of a standby or an earlier encoder went on air](bug-subtitles-of-another-encoder.md)
+- [Audio that trails its video was a gap after each splice](bug-trailing-audio-gap-after-splice.md)
+- [A restart moved a lagging AES-128 rendition by one entry](bug-undated-encrypted-rendition.md)
+- [A takeover lost or repeated as much as the source had once paused](bug-uneven-source-stays-behind.md)
+- [An encrypted segment that no playlist lists is discarded (a limit)](bug-unlisted-encrypted-segment.md)
+- [An accepted segment was lost if its encoder crashed](bug-unlisted-waiting-segment.md)
+- [A publisher's restart lost uploads that it had answered](bug-waiting-uploads-lost.md)
+- [WebVTT cues become the header](bug-webvtt-cues-become-header.md)
+- [Cues were sent under another file's timestamp map](bug-webvtt-timestamp-map.md)
+- [Segments were saved with another process's initialization section](bug-wrong-init-section.md)
+
+### Bugs: origin and publisher
+
+- [A restarted replica forgot that a loss was accepted](bug-accepted-loss-is-forgotten.md)
+- [A segment that a suspended replica held was reported as lost](bug-awaited-segment-reported-as-lost.md)
+- [An encoder's backlog after an outage was misplaced](bug-backlog-after-outage-is-misplaced.md)
+- [A backlog was dated by its arrival](bug-backlog-is-dated-by-its-arrival.md)
+- [An end or gaps in a backlog replaced a standby's segments](bug-backlog-keeps-standby-off-air.md)
+- [A blocked reader of the events stopped the broadcast](bug-blocked-event-reader.md)
+- [A segment with a corrupt inode was never replaced](bug-corrupt-inode-never-replaced.md)
+- [A corrupt inode kept a replica or a publisher from starting](bug-corrupt-inode-prevents-start.md)
+- [A corrupt spool directory lost segments without gaps](bug-corrupt-spool-directory.md)
+- [A crash just after the spool's write broadcast a segment twice](bug-crash-after-spooling-repeats-segment.md)
+- [A publisher's downtime shifted all later dates](bug-dates-shift-by-publisher-downtime.md)
+- [The replacement of a dead publisher leaves gaps that stall stock players](bug-dead-publisher-leaves-reserved-gaps.md)
+- [A discarded end made a publisher ignore the operator's](bug-discarded-end-blocks-end.md)
+- [A disconnected publisher cannot fill the other's gaps](bug-disconnected-publisher-cannot-fill-gaps.md)
+- [Two disks without a free byte stopped expiry](bug-disks-without-free-bytes.md)
+- [`recover` gave up a file's only copy without consent](bug-early-recover-ignores-missing-file.md)
+- [A replica with an emptied directory neither recovered nor exited](bug-emptied-directory-never-recovers.md)
+- [A takeover between encoders loses an audio file (partly open)](bug-encoder-takeover-loses-audio-file.md)
+- [One entry's encrypted audio stopped a whole backlog](bug-encrypted-backlog-is-refused.md)
+- [A stream could not be ended after a crash of the publisher](bug-end-after-publisher-crash.md)
+- [A stream ended before a standby publisher could take over](bug-end-before-publisher-takeover.md)
+- [The operator's end was ignored after a takeover](bug-end-ignored-after-takeover.md)
+- [An entry was published without its file](bug-entry-committed-without-its-file.md)
+- [A publisher with a full disk broadcast gaps instead of its standby's segments](bug-full-disk-blocks-standby.md)
+- [With full origin disks, the alarm blamed the publisher](bug-full-disks-blame-publisher.md)
+- [Two full disks stopped expiry](bug-full-disks-stop-expiry.md)
+- [The primary's gaps replaced segments that the standby had](bug-gaps-replace-standby-segments.md)
+- [After a restart, a late rendition was lost or saved in another entry](bug-late-rendition-after-restart-with-empty-spool.md)
+- [A takeover lost a late rendition](bug-late-rendition-lost-in-takeover.md)
+- [A late rendition was lost while the disk was full](bug-late-rendition-on-full-disk.md)
+- [A standby that started late made the primary discard its backlog](bug-late-standby-discards-backlog.md)
+- [One lost file and a dead replica stopped every channel](bug-lost-file-stops-publishing.md)
+- [A lost segment was reported as expired, or not at all](bug-lost-segment-reported-as-expired.md)
+- [A restart lost the segments in memory without a gap](bug-memory-segments-lost-unmarked.md)
+- [A replica that restarted beside an absent one reserved no gaps](bug-no-reservation-beside-absent-replica.md)
+- [A dead replica was never suspended under load](bug-no-suspension-under-load.md)
+- [One number named two segments after a loss that nobody reported](bug-number-reused-without-witness.md)
+- [Replicas of older releases lost files and fields during an upgrade](bug-old-replica-in-quorum.md)
+- [An older copy of the spool took new segments for saved ones](bug-older-spool-discards-new-segment.md)
+- [An older copy of the spool lost new segments](bug-older-spool-loses-new-segments.md)
+- [An older copy of the spool broadcast a waiting segment again](bug-older-spool-repeats-waiting-segment.md)
+- [The loss of the oldest spool file left no gap](bug-oldest-spool-file-missing.md)
+- [One real-time interval made an encoder's backlog count as live](bug-one-real-time-interval-ends-backlog.md)
+- [The origin waits for an operator after two crashes (a limit)](bug-origin-waits-for-operator.md)
+- [An overtaken segment was lost beside a standby with equal bytes](bug-overtaken-segment-beside-standby.md)
+- [A pause of the publisher or its disk replaced a healthy encoder](bug-publisher-pause-takeover.md)
+- [A restore reused numbers that a reachable node remembered](bug-replica-ignores-reachable-witness.md)
+- [After a replica's pause, a standby discarded its backlog](bug-replica-pause-shifts-peer-clock.md)
+- [A restart after a full disk added gaps](bug-restart-after-full-disk.md)
+- [A restore after a wipe used sequence numbers again](bug-restore-after-wipe-reuses-numbers.md)
+- [Backups from before a channel's first entry left no gaps](bug-restore-before-first-entry.md)
+- [A restore turned a stream's end into a gap](bug-restore-loses-stream-end.md)
+- [A restore changed the discontinuities and tracks of listed entries](bug-restore-reshapes-listed-entries.md)
+- [A restore used audio sequence numbers again](bug-restore-rewinds-audio-numbers.md)
+- [An edge skipped a file that had been copied back](bug-restored-file-stays-lost.md)
+- [A restored file made its rendition lose the files after a downtime](bug-restored-rendition-holds-later-files.md)
+- [A restarted publisher broadcast its encoder's retries again](bug-retried-backlog-aired-again.md)
+- [A restarted publisher saved a segment twice](bug-saved-twice-after-restart.md)
+- [Gaps of an earlier loss hid a corrective restore](bug-second-restore-keeps-gaps.md)
+- [With several channels, a leader's narrow link froze every viewer](bug-slow-leader-with-many-channels.md)
+- [One slow replica stalled the broadcast](bug-slow-replica.md)
+- [A corrupt inode kept the publisher from starting](bug-spool-corrupt-inode.md)
+- [A restart with a full spool left its losses unmarked](bug-spool-gaps-lost-in-restart.md)
+- [An invalid record blocked its channel and filled the spool](bug-spool-invalid-record.md)
+- [The spool lost segments without a gap](bug-spool-loss-unmarked.md)
+- [The spool limit omitted headers](bug-spool-size-omits-headers.md)
+- [A returning publisher broadcast its stale backlog](bug-stale-backlog.md)
+- [A crash after a full disk brought back an old initialization section](bug-stale-init-section-after-full-disk.md)
+- [A standby forgot its encoder's lag in a crash](bug-standby-crash-forgets-lag.md)
+- [Both publishers discarded the same segments](bug-standby-discards-unsaved.md)
+- [A standby that was never on air ended the stream, and the primary lost its backlog](bug-standby-ends-running-stream.md)
+- [A standby on a narrow uplink fell behind](bug-standby-falls-behind.md)
+- [A standby saved a gap for a segment that the primary had saved](bug-standby-saves-gap-for-saved-segment.md)
+- [A start deleted an unrelated tmp directory](bug-start-deletes-tmp.md)
+- [The status reported a suspension before it was committed](bug-suspension-reported-early.md)
+- [A synthetic source never caught up with its channel](bug-synthetic-behind-origin.md)
+- [A synthetic publisher exited at its spool limit](bug-synthetic-spool-limit.md)
+- [A pause of the publisher caused takeovers between healthy encoders](bug-takeover-after-publisher-pause.md)
+- [A takeover just after a splice lost trailing audio](bug-takeover-after-splice-loses-audio.md)
+- [A takeover lost a short segment](bug-takeover-before-short-segment.md)
+- [A takeover from an encoder that had fallen behind lost the difference](bug-takeover-from-delayed-encoder.md)
+- [A backup's whole backlog went on air after a pause](bug-takeover-in-pause-repeats-segments.md)
+- [A backup encoder's takeover lost trailing audio](bug-takeover-loses-trailing-audio.md)
+- [A takeover cannot see a delay that an encoder has from its start](bug-takeover-misjudges-encoder-delay.md)
+- [A takeover near a splice lost segments](bug-takeover-near-splice.md)
+- [A segment file without read permission was never replaced](bug-unreadable-segment-file.md)
+- [A spool disk that takes no write leaves no gaps](bug-unwritable-spool-leaves-no-gaps.md)
+- [One upload crashed the replicas or stopped every channel](bug-upload-stops-all-channels.md)
+
+### Bugs: edges, shields and steering
+
+- [One full access link made idle edges refuse viewers of other networks](bug-access-link-taken-for-uplink.md)
+- [A full link with several prefixes evicted viewers of other networks](bug-clean-viewers-evicted.md)
+- [A clock difference between edges moved steered HLS players](bug-clock-difference-moves-hls-viewers.md)
+- [Load reports that were always late made a surge herd](bug-constant-report-delay-herds.md)
+- [Delayed heartbeats hid a slow link](bug-delayed-heartbeats-hide-slow-link.md)
+- [An edge needed twice the documented memory](bug-edge-memory-exceeds-cache-sizes.md)
+- [A healthy edge took itself for slow after an outage of the origin](bug-edge-slow-after-origin-outage.md)
+- [An edge does not recover after other processes have saturated its core](bug-edge-stays-overloaded-after-sharing-core.md)
+- [An expired segment hid a saved one with the same bytes](bug-expired-encoding-hides-equal-bytes.md)
+- [After a shield died, viewers stayed on an edge that could not fetch](bug-faulty-edge-after-shield-failure.md)
+- [The first cut of a nearly idle edge had no effect](bug-first-cut-without-effect.md)
+- [An edge exceeded its capacity when a peer's pause ended](bug-forwarding-exceeds-capacity.md)
+- [Forwarding over a path that reorders packets exceeded the capacity](bug-forwarding-retransmissions-exceed-capacity.md)
+- [The CDN failed when small edges were full](bug-full-edges-refuse-live-pulls.md)
+- [Probes kept a backlog from clearing](bug-full-shared-link-collapses.md)
+- [Pauses of a host cut a healthy uplink's capacity](bug-host-pauses-cut-capacity.md)
+- [Hung shields made healthy edges send their viewers away](bug-hung-shields-isolate-edge.md)
+- [One waiting viewer kept an edge from finding its narrowed uplink](bug-idle-prefix-blocks-cut.md)
+- [Idle sessions kept their share of an edge](bug-idle-sessions-hold-grants.md)
+- [Viewers froze while an idle viewer delayed a capacity cut](bug-idle-viewer-delays-cut.md)
+- [A channel on air yielded to the 65th](bug-live-channel-evicted.md)
+- [The first edge to notice lossy shields sends its viewers away](bug-lossy-shields-move-viewers.md)
+- [A viewer leaves a healthy edge after an outage of its own link](bug-lossy-viewer-leaves-healthy-edge.md)
+- [After a move to HTTPS, the edge waited for symbols that the old path had dropped](bug-lost-symbols-count-for-new-path.md)
+- [HLS viewers waited over 5 s when an uplink narrowed](bug-narrowed-uplink-stalls-hls-viewers.md)
+- [Viewers waited over 5 s when an uplink narrowed sharply](bug-narrowed-uplink-stalls-viewers.md)
+- [An edge exceeded its capacity as its isolation ended](bug-node-traffic-exceeds-capacity.md)
+- [One viewer's loss reports cut an edge's capacity](bug-one-viewer-cuts-uplink-estimate.md)
+- [Edges that had lost capacity refused the CDN's live pulls](bug-overfull-edges-refuse-live-pulls.md)
+- [Requests without a token stalled new HTTPS viewers](bug-overhead-queue.md)
+- [Idle connections of many addresses closed the encoder's connections](bug-parallel-connections-closed.md)
+- [A rebalanced viewer could not fail over while steering was down](bug-rebalanced-viewer-without-failover.md)
+- [Rebalancing overfilled its destination](bug-rebalancing-overfills.md)
+- [Viewers move after the shields have recovered](bug-recovered-shields-move-viewers.md)
+- [A refused viewer could still evict others](bug-refused-request-evicts.md)
+- [A removed edge kept running and getting viewers](bug-removed-edge-keeps-viewers.md)
+- [A removed edge got viewers again after steering restarted](bug-removed-edge-returns.md)
+- [A restarted edge offered a removed edge to HLS players](bug-restarted-edge-offers-removed-edge.md)
+- [A restore lost a stream's end after the shields had restarted](bug-restarted-relay-forgets-stream-end.md)
+- [Stalled HTTPS connections that resumed together exceeded the capacity](bug-resumed-connections-exceed-capacity.md)
+- [Unanswered attach requests kept a saturated edge from recovering](bug-retries-keep-edge-saturated.md)
+- [A saturated edge recovers slowly from a pause or a flood of joins](bug-saturated-edge-does-not-recover.md)
+- [A full link with several address prefixes lowered other viewers' renditions](bug-several-prefixes-lower-clean-viewers.md)
+- [Viewers behind one full link stalled instead of lowering their quality (partly open)](bug-shared-link-stalls.md)
+- [An overloaded node gives HLS viewers no answer](bug-shed-hls-viewer-gets-no-answer.md)
+- [An edge left hung shields late after an outage of the origin](bug-shield-search-backs-off.md)
+- [An edge with many address prefixes did not find a slightly narrow uplink](bug-slightly-narrow-uplink-is-not-found.md)
+- [An edge with a slow link took viewers again after 10 s](bug-slow-edge-returns-early.md)
+- [One shield that stayed slow exhausted the hedges](bug-slow-shield-exhausts-hedges.md)
+- [Saved segments were answered as gaps, and lost ones as present](bug-stale-entry-caches.md)
+- [Forwarding and CDN pulls starved admitted viewers](bug-transfers-without-a-share.md)
+- [Two viewers' loss reports cut an edge's capacity](bug-two-viewers-cut-uplink-estimate.md)
+- [Steering chose an added edge that was not running](bug-unstarted-edge-gets-viewers.md)
+- [Unused joins made a surge herd](bug-unused-joins-cause-herding.md)
+- [The uplink estimate rises while the uplink stays congested](bug-uplink-estimate-rises-during-congestion.md)
+- [Loss on the viewers' own links cut the edge's capacity](bug-viewer-loss-cuts-capacity.md)
+- [Viewers left healthy edges during an outage of the origin](bug-viewers-leave-edges-without-quorum.md)
+- [A restarted node forgot a recent channel](bug-window-evicts-recent-channel.md)
+- [The write timeout cut a long blocking reload before its refusal](bug-write-timeout-before-refusal.md)
+
+### Bugs: replays
+
+- [A replay of an ended stream moved between healthy edges](bug-ended-replay-moves-between-healthy-edges.md)
+- [One gap stopped replay while the origin had no quorum](bug-gap-blocks-replay-without-quorum.md)
+- [An idle edge refused the CDN's replay pulls](bug-idle-edge-refuses-replay-pulls.md)
+- [A change of language stopped a replay of the first half](bug-language-change-stops-first-half-replay.md)
+- [A reported loss erased the replay window](bug-loss-erases-replay-window.md)
+- [A moved replay counts as stalled](bug-moved-replay-counts-as-stalled.md)
+- [A change of rendition freezes a replay of the first half](bug-rendition-change-freezes-ended-replay.md)
+- [A replay by date started at the wrong segment](bug-replay-by-date-start.md)
+- [A replay counts the next stream twice](bug-replay-counts-next-stream-twice.md)
+- [A browser's replay loads the next stream only when its buffer is empty](bug-replay-empties-buffer-between-streams.md)
+- [A seek to time 0 froze a replay in the browser player](bug-replay-freezes-at-seek-to-time-zero.md)
+- [A browser's replay froze at the gaps before another stream](bug-replay-freezes-before-final-gaps.md)
+- [The browser player's replay had a later stream's tracks if their dates overlapped](bug-replay-has-wrong-tracks-if-dates-overlap.md)
+- [A browser's replay takes a waiting edge for a hung one](bug-replay-leaves-edge-in-origin-outage.md)
+- [A browser's replay skipped media after a change of rendition](bug-replay-misaligns-ended-playlists.md)
+- [A replay of a freed channel name never ended](bug-replay-of-freed-channel.md)
+- [A replay by offset was refused, or started elsewhere](bug-replay-offset-estimate.md)
+- [A replay playlist listed segments that gave 404](bug-replay-playlist-lists-expired.md)
+- [A replay was renumbered when the end of a stream expired](bug-replay-renumbered-at-expiry.md)
+- [A replay playlist renumbered its segments when the next stream began](bug-replay-renumbered-at-restart.md)
+- [The browser player's replay skipped a stream after a change of the container](bug-replay-skips-stream-after-container-change.md)
+- [A replay started early if its playlist ended before the live point](bug-replay-start-before-format-change.md)
+- [A restore made an edge's replay playlist 404 for good](bug-restore-empties-replay-playlist.md)
+- [A seek in the browser player lands late if streams' dates overlap](bug-seek-lands-late-if-dates-overlap.md)
+- [A replay from the newest segment stayed at the lowest rendition](bug-short-replay-lowest-rendition.md)
+
+### Bugs: stock players
+
+- [An audio segment exceeded the target duration](bug-audio-exceeds-target-duration.md)
+- [Audio stopped or changed its language at a rendition change](bug-audio-name-differs-between-groups.md)
+- [Chromium's own player fails after a gateway's skip with late audio](bug-chromium-fails-after-skip-with-late-audio.md)
+- [Chromium's own player failed at a gap in MPEG-TS](bug-chromium-fails-at-mpegts-gap.md)
+- [Chromium's own player fails in a replay that starts at an encoder's restart](bug-chromium-fails-replay-after-restart-with-late-audio.md)
+- [Chromium's own player returned to its start after an encoder's outage](bug-chromium-jumps-back-after-outage.md)
+- [Chromium's own player failed at a short last segment](bug-chromium-repeats-short-segment.md)
+- [The live stream's end or outage disturbed Chromium's replay](bug-chromium-replay-follows-live-stream.md)
+- [Chromium's own player showed a replay with other sound](bug-chromium-replay-has-live-sound.md)
+- [Chromium's own player left a replay for the live point](bug-chromium-replay-jumps-to-live.md)
+- [Chromium's own player skips a part of a replay after a pause (partly open)](bug-chromium-skips-pause.md)
+- [Chromium's own player failed to start during an encoder's outage](bug-chromium-start-in-outage.md)
+- [Chromium's own player failed to start with short audio files](bug-chromium-start-with-short-audio.md)
+- [A player changed its language when it moved to a cloned pathway](bug-clone-changes-language.md)
+- [An active date range left the live playlist](bug-date-range-leaves-playlist.md)
+- [Date ranges and dates did not reach viewers](bug-date-ranges-dropped.md)
+- [The guide's code joined once for each error](bug-guide-code-repeats-joins.md)
+- [The ingest guide's commands let anyone go on air](bug-guide-opens-public-listeners.md)
+- [The ingest guide's command showed subtitles 1.4 s early](bug-guide-subtitles-are-early.md)
+- [An HLS player that joined a busy edge trailed beyond the lag limit](bug-hls-join-on-busy-edge-exceeds-lag-limit.md)
+- [hls.js never starts a replay inside a gap](bug-hls-js-never-starts-replay-in-gap.md)
+- [hls.js repeated the last segment before every end](bug-hls-js-repeats-last-segment.md)
+- [hls.js went back to an edge that had lost its shields](bug-hls-js-returns-to-isolated-edge.md)
+- [Behind the gateway, hls.js drops the segment before a splice](bug-hls-js-skips-when-audio-becomes-late.md)
+- [One late upload held hls.js at a low rendition](bug-hls-js-stays-low-after-gap.md)
+- [An HLS replay failed on a channel with several streams](bug-hls-replay-across-streams.md)
+- [HLS replays omitted the segments of a second restore](bug-hls-replay-hides-second-restore.md)
+- [An HLS replay started at the wrong time](bug-hls-replay-start.md)
+- [An HLS session kept the timeout of its first target duration](bug-hls-timeout-of-old-target.md)
+- [A Spanish playlist served English after an encoder's restart](bug-hls-track-changes-language.md)
+- [An outage of the manifest's edge moved the viewers of healthy edges](bug-hls-viewers-leave-healthy-edges.md)
+- [Gaps make the browser player join again](bug-live-gaps-cause-rejoin.md)
+- [A live playlist listed expired segments](bug-live-playlist-lists-expired.md)
+- [The steering manifest kept a player on a full edge](bug-manifest-keeps-full-backup.md)
+- [Steering manifests preferred a removed edge](bug-manifest-keeps-removed-edge.md)
+- [mpv, VLC and ffmpeg played a replay at the live point](bug-pinned-players-ignore-replay.md)
+- [A placed URL got status 404 from the CDN during an upgrade](bug-placed-url-404-during-upgrade.md)
+- [A placed URL still joined after its token key was retired](bug-placed-url-after-retire.md)
+- [GStreamer's playbin starts fMP4 late (open)](bug-playbin-starts-fmp4-late.md)
+- [hls.js and Shaka Player did not end if the last segment was a gap](bug-players-never-end-at-gap.md)
+- [A drain redirected more players than the other edge could take](bug-redirect-overfills-edge.md)
+- [A drain stopped a replay in its first 30 s](bug-redirect-restarts-replay.md)
+- [A returning HLS player alternated between its edge and a full one](bug-returning-player-alternates-between-edges.md)
+- [A reused ID brought back a date range that had passed](bug-reused-date-range-id.md)
+- [Behind the gateway, Shaka Player ended a long cue early](bug-shaka-ends-long-cue-early.md)
+- [A replay in Shaka Player fails at the gaps of a restore (the player's limit)](bug-shaka-fails-at-gaps-of-restore.md)
+- [Shaka Player reports a critical error after a publisher's restart](bug-shaka-fails-at-newest-gap.md)
+- [Shaka Player reports a critical error at the takeover by a late standby](bug-shaka-fails-at-reserved-gaps.md)
+- [Shaka Player reports error 1011 if its variant changes near a gap (open)](bug-shaka-fails-at-variant-change-near-gap.md)
+- [A silent edge of another region stalled Shaka Player's join](bug-shaka-join-waits-for-reserve.md)
+- [Shaka Player's sound left the picture after an encoder's restart](bug-shaka-loses-sync-after-restart.md)
+- [After an encoder's restart, a change of language shifts Shaka Player's sound (open)](bug-shaka-shifts-sound-at-language-change.md)
+- [A live playlist was shorter than three target durations](bug-short-live-playlist.md)
+- [Stable IDs appeared twice in one tag](bug-stable-ids-declared-twice.md)
+- [The start pathway gave segments other numbers than an edge](bug-start-pathway-numbering.md)
+- [The start pathway listed another codec](bug-start-pathway-other-codec.md)
+- [Open bugs that follow from a stock player's own behaviour](bug-stock-player-limits.md)
+- [A long segment changes the target duration (a limit)](bug-target-duration-changes.md)
+- [Two players lose tracks at a change of pathway](bug-tracks-lost-at-change-of-pathway.md)
+- [video.js freezes at the first discontinuity after a move (open)](bug-video-js-freezes-after-move.md)
+- [video.js freezes at the restart of an MPEG-TS encoder (open)](bug-video-js-freezes-at-encoder-restart.md)
+- [A replay in video.js did not pass a gap](bug-video-js-freezes-at-gap.md)
+- [video.js froze on a cloned pathway](bug-video-js-freezes-on-clone.md)
+- [video.js freezes at a change of language before an encoder's restart](bug-video-js-language-change-before-restart.md)
+- [video.js does not report the end of a live stream (open)](bug-video-js-never-ends.md)
+- [An encoder's restart freezes VLC, GStreamer and ffmpeg (open)](bug-vlc-freezes-after-restart.md)
+- [An encoder's restart stopped VLC in fMP4](bug-vlc-loses-init-section.md)
+
+### Bugs: CDNs
+
+- [One request took the CDN down](bug-cdn-marks-all-edges-down.md)
+- [A rotation of the authority turned the CDN off](bug-cdn-probe-ignores-rotation.md)
+- [Invented track names bypassed the CDN's cache](bug-cdn-pull-track-names.md)
+- [The CDN's first pulls evicted playing viewers](bug-cdn-pulls-evict-viewers.md)
+- [A viewer of the CDN lost its audio after a renaming](bug-cdn-renamed-track-expires.md)
+- [A paused replay on the CDN lost segments](bug-cdn-replay-skips-after-pause.md)
+- [The CDN served a rehearsal's bytes](bug-cdn-serves-earlier-timeline.md)
+- [GStreamer jumped back in the replay of an ended stream on the CDN](bug-gstreamer-jumps-back-on-cdn.md)
+- [The steering manifest kept a player on a dead CDN](bug-manifest-keeps-dead-cdn.md)
+- [A placed viewer was refused although the CDN worked](bug-placed-viewer-refused-despite-cdn.md)
+- [A starting edge answered the CDN with 404](bug-starting-edge-answers-cdn-404.md)
+
+### Bugs: native viewers, the gateway and recordings
+
+- [Clients got no audio beside the largest segments](bug-audio-beside-largest-segment.md)
+- [Conversion to MPEG-TS dropped emsg boxes other than ID3](bug-conversion-drops-other-emsg.md)
+- [Conversion to MPEG-TS failed, shifted times and dropped ID3 tags](bug-conversion-to-mpegts.md)
+- [Audio and subtitle playlists had no cue tags](bug-cue-tags-in-track-playlists.md)
+- [The HTTPS fallback was late if large datagrams began to drop within a transfer](bug-datagrams-dropped-within-transfer.md)
+- [The gateway and the mobile player kept a denied token](bug-denied-token-is-kept.md)
+- [An expired start sequence played other content](bug-expired-start-sequence.md)
+- [Viewers left UDP after several jumps](bug-false-udp-fallback-after-jumps.md)
+- [One lost upload ended the recording of a ladder with two codecs](bug-gap-in-lowest-codec-ends-recording.md)
+- [Chromium's own player behind the gateway missed the first segment](bug-gateway-chromium-start.md)
+- [Script players behind the gateway fail at an early dropout of late audio](bug-gateway-dropout-of-late-audio.md)
+- [The gateway dropped a running date range from its live playlist](bug-gateway-drops-date-range.md)
+- [ffmpeg behind the gateway showed a corrupt picture of encrypted fMP4](bug-gateway-encrypted-renditions.md)
+- [The gateway failed at a rendition with embedded audio](bug-gateway-ends-at-rendition-with-embedded-audio.md)
+- [The gateway's playlists broke at a change of container or audio layout](bug-gateway-format-change.md)
+- [GStreamer behind the gateway showed a corrupt picture of fMP4](bug-gateway-gstreamer.md)
+- [The gateway answered 410 when late audio became embedded](bug-gateway-late-audio-becomes-embedded.md)
+- [Late audio that dropped out right after the join never played behind the gateway](bug-gateway-late-audio-drops-out-after-join.md)
+- [Late audio stopped browsers behind the gateway](bug-gateway-late-audio-stops-chromium.md)
+- [The gateway omitted closed captions and VIDEO-RANGE](bug-gateway-omits-captions.md)
+- [Script players fail in a gateway replay that starts in an audio dropout (open)](bug-gateway-replay-starts-in-audio-dropout.md)
+- [The gateway offered old segments after its idle timeout](bug-gateway-resumes-with-stale-segments.md)
+- [hls.js behind the gateway misplaced cues after a change of rendition](bug-gateway-subtitle-time.md)
+- [Shaka Player froze behind the gateway when the subtitle track ended](bug-gateway-subtitles-end.md)
+- [A join at the beginning of an audio dropout never played behind the gateway](bug-gateway-takes-audio-gap-for-late-audio.md)
+- [ffmpeg behind the gateway got a corrupt picture with E-AC-3 or FLAC](bug-gateway-unconverted-fmp4.md)
+- [Viewers on HTTPS left a healthy edge after an outage of their own link](bug-https-viewer-own-outage.md)
+- [A join while fMP4 audio paused never got audio](bug-join-during-audio-pause.md)
+- [A jump is late after a failover on a long path](bug-lag-after-failover-on-long-path.md)
+- [A viewer that is cut off trails a large advance untold](bug-lag-after-large-advance.md)
+- [Clients got no track that exceeded 21 MiB with its video](bug-largest-bundle-omits-tracks.md)
+- [A join in the second half got the end of the first](bug-live-join-gets-earlier-end.md)
+- [A long skip lost its oldest tags](bug-long-skip-loses-oldest-tags.md)
+- [Clients got only the newest 880 bytes of skipped segments' tags](bug-long-tags-of-skipped-segments.md)
+- [One slow handshake delays every failover of the browser player](bug-lost-handshake-delays-failover.md)
+- [Viewers keep asking steering when two regions with a replica are dead (open)](bug-lost-quorum-makes-viewers-poll.md)
+- [A local playlist called saved segments a gap](bug-merged-skip-claims-gap.md)
+- [A missing lowest rendition stalled a whole edge, and broke bitrate limits](bug-missing-lowest-rendition.md)
+- [MP3 at two sample rates ended a recording](bug-mp3-sample-rate-ends-recording.md)
+- [An MP4 recording that began during an audio pause failed when the audio returned](bug-mp4-recording-audio-pause.md)
+- [Multiplexing dropped or damaged audio, colors and SCTE-35](bug-multiplexing-loses-descriptions.md)
+- [A new viewer of parts freezes at a late segment](bug-new-viewer-of-parts-freezes.md)
+- [The browser player does not report a pending track](bug-pending-track-is-not-reported.md)
+- [Recorded cues started again from 0 beside AES-128 video](bug-recorded-cues-beside-aes-128.md)
+- [Recorded cues were early after a publisher's restart, and a day late after 13 hours](bug-recorded-cues-drift.md)
+- [Recorded cues are late in ffmpeg after a long skip (open)](bug-recorded-cues-late-after-long-skip.md)
+- [Recorded subtitles did not show over their recording](bug-recorded-cues-never-shown.md)
+- [Recorded subtitles started again from 0 after an encoder's restart](bug-recorded-cues-overlap.md)
+- [Recorded subtitles ignored every timestamp map but the first](bug-recorded-subtitles-timestamp-map.md)
+- [Recordings were undecodable after a change of codec or AAC configuration](bug-recording-changes-codec.md)
+- [A long gap in the lowest rendition ended the recording of a ladder with two codecs](bug-recording-long-gap.md)
+- [A recording stayed on a lowest rendition without audio](bug-recording-stays-on-rendition-without-audio.md)
+- [A viewer with a renewed token lost its slot](bug-renewed-token-loses-slot.md)
+- [A return from the background in the second half ended live playback](bug-resume-gets-earlier-end.md)
+- [Browsers that waited for the next stream were refused when it began](bug-second-slot-after-a-break.md)
+- [The tags of a skipped segment came after those of a later one](bug-skipped-tags-out-of-order.md)
+- [A new viewer on a slow link stalls before its second segment](bug-slow-link-stalls-after-join.md)
+- [A slow reader's jump landed beyond the lag limit](bug-slow-reader-jump.md)
+- [A slow reader of the events lost the last ones](bug-slow-reader-loses-events.md)
+- [The tags of a gap or a skipped segment reached no native client](bug-tags-of-skipped-segments.md)
+- [The gateway answered 403 although a new token was available](bug-token-backoff-outlasts-gateway-request.md)
+- [A change of tracks or position lost the slot on a full edge](bug-track-change-loses-slot.md)
+- [A native viewer reported `Unreachable` in an ordinary failover](bug-unreachable-in-failover.md)
+- [Native clients lost trailing audio before each splice](bug-watch-loses-late-audio-before-splice.md)
+- [`watch --replay-for` exited at an earlier stream's end](bug-watch-replay-for-end.md)
+- [`watch --output -` died of SIGPIPE](bug-watch-sigpipe.md)
+
+### Bugs: the browser player
+
+- [The browser player was late, or wrong, after gaps and backlogs](bug-browser-after-gaps.md)
+- [The browser raised cues early, twice or never](bug-browser-cues.md)
+- [Metadata at the first frame of the next stream was lost](bug-browser-first-frame-metadata.md)
+- [A browser on WebTransport needed a new token and a free slot at half-time](bug-browser-half-time-session.md)
+- [A page that received no files left its healthy edge or CDN](bug-browser-idle-session-expires.md)
+- [With irregular keyframes the browser slowed down until it was over 8 s behind](bug-browser-irregular-keyframes.md)
+- [On the CDN the browser player jumped every 12 s, and repeated a segment before the end](bug-browser-jumps-on-cdn.md)
+- [The browser changed the commentary's language by itself](bug-browser-language-changes.md)
+- [A slow download postponed the browser's discovery of a dead region](bug-browser-late-probe.md)
+- [hls.js moved the browser's position](bug-browser-library-moves-position.md)
+- [The browser player lost the live point after a stream's end](bug-browser-live-point-after-end.md)
+- [A browser on the CDN could neither rewind nor get the second half](bug-browser-on-cdn.md)
+- [The page's link, keys, layout and messages](bug-browser-page.md)
+- [A live browser that paused across a stream's end did not jump](bug-browser-pause-across-end.md)
+- [The browser player heard of a backlog 1 s late after a change of rendition](bug-browser-polls-after-rendition-change.md)
+- [Many quick seeks froze a replay](bug-browser-repeated-seeks.md)
+- [A browser replay near the live point froze at a gap of one rendition](bug-browser-replay-rendition-gap.md)
+- [A browser replay skipped the start of the next stream](bug-browser-replay-skips-next-stream.md)
+- [A browser replay dropped its last seconds before a change of tracks](bug-browser-replay-track-change.md)
+- [The page's replay button omitted the start of a stream](bug-browser-replay-window.md)
+- [Returning to live left the browser in a wrong state](bug-browser-return-to-live.md)
+- [A browser with a revoked token hung at the next stream](bug-browser-revoked-token-hang.md)
+- [After a stream's end, a seek on the video element started no replay](bug-browser-rewind-after-end.md)
+- [A viewer that left a stopped commentary stayed on HLS](bug-browser-selection-after-stopped-audio.md)
+- [A browser's HLS session did not follow its tokens](bug-browser-session-and-token.md)
+- [A session's end was reported as an invalid token](bug-browser-session-end-reason.md)
+- [Over WebTransport the tags of skipped segments raised no cue](bug-browser-skipped-cues.md)
+- [The browser player reported a skip where it had skipped nothing](bug-browser-skips-entry-of-1-ms.md)
+- [A key server that took over 5 s never delivered a key](bug-browser-slow-key-server.md)
+- [The browser's picture froze while the selected audio had stopped](bug-browser-stopped-audio.md)
+- [Subtitles were shown at the wrong time after a discontinuity](bug-browser-subtitle-time.md)
+- [The browser gave up on tokens that the application could supply](bug-browser-token-requests.md)
+- [The browser stopped over WebTransport if it could not decode the lowest rendition](bug-browser-undecodable-lowest.md)
+- [A rendition in another codec ended WebTransport](bug-browser-undecodable-rendition.md)
+- [A jump after a pause over WebTransport had no notice](bug-browser-unreported-jump.md)
+- [An expired link ended a session over WebTransport at half-time](bug-browser-webtransport-link-expiry.md)
+- [The browser player never showed WebVTT in fMP4](bug-browser-webvtt-in-fmp4.md)
+- [Firefox froze over WebTransport](bug-firefox-freezes.md)
+
+### Bugs: security
+
+- [A publisher could make a segment share the key of a bundle](bug-bundle-key-collision.md)
+- [A captured Attach is amplified (partly open)](bug-captured-attach-is-amplified.md)
+- [A compromised edge could pose as any other](bug-edge-reports-for-another.md)
+- [Steering sent HLS players to an edge with an invalid certificate](bug-edge-with-invalid-certificate.md)
+- [The gateway reported an expired token as full edges](bug-expired-token-reported-as-full.md)
+- [One token kept a healthy edge suspended](bug-failure-reports-of-one-client.md)
+- [A faulty edge claims a drain](bug-faulty-edge-claims-a-drain.md)
+- [A few addresses could take all WebTransport connections](bug-few-addresses-fill-webtransport.md)
+- [The client panicked in FIPS 140-only mode](bug-fips-only-panic.md)
+- [A forged denial ended a join for good](bug-forged-denial.md)
+- [One viewer could stall another with forged symbols](bug-forged-symbols.md)
+- [Headers above the stated limit were accepted](bug-header-limit.md)
+- [Connections without a credential locked out encoders and players](bug-idle-connections-lock-out.md)
+- [An edge with an invalid certificate served steering manifests](bug-invalid-certificate-serves-manifests.md)
+- [One sender could use up steering's media budget and proofs](bug-one-sender-uses-media-budget.md)
+- [One subject could lower its network's start rate](bug-one-subject-lowers-start-rate.md)
+- [One token's repeated joins got other viewers refused](bug-one-token-fills-join-backlog.md)
+- [One-byte ranges escaped a ticket's rate limit](bug-ranges-escape-rate-limit.md)
+- [A region that had missed a ticket rotation raised no alarm](bug-region-without-ticket-key.md)
+- [An open HLS session outlived its ticket key](bug-retired-ticket-key.md)
+- [A session outlives its token by 4 hours](bug-session-outlives-token.md)
+- [Steering logged a signed CDN URL](bug-signed-url-in-log.md)
+- [Nothing reported a node that had missed a ticket rotation](bug-stale-ticket-key.md)
+- [Nothing reported a steering node that had missed a token rotation](bug-stale-token-key.md)
+- [A steering node's clock delays a token's renewal](bug-steering-clock-delays-token-renewal.md)
+- [A ticket rotation took away failover without steering](bug-ticket-rotation-disables-failover.md)
+- [Eight tokens without `sub` can fill an edge](bug-tokens-without-subject-fill-edge.md)
+- [Tunnels of playing viewers counted as unauthenticated](bug-tunnel-owner.md)
+- [Steering refused viewers for tickets that nobody used](bug-unused-tickets.md)
+
+### Bugs: operations and monitoring
+
+- [The capacity alerts counted a drained edge](bug-alerts-count-drained-edge.md)
+- [A blocked log froze an edge's viewers](bug-blocked-log-stops-node.md)
+- [One unresolvable name kept `spillway cluster` from starting any node](bug-cluster-needs-every-name.md)
+- [`restart` kept the old version behind a symbolic link](bug-cluster-resolves-its-link-once.md)
+- [HLS players that had left counted as audience and as stalled](bug-departed-players-count.md)
+- [Viewers without an edge counted twice](bug-detached-viewers-count-twice.md)
+- [Cancelling the drain of a stopping edge succeeded](bug-drain-cancel-on-stopping-edge.md)
+- [A drain cut off the replay of an ended stream](bug-drain-cuts-off-ended-replay.md)
+- [A drain or restart stopped five stock players](bug-drain-stops-pinned-players.md)
+- [An event kept a cause that held for one second](bug-event-keeps-transient-cause.md)
+- [An event understated the longest wait](bug-event-understates-longest-wait.md)
+- [No alert warned of an expiring `viewer.crt`](bug-expiring-viewer-certificate-has-no-alert.md)
+- [A few viewers without an edge raised no alarm](bug-few-viewers-without-edge-raise-no-alarm.md)
+- [The headline contradicted the state](bug-headline-contradicts-state.md)
+- [Lost entries raised no alert](bug-lost-entries-raise-no-alert.md)
+- [A node of a benchmark or test froze for 60 s at its start](bug-node-freezes-at-start.md)
+- [Among over 64 channels, one went off air without an alarm](bug-off-air-among-many-channels.md)
+- [A region with only a replica made the dashboard red](bug-origin-only-region-alarm.md)
+- [One overloaded edge left the dashboard green](bug-overloaded-edge-without-alarm.md)
+- [Paused HLS sessions counted as playing](bug-paused-sessions-count-as-playing.md)
+- [A starting node confirmed a reload and never applied it](bug-reload-lost-during-start.md)
+- [A reload of `cluster` stopped nodes that were still configured](bug-reload-stops-configured-nodes.md)
+- [A reload accepted a file without shields](bug-reload-without-shields.md)
+- [A reload of max_viewers kept the old connection limit](bug-reloaded-connection-limit.md)
+- [The remedy for a restore's gaps has no effect](bug-remedy-for-restore-has-no-effect.md)
+- [`restart` counted edges on which no viewer could be placed](bug-restart-counts-edges-without-steering.md)
+- [`spillway restart` drained all edges at once](bug-restart-drains-all-edges.md)
+- [`restart` installed a viewer certificate that `reload` had refused](bug-restart-installs-refused-certificate.md)
+- [`restart` refused the origin while two disks were full](bug-restart-refused-beside-full-disks.md)
+- [During an edge's restart the dashboard said "No viewer is connected"](bug-restart-shows-no-viewer.md)
+- [`restart` stopped the only edge of a region whose steering was down](bug-restart-stops-edge-without-own-steering.md)
+- [A restart with reordered origins left a replica without a quorum](bug-restart-with-reordered-origins.md)
+- [A restart stopped an edge whose name did not resolve](bug-restart-without-dns.md)
+- [A dead edge kept its alarm after its removal](bug-retired-edge-keeps-alarm.md)
+- [SIGHUP ended a node that was starting](bug-sighup-kills-starting-node.md)
+- [HLS players behind a slow link left the audience instead of counting as frozen](bug-slow-hls-players-leave-the-audience.md)
+- [One viewer's report inflated the mean bitrate](bug-stall-report-inflates-bitrate.md)
+- [The verdict of `status` did not mention lost segments](bug-status-omits-lost-segments.md)
+- [A rolling upgrade failed new viewers of the CDN](bug-steering-restarts-before-edges.md)
+- [Steering's start and reloads waited for DNS](bug-steering-waits-for-dns.md)
+- [A stopping edge logged no HLS sessions](bug-stopped-edge-omits-hls-records.md)
+- [The dashboard's total of joins fell](bug-total-of-joins-falls.md)
+- [`spillway tune` deleted the default route](bug-tune-deletes-route.md)
+- [The off-air alert ended when the viewers gave up](bug-unwatched-channel-has-no-alert.md)
+- [An upgrade discarded the separate audio of an MPEG-TS channel](bug-upgrade-loses-audio.md)
+- [An upgrade renumbered a running HLS replay](bug-upgrade-renumbers-replay.md)
+- [An upgrade silenced HLS players of an encoder without a multivariant playlist](bug-upgrade-silences-players.md)
+- [The dashboard hid the viewers of dead edges](bug-viewers-of-dead-edges-are-not-counted.md)
+
+### Bugs: benchmarks and tests
+
+- [A benchmark passed an edge that exceeded its capacity for 2 s](bug-bench-averages-egress.md)
+- [A benchmark passed although its HLS viewers stalled](bug-bench-excuses-hls-viewers.md)
+- [A benchmark passed moves from healthy edges](bug-bench-excuses-needless-moves.md)
+- [A benchmark was valid although one generator was 17 s late](bug-bench-hides-late-generator.md)
+- [The campaign excused broken promises](bug-campaign-excuses-violations.md)
+- [The campaign reported lag for viewers that played through gaps](bug-campaign-freezes-playhead-in-gaps.md)
+- [The campaign's `-idle-machine` had no effect](bug-campaign-ignores-idle-machine.md)
+- [The campaign attributed a start pathway's inline audio to the wrong segment](bug-campaign-misnumbers-inline-audio.md)
+- [The campaign could not see some lost or misfiled media](bug-campaign-misses-lost-media.md)
+- [The campaign rejected a move away from a full edge](bug-campaign-rejects-move-from-full-edge.md)
+- [The stricter campaign reported four kinds of false violation](bug-campaign-reports-false-violations.md)
+- [Checks excused needless moves and long waits](bug-checks-excuse-moves-and-waits.md)
+- [CI could not fail on a missed time bound](bug-ci-passes-missed-time-bounds.md)
+- [Violations of durability in a generator without file descriptors](bug-durability-check-without-descriptors.md)
+- [A rehearsal passed with a far lower ladder than the channel's](bug-rehearsal-accepts-lower-ladder.md)
+- [A rehearsal gave no verdict on lag](bug-rehearsal-ignores-lag.md)
+- [A rehearsal reported lag for another segment duration](bug-rehearsal-reports-false-lag.md)
+- [The report said "Kept" above "failover: never"](bug-report-hides-unfinished-failover.md)
+- [The report said "good playback" at ten times the capacity](bug-report-praises-overload.md)
+- [Viewers counted as stalled for minutes after a jump](bug-stall-ratio-after-jumps.md)
+- [The test network races with its cleanup](bug-test-network-races-with-cleanup.md)
+- [Tests could skip in CI](bug-tests-skip-in-ci.md)
