@@ -1,5 +1,7 @@
 # HLS throughput against nginx
 
+The benchmark of this entry missed most of the kernel's work, and [a measurement of the whole core](whole-core.md) has replaced it.
+
 ## Problem
 
 An edge core should serve HLS at no less than 0.9 times the rate of nginx with TLS. The edge does more per request: a session
