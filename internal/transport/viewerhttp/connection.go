@@ -50,12 +50,6 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	if l.options.ReceivesJoins {
 		connection.handshake = &handshakeTimer{beginTime: time.Now()}
 	}
-	// A socket that has had BBR stays paced, so the listener has CUBIC.
-	if connection.meter == nil || time.Duration(connection.getTCPInfo().Rtt)*time.Microsecond >= MinRadioRTT {
-		_ = connection.socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // The connection keeps CUBIC otherwise.
-		})
-	}
 	connection.startDuplication(l.tuning)
 	if connection.meter != nil {
 		connection.meter.limitUnsentLength(connection, 0)

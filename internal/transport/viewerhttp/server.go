@@ -84,7 +84,7 @@ func Listen(ctx context.Context, address string, logger *slog.Logger) (net.Liste
 
 // tuneSocket sets options that accepted connections inherit.
 func tuneSocket(descriptor int, logger *slog.Logger) {
-	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic"); err != nil {
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"); err != nil {
 		logger.Warn("HTTPS viewers on lossy links will be slow without BBR; add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
 	}
 	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentLength); err != nil {
