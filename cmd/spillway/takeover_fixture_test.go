@@ -278,7 +278,7 @@ func (d *linkDeployment) newFetcher(viewerIndex int, nodeName string) func(addre
 		request := testutil.RequireValue(http.NewRequestWithContext(d.t.Context(), http.MethodGet, address, nil))
 		node, _ := d.config.FindNode(nodeName)
 		request.URL.Host, request.Host = node.ViewerAddress, node.ViewerAddress
-		body, err := httpcall.FetchBody(client, request, 1<<20)
+		body, err := httpcall.FetchBody(client, request, 8<<20)
 		return string(body), err
 	}
 }

@@ -131,7 +131,7 @@ func TestSuccessorsFinishTheResponsesInProgress(t *testing.T) {
 		"stop":      func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.supervisors[1].Signal(syscall.SIGTERM)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := startLinkDeploymentWithRendition(t, 4, 100, "3Mbps")
+			d := startLinkDeploymentWithRendition(t, 4, 100, "16Mbps")
 			// The filters must see single packets.
 			testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
 				return netlink.LinkSetGSOMaxSegs(testutil.RequireValue(netlink.LinkByName(lan.InterfaceName)), 1)
@@ -154,6 +154,17 @@ func TestSuccessorsFinishTheResponsesInProgress(t *testing.T) {
 				return err
 			})
 			injectFault(d)
+			// These viewers read what the killed machine's kernel still sends, which ends with its FIN.
+			const earlyReaderCount = 4
+			if name == "kill" {
+				runViewers(func(index int) error {
+					if index >= earlyReaderCount {
+						return nil
+					}
+					return d.finishDownload(downloads[index])
+				})
+				downloads = downloads[earlyReaderCount:]
+			}
 			testutil.WaitUntil(t, "a successor holds both addresses of edge-1", func() bool {
 				calls := d.readFile("takeover.log")
 				return strings.Count(calls, "acquire 198.18.0.101") >= 2 && strings.Count(calls, "acquire 2001:db8::101") >= 2
