@@ -2,7 +2,9 @@ package checkpoint
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
+	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -135,5 +137,26 @@ func BenchmarkSeal(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// An upgrade continues the previous version's checkpoints. If it sealed one differently, a record number would seal two plaintexts.
+func TestEachFormatVersionSealsOneStream(t *testing.T) {
+	// Never change a digest. Increase formatVersion, and add one.
+	expectedDigests := map[int]string{1: "53da7125722b53c6571be354ca7c23c3b2006b1b14745e453c3d6a8c38a00011"}
+	digest := sha256.New()
+	for _, keys := range testKeys {
+		for _, body := range []Body{{}, {"file", 11, len(testFile) - 1}} {
+			c := &Checkpoint{SendKeys: keys}
+			if keys.IsTLS13() {
+				c.Outputs = []Output{{Type: tlsrecord.TypeHandshake, Prefix: []byte(tlsrecord.KeyUpdateMessage), FirstRecordLength: 5}}
+			}
+			c.Outputs = append(c.Outputs, Output{Type: tlsrecord.TypeApplicationData, Prefix: testFile[7:40_000], Body: body, FirstRecordLength: 300})
+			sender := testutil.RequireValue(ContinueSender(c, 0, openTestFile))
+			digest.Write(sender.AppendRecords(c.Encode(nil), sender.GetUnsentLength()))
+		}
+	}
+	if actual := hex.EncodeToString(digest.Sum(nil)); actual != expectedDigests[formatVersion] {
+		t.Errorf("format %d has the digest %s, expected %s", formatVersion, actual, expectedDigests[formatVersion])
 	}
 }

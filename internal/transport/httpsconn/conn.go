@@ -166,6 +166,7 @@ func (c *Conn) abandonLogs() {
 	if c.isStreaming = true; c.saveCheckpoint(true) == nil {
 		c.closeLogs()
 	} else {
+		c.isClosed = true  // The logs may still hold a checkpoint, so beginOutputs must fail.
 		_ = c.Conn.Close() // net/http then fails to read or write, and calls Close.
 	}
 }

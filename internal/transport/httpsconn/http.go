@@ -1,6 +1,7 @@
 package httpsconn
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -190,7 +191,7 @@ func (c *Conn) sendBody(header http.Header, contentLength int, data []byte) erro
 		if response.file == nil {
 			response.file = data
 		}
-		if err := c.beginBody(header, contentLength, len(data)); err != nil {
+		if err := c.beginBody(header, contentLength, data); err != nil {
 			return err
 		}
 	}
@@ -201,8 +202,8 @@ func (c *Conn) sendBody(header http.Header, contentLength int, data []byte) erro
 	return c.sendRecords(response.heldLength)
 }
 
-// beginBody passes the whole response to the sender, if it is known and worth it. firstLength bytes of the body are due.
-func (c *Conn) beginBody(header http.Header, contentLength, firstLength int) error {
+// beginBody passes the whole response to the sender, if it is known and worth it. firstData is the body's first write.
+func (c *Conn) beginBody(header http.Header, contentLength int, firstData []byte) error {
 	response := &c.response
 	body := checkpoint.Body{Name: response.name, End: len(response.file)}
 	if contentRange := header.Get("Content-Range"); contentRange != "" {
@@ -215,7 +216,10 @@ func (c *Conn) beginBody(header http.Header, contentLength, firstLength int) err
 	if body.End-body.Start != contentLength || body.Name == "" && (c.socket == nil || contentLength > maxCopiedLength) {
 		return nil
 	}
-	content, firstRecordLength := response.file[body.Start:body.End], min(len(c.pending)+firstLength, tlsrecord.MaxContentLength)
+	content, firstRecordLength := response.file[body.Start:body.End], min(len(c.pending)+len(firstData), tlsrecord.MaxContentLength)
+	if !bytes.HasPrefix(content, firstData) { // A multipart body can have the file's length.
+		return nil
+	}
 	if body.Name == "" {
 		c.pending, content, body = append(c.pending, content...), nil, checkpoint.Body{}
 	}

@@ -121,8 +121,9 @@ func (c *Conn) discardReceived(buffer []byte) error {
 
 // removeRequest removes the first request, which has no body, from the checkpoint. It requires stateMutex.
 func (c *Conn) removeRequest() {
-	length := 0
-	for line := range bytes.Lines(c.state.Input[:c.readOffset]) {
+	requests := bytes.TrimLeft(c.state.Input[:c.readOffset], "\r\n") // net/http skips these after a POST.
+	length := c.readOffset - len(requests)
+	for line := range bytes.Lines(requests) {
 		if length += len(line); string(line) == "\r\n" || string(line) == "\n" {
 			break
 		}
