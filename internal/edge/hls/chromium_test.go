@@ -78,3 +78,12 @@ func TestDrainedEdgeServesTheSegmentsOfChromiumAfterTheDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestCacheOfChromiumCannotAnswerAReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		if value := edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK, chromiumFields...).Header().Get("Cache-Control"); value != "no-store" {
+			t.Errorf("Cache-Control is %q, expected no-store", value)
+		}
+	})
+}

@@ -72,6 +72,10 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 		return err
 	}
 	hlsformat.SetPlaylistHeaders(writer.Header())
+	if r.player == hlsformat.PlayerChromium {
+		// The reload at the start of playback must reach waitForNewEntry, and not the browser's cache (journal/stock-players.md).
+		writer.Header().Set("Cache-Control", "no-store")
+	}
 	body := text.Encode(writer.Header(), r.Request, hlsplaylist.Header+prefix)
 	if r.file.Playlist != hlsformat.LivePlaylist {
 		r.session.recordPlaylistLength(r.file.Track, len(body))
