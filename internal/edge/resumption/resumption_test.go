@@ -308,3 +308,16 @@ func TestNoMachineSealsOtherBytesThanTheOwner(t *testing.T) {
 		t.Error("too few to test either case")
 	}
 }
+
+// The machine can die before the next process of its edge has finished the response. A FIN would then precede the successor.
+func TestCloseOfAnInheritedResponseStaysWithheld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newViewer((&region{t: t}).startMachine("owner"), 1, 0)
+		v.log.inheritedOffset = 20_000
+		for _, isInherited := range []bool{true, false} {
+			if v.sendResponse(t, len(testFile)); v.log.isCloseWithheld != isInherited {
+				t.Errorf("without a stream, isCloseWithheld is %t for a response with isInherited %t", v.log.isCloseWithheld, isInherited)
+			}
+		}
+	})
+}

@@ -22,6 +22,8 @@ type connectionLog struct {
 	// isReadable is set if the kernel has stated origin and parameters.
 	isReadable bool
 	socket     syscall.RawConn
+	// A response that starts before inheritedOffset is from the edge's former process.
+	inheritedOffset uint64
 	// isCloseWithheld is the last argument of tcprepair.SetCloseWithheld.
 	isCloseWithheld bool
 }
@@ -36,6 +38,7 @@ func (r *Resumer) OpenLog(socket checkpoint.Socket, offsets checkpoint.Offsets) 
 	server := getAddressAndPort(socket.LocalAddr())
 	log := &connectionLog{resumer: r, server: server.Addr(), origin: position{Connection: newConnectionKey(server, getAddressAndPort(socket.RemoteAddr()))}}
 	log.socket, _ = socket.SyscallConn() // It fails only for a nil connection.
+	log.inheritedOffset = offsets.Sent
 	var err error
 	log.origin.Sequence, log.parameters, err = tcprepair.ReadState(log.socket)
 	if log.origin.Sequence -= uint32(offsets.Sent); err != nil {
@@ -63,10 +66,13 @@ func (l *connectionLog) setCloseWithheld(isWithheld bool) {
 	}
 }
 
-// copyResponse returns 0 if no replica gets a copy. It omits a response that fits one packet, because a client has all of it or none.
+// copyResponse returns 0 if no replica has a copy. It omits a response that fits one packet, because a client has all of it or none.
 func (l *connectionLog) copyResponse(saved *checkpoint.Checkpoint) (wireLength uint32) {
 	if wireLength = uint32(saved.GetEndOffset() - saved.Offsets.Sent); wireLength <= uint32(l.parameters.MSS) {
 		return 0
+	}
+	if saved.Offsets.Sent < l.inheritedOffset {
+		return wireLength // The former process has sent the copies, and a new one has no stream yet.
 	}
 	header := responseHeader{position{l.origin.Connection, l.origin.Sequence + uint32(saved.Offsets.Sent)}, wireLength, l.parameters}
 	if !l.isReadable || !sendFrame(encodeResponse(&header, saved), (*l.resumer.routes.Load())[l.server]) {
