@@ -36,6 +36,9 @@ func (s *httpsService) newCheckpointOptions(ctx context.Context) viewerhttp.Chec
 	if s.env.GetNode().HasServiceAddress() {
 		options.Stores = append(options.Stores, s.startResumer(ctx))
 	}
+	for _, continuation := range s.inherited {
+		s.handler.InheritSession(continuation.Checkpoint.Session)
+	}
 	go func(inherited []checkpoint.Continuation) {
 		for _, continuation := range inherited {
 			s.continueConnection(ctx, continuation)

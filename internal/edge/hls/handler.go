@@ -104,6 +104,7 @@ type Options struct {
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.
 type Handler struct {
+	inherited    inheritedSessions
 	options      Options
 	mux          *http.ServeMux
 	store        *store
@@ -358,6 +359,7 @@ func (h *Handler) openSession(ticket *auth.Ticket, isReplay, mustStay bool) (*se
 		return s, nil
 	}
 	h.waitForTimeline(ticket.Channel)
+	h.admitInherited()
 	if h.options.Edge.ShouldViewersMove() && !mustStay {
 		return nil, errLeaving
 	}

@@ -3,9 +3,12 @@ package hls
 import (
 	"encoding/binary"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -54,41 +57,89 @@ func (r *mediaRequest) appendSession(data []byte) []byte {
 	return encoder.data
 }
 
+// inheritedSession is a savedSession with its opened ticket.
+type inheritedSession struct {
+	saved  savedSession
+	ticket auth.Ticket
+}
+
+// inheritedSessions awaits the timelines of its channels.
+type inheritedSessions struct {
+	mutex   sync.Mutex
+	pending []*inheritedSession
+}
+
+// decodeSession returns nil unless state is a savedSession of this version with a valid ticket.
+func (h *Handler) decodeSession(state []byte) *inheritedSession {
+	var inherited inheritedSession
+	decoder := stateCodec{data: state, isDecoding: true}
+	if inherited.saved.code(&decoder); decoder.hasFailed || inherited.saved.version != savedSessionVersion {
+		return nil
+	}
+	var err error
+	if inherited.ticket, err = h.openTicket(inherited.saved.ticket); err != nil {
+		return nil
+	}
+	return &inherited
+}
+
+// InheritSession lets a session of the edge's former process precede new HLS viewers, which would otherwise race it for the last slots.
+func (h *Handler) InheritSession(state []byte) {
+	if inherited := h.decodeSession(state); inherited != nil {
+		h.inherited.mutex.Lock()
+		defer h.inherited.mutex.Unlock()
+		h.inherited.pending = append(h.inherited.pending, inherited)
+	}
+}
+
+// admitInherited admits the sessions from InheritSession whose channels have a timeline.
+func (h *Handler) admitInherited() {
+	h.inherited.mutex.Lock()
+	defer h.inherited.mutex.Unlock()
+	h.inherited.pending = slices.DeleteFunc(h.inherited.pending, func(inherited *inheritedSession) bool {
+		_, hasTimeline := h.admitSaved(inherited)
+		return hasTimeline || h.options.Edge.GetTime() >= startupDuration
+	})
+}
+
 // RestoreSession admits the session that the connection of request has had in another process, if the edge has room.
 // Otherwise the viewer's next request is treated like any first one.
 func (h *Handler) RestoreSession(request *http.Request, state []byte) {
-	var saved savedSession
-	decoder := stateCodec{data: state, isDecoding: true}
-	if saved.code(&decoder); decoder.hasFailed || saved.version != savedSessionVersion {
+	inherited := h.decodeSession(state)
+	if inherited == nil {
 		return
 	}
-	ticket, err := h.openTicket(saved.ticket)
-	if err != nil {
-		return
+	viewerhttp.SetOwner(request, inherited.ticket.Subject)
+	h.waitForTimeline(inherited.ticket.Channel)
+	h.admitInherited()
+	if s, _ := h.admitSaved(inherited); s != nil {
+		h.bindConnection(&mediaRequest{Request: request, session: s})
 	}
-	viewerhttp.SetOwner(request, ticket.Subject)
-	h.waitForTimeline(ticket.Channel)
+}
+
+func (h *Handler) admitSaved(inherited *inheritedSession) (_ *session, hasTimeline bool) {
+	saved, ticket := &inherited.saved, inherited.ticket
 	recent, err := h.store.listRecent(ticket.Channel)
 	if err != nil {
-		return
+		return nil, false
 	}
 	newest := recent[len(recent)-1]
 	created := newSession(&h.options, h.pacer, &ticket, newest)
 	if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) >= created.idleTimeout {
-		return
+		return nil, true
 	}
-	created.mergeSaved(&saved) // A request can find it as soon as it is admitted.
+	created.mergeSaved(saved) // A request can find it as soon as it is admitted.
 	s := h.sessions.admitSession(newSessionKey(&ticket), created, newest, saved.isReplay, time.Now())
 	if s == nil {
-		return
+		return nil, true
 	}
-	if s.mergeSaved(&saved); s == created {
+	if s.mergeSaved(saved); s == created {
 		h.options.Edge.RecordArrival()
 		s.mutex.Lock()
 		s.renewGrant(newest, s.playlistIndex)
 		s.mutex.Unlock()
 	}
-	h.bindConnection(&mediaRequest{Request: request, session: s})
+	return s, true
 }
 
 // mergeSaved takes the parts of saved that are newer than those of s. Each of a player's connections has its own copy.

@@ -89,3 +89,17 @@ func TestRestoredConnectionKeepsTheLeastRateOfItsPath(t *testing.T) {
 		testutil.ExpectNear(t, "MinRate", (*next.pathObserver.Load()).GetPathLimits().MinRate, max(path.GetPathLimits().MinRate, 1000), 1)
 	})
 }
+
+func TestNewViewerDoesNotTakeTheSlotOfAnInheritedSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		former, next := startTestEdge(t, source, ampleCapacity), startTestEdge(t, source, ampleCapacity)
+		next.cipher = former.cipher
+		next.options.Ledger.SetLimits(ampleCapacity, 1)
+		ticket := former.issueTicket()
+		former.getText(ticket, "0/live.m3u8")
+		next.InheritSession(former.saveSession(ticket))
+		next.expectStatus(former.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
+		next.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+	})
+}
