@@ -68,5 +68,5 @@ func (c *viewerConnection) endFirstSegment() {
 	if w := c.duplication.firstSegment; w != nil {
 		w.hasEnded.Store(true)
 	}
-	c.setPriority(0)
+	c.endDuplication()
 }
