@@ -132,7 +132,7 @@ func (c *candidateChecker) checkPublishedEntry(p *process, entry *media.Entry) {
 		if earlier != digest {
 			c.checker.reportViolation("agreement: replica %d published a second version of %v", p.id, key)
 		}
-	case c.lastEntries[digest].time > lossTime && !c.isExpiredMissedMedia(p, c.lastEntries[digest].entryKey, key):
+	case c.lastEntries[digest].time > lossTime && !c.isExpiredMissedMedia(p, digest, key):
 		c.checker.reportViolation("selection: candidate %v is both %v and %v", c.keys[digest], c.lastEntries[digest].entryKey, key)
 	case entry.Channel == encodedChannelName && c.keys[digest].Index <= c.keys[previous].Index && isPreviousSafe:
 		c.checker.reportViolation("selection: candidate %v follows %v", c.keys[digest], c.keys[previous])
@@ -143,8 +143,9 @@ func (c *candidateChecker) checkPublishedEntry(p *process, entry *media.Entry) {
 
 // isExpiredMissedMedia reports whether key repeats missed media that has expired at p. A loss makes the held candidates missed, and forgets
 // their sessions. Their entries alone then identify a repeated upload, so one that comes after the retention is saved again.
-func (c *candidateChecker) isExpiredMissedMedia(p *process, earlier, key entryKey) bool {
-	return c.checker.lastLossTime != 0 && key.channel != encodedChannelName && earlier.channel == key.channel &&
+func (c *candidateChecker) isExpiredMissedMedia(p *process, digest media.Digest, key entryKey) bool {
+	earlier, precedesLoss := c.lastEntries[digest], time.Duration(c.keys[digest].Index)*segmentDuration <= c.checker.lastLossTime
+	return precedesLoss && key.channel != encodedChannelName && earlier.channel == key.channel &&
 		earlier.sequence < p.replica.GetTimelines().Channels[key.channel].GetFirstSequence()
 }
 

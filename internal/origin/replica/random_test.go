@@ -151,6 +151,13 @@ func TestAbandonedReplicaDoesNotOverwriteANewBranch(t *testing.T) {
 	}
 }
 
+// This seed needs candidateChecker.isExpiredMissedMedia.
+func TestUploadFromBeforeALossMayBeSavedAgainAfterItsExpiry(t *testing.T) {
+	if s, _ := simulateSeed(27178, true); s.checker.violation != nil {
+		t.Error(s.checker.violation)
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	getTrace := func(seed uint64) uint64 {
 		s, _ := simulateSeed(seed, true)
