@@ -60,3 +60,37 @@ Runs in turn differed by 20%, which hid these effects. The figures are each proc
 - **Freezes of 4 to 14 s in `--phase transfer` looked like lost requests.** `ss` showed BBR at 28 to 60 kbit/s: it takes the trial's rate limit for a policer, and keeps that estimate.
   That happened in 12 of 18 trials with a crash, and in 3 of 12 without any fault. I blamed the missing path observer of a continued connection. That was a real defect, because such a session
   timed out in a slow transfer, but its fix did not end these freezes. Why a crash seems to make them more frequent is not known.
+
+## A model's review
+
+A model that wrote none of this read `tlsrecord`, `checkpoint`, `httpsconn`, `connkeeper`, `resumption` and the takeover's orphans, with the rules of RFC 8446 and RFC 5246 as it knows them.
+**It found no way to send two plaintexts under one record number, in either stage.** That is a reading and a set of tests, and no cryptographer's audit.
+
+| Case | Why it holds |
+|---|---|
+| Alerts, KeyUpdate | They pass `beginOutputs`. An alert is either in the checkpoint, which then ends the connection, or follows a nil one. |
+| Session tickets, TLS 1.2 | The first record number comes from opening what `crypto/tls` has sent. The explicit nonce is the record number. |
+| A changed body | A name has the digest and the range, and the relay finds the file by its digest. Playlists, gzip and converted WebVTT are copied. |
+| A hung process | The supervisor waits for its exit before the next one starts. |
+| A paused machine, both stages at once | A copy has no receiving keys, so its holder seals nothing after the response, and the owner has saved that response first. |
+| Memory and keys | Large copies share 1 GiB, and sockets 7/8 of the supervisor's descriptors. The reviewed code writes no key to a log or a named file. Swap and core dumps can hold keys, as with `crypto/tls`. |
+
+Each of these defects now has a test.
+
+| Defect | Effect |
+|---|---|
+| The end of a first segment's duplication reset `SO_PRIORITY`, which also withholds the FIN. | The machine's death cut that connection's segments, until its next short response: 12 of 12, and none of 12 afterwards. |
+| A new process took an inherited response for uncopied. | The same after a crash and then the machine's death: 6 of 6, and none of 6 afterwards. |
+| New viewers raced the restored sessions. | On a full edge, a continued viewer got status 503 after each of two kills. Native viewers can still take such a slot. |
+| An empty line after a POST counted as a request. | A client could make its checkpoint grow without bound, and the checkpoint kept answered requests. |
+| A multipart body with the file's length was taken for the file. | Wrong bytes. |
+| Records were sealed after a failed withdrawal of the checkpoint. | It broke rule 2, but the socket was closed, so they never left the process. |
+| Only a comment tied the record boundaries to `formatVersion`. | An upgrade that changed them would have reused nonces. A digest now pins each version. |
+
+Two deviations remain, and neither reuses a nonce. A ChangeCipherSpec after a TLS 1.3 handshake is ignored, as in `crypto/tls`.
+If requests precede an invalid record in one read, and the process dies before its alert, the next process does not know of that record.
+
+The trials ran in network namespaces with OpenSSL's client and segments of 5 MB, in TLS 1.3 and in TLS 1.2 with AES-GCM and ChaCha20. Whole, Range and DASH responses arrived intact across a hang, two crashes,
+a restart, a dead machine, and a crash followed by a pause or death of the machine. CBC suites and multipart responses were cut. KeyUpdate worked across two kills.
+A revocation and the cap held across kills. `spillway restart` with four native and four HLS viewers took 0.3 s, and no request failed.
+Repeated crashes lengthen the supervisor's delay, so a hang after three of them moved the address.

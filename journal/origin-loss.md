@@ -172,3 +172,5 @@ These were the two failures among seeds 20,001 to 30,000 with candidates.
   A log with a later term that lacks the other's committed entries now counts as a branch, and the third replica must answer.
 - **27178 was the checker's.** A restore made a held candidate missed media, and forgot its session. Its publisher had lost the reply, and repeated the upload after 14 s, with a retention of 5 s.
   The second copy was never retained beside the first. The checker now allows that case alone: missed media, after a loss, whose earlier entry has expired.
+  A second model reviewed this. The exemption also covered candidates from after the loss, whose sessions are known, so it now requires an earlier one.
+  It found `hasBranchedFrom` sound: it is the case that `isBehind` decides against the later term, and it only makes a replica wait for one more answer.

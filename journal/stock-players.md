@@ -65,6 +65,10 @@ Such a start waits for the next entry: up to 1.4 s in twelve joins. The first fo
 compares with the newest that it has seen listed. The player makes one request at a time, alternating between video and audio, so by its source audio with
 several files per entry would fall behind. Such entries are not blocked, and can still meet the failure, as can a start during an encoder's outage.
 
+**The browser's cache defeated that hold.** With five renditions, a player that had just changed its rendition reloaded that playlist within its `max-age=1`.
+DevTools showed status 206 from the cache, and the old entries. The record layer was suspected, but sent no wrong byte.
+An edge now gives this player `no-store`. Of 30 joins in fMP4, half with autoplay, 10 failed before and none after.
+
 ## Other findings
 
 - The freezes of 1.9 s in the mixed fMP4 ladder came from its media. A step from audio at 48 kHz to 24 kHz lost one group of pictures, also behind the plain servers: hls.js froze there in 5 of 5 runs,
