@@ -65,7 +65,7 @@ The segment after a dropout keeps the encoder's bytes, and is not known when the
 
 ## Continuity counters
 
-They stepped where the encoder's bytes follow MPEG-TS filler. VLC lost up to 1.9 s more there, and `ffmpeg -xerror` exited, which failed two rolling upgrade campaigns:
+They stepped where the encoder's bytes follow MPEG-TS filler. VLC logged a loss of packets there, and `ffmpeg -xerror` exited, which failed two rolling upgrade campaigns:
 ffmpeg discards a keyframe while the publisher is down, so a restart across a segment's end leaves filler.
 
 | Option | Outcome |
@@ -76,10 +76,23 @@ ffmpeg discards a keyframe while the publisher is down, so a restart across a se
 | **Fit the first segment after the filler** | It begins at the filler's counters and ends at its own, through repeated tables and a split packet. A rendition's late segment gets its filler's counters at both ends. Separate audio's does not, because its files have other boundaries than their filler. |
 | **State the length of the filler's last video PES packet** | It remains for a publisher's crash. libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
 
-In `TestPlayerMatrix/gap/ts/uniform`, where 2 s are missing, VLC froze for 3.9 and 3.6 s on a busy machine before the fit, and for 2.0 s on idle cores with it.
-
 **Wrong guess:** that the upgrade leaves a gap, because 0.5.1 stores no keyframe for filler. The retried segment supplies one.
 `TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.
+
+## VLC's freeze at a gap
+
+**Wrong guess:** that the counters cause it. In `TestPlayerMatrix/gap/ts/uniform`, VLC froze 1.4 to 1.9 s beyond the missing time in 2 of 7 runs before the fit, and in 1 of 5 with it. Only its messages about lost packets ended.
+The freeze depends on the phase of its reloads, which are a target duration apart even after an unchanged playlist. Filler is saved about 3 s late, so some players miss it twice and run out of media.
+
+The table has ten VLCs that joined 0.2 s apart in `interruption_matrix.py gap 2 mpegts`, one run each, and counts those with over 1 s of extra freeze.
+
+| A late stream's unchanged playlist | Multiplexed audio | Separate audio |
+|---|---|---|
+| Sent at once | 4, for up to 1.4 s | 4, for 1.4 s |
+| Held for up to a target duration | 0 | 6, for up to 2.3 s |
+| The same, only for video | As above | 4, for up to 1.7 s |
+
+It is therefore held only for a player without separate audio. The freeze with separate audio remains.
 
 ## Cost
 

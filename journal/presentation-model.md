@@ -128,4 +128,5 @@ An edge of 0.5.1 reads that byte as a distant expiry, and so accepts the ticket 
 The rules for gaps remain, as one `Profile`, because AES-128 and a restore still leave gaps. None applies to filler.
 The held reloads remain too: they cover the time in which a backlog may still come, for which there is never filler.
 
-The structures of `presentation`, `hlsformat`, `edge/hls`, `localhls` and the gateway have 38 boolean fields, against 63 in 0.5.1.
+The structures of `presentation`, `hlsformat`, `edge/hls`, `localhls` and the gateway had 38 boolean fields after this change, against 59 in 0.5.1.
+DASH (9), delta updates, clips and rewind playlists (8), session checkpoints (5) and other later work (5) have since raised that to 65.

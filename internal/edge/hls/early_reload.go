@@ -21,8 +21,14 @@ const (
 func (h *Handler) holdEarlyReload(ctx context.Context, r *mediaRequest) {
 	newest := r.getNewestEntry()
 	delay := time.Until(h.options.Timeline.GetDueTime(newest).Add(newest.TargetDuration))
-	if r.file.Playlist != hlsformat.LivePlaylist || newest.IsEnd || delay < -saveJitter || delay > min(maxEarlyReloadHold, newest.TargetDuration*3/5) ||
-		!r.session.canHoldReload(r.file.Track, newest) {
+	switch {
+	case r.file.Playlist != hlsformat.LivePlaylist || newest.IsEnd:
+		return
+	case r.player == hlsformat.PlayerVLC && r.file.TrackID == "" && r.session.requestedAudio.Load() == nil && h.isStreamLate(r) && r.session.hasListed(r.file.Track, newest.Sequence):
+		// VLC waits a whole target duration after an unchanged playlist too. Its buffer lasts for one such wait, but not for two.
+		// With separate audio, a hold delays the other track (journal/filler.md).
+		delay = newest.TargetDuration
+	case delay < -saveJitter || delay > min(maxEarlyReloadHold, newest.TargetDuration*3/5) || !r.session.canHoldReload(r.file.Track, newest):
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, delay+saveJitter)

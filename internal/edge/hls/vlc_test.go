@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 )
@@ -37,4 +38,32 @@ func TestVLCGetsTheInitSectionInTheFirstSegmentAfterADiscontinuity(t *testing.T)
 			t.Errorf("the CDN's pull of an unlisted name has status %d, expected 404", status)
 		}
 	})
+}
+
+func TestVLCGetsNoUnchangedPlaylistJustBeforeALateEntry(t *testing.T) {
+	const saveDelay = 700 * time.Millisecond
+	for name, test := range map[string]struct {
+		fields             []string
+		age, expectedDelay time.Duration
+	}{
+		"late stream":     {[]string{"User-Agent", "VLC/3.0", "Origin", ""}, 4 * time.Second, saveDelay},
+		"punctual stream": {[]string{"User-Agent", "VLC/3.0", "Origin", ""}, time.Second, 0},
+		"other player":    {ffmpegFields, 4 * time.Second, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := newTestSource(2, media.ContainerMPEGTS)
+				edge := startTestEdge(t, source, ampleCapacity)
+				ticket := edge.issueTicket()
+				edge.getText(ticket, "0/live.m3u8", test.fields...)
+				time.Sleep(test.age)
+				defer time.AfterFunc(saveDelay, func() { appendEntry(source, media.ContainerMPEGTS, 1) }).Stop()
+				startTime := time.Now()
+				text := edge.getText(ticket, "0/live.m3u8", test.fields...)
+				if delay := time.Since(startTime).Round(100 * time.Millisecond); delay != test.expectedDelay || strings.Contains(text, "3.ts") != (delay > 0) {
+					t.Errorf("the reload took %v, expected %v, and got\n%s", delay, test.expectedDelay, text)
+				}
+			})
+		})
+	}
 }
