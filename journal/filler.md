@@ -93,6 +93,7 @@ The table has ten VLCs that joined 0.2 s apart in `interruption_matrix.py gap 2 
 | The same, only for video | As above | 4, for up to 1.7 s |
 
 It is therefore held only for a player without separate audio. The freeze with separate audio remains.
+With multiplexed fMP4, four players froze for 2.5 s in all without the hold, and four for 1.1 to 1.7 s with it. The script read wrong times from a few pictures of those that froze, which is not traced.
 
 ## Cost
 

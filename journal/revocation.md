@@ -62,6 +62,18 @@ A profile there agrees with the 8%: 2.6% for the lookup, 2.2% for the prefixes, 
 | Verify 16 joins, and then load their filter words together | Under 2% | It needs 16 responders, and would verify copies that need no reply. |
 | Report a session with 2 s segments every 4 s | 2% | One lost report would then break the bound of 15 s. |
 
+The session counts were then optimized. The shares are from `perf` while steering had about half a core, and the memory is above steering without rights and prefixes.
+
+| Step | Share of routing and counting | Memory, MiB | Joins per core, on six cores of a busy machine |
+|---|---|---|---|
+| Before | 4.2% | 82 in one run; 89 on the idle machine | |
+| Requests decoded in parts of 16 KiB, and a flat table whose slots a batch loads together | Not profiled | 95, and at most 98 | 0.95 in 8 rounds |
+| Also queues that keep their storage, and are sent at 4,096 records | 2.2% | 80, and at most 83 | 0.89 in 11 rounds |
+
+**Wrong guess:** that the bodies of concurrent requests filled the heap. A heap profile showed the forwarding queues instead: they were freed between two bursts of reports and grew again, which was 31% of all allocated bytes.
+The two ratios differ by less than the noise: one contender's rounds are up to 33% apart. The last profile has 2.4% for the revocation lookup and 2.2% for the prefixes.
+A prefix lookup misses the cache again on the loads that its batch has prefetched, so passing the batch's results on could save 0.7%. That is not built.
+
 In `kickoff.yaml` with `--scale viewers=0.1,nodes=0.5` and seeds 5701 to 5703, no run had a stall or a violation:
 
 | Run | Start p99, ms |
