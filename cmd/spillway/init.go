@@ -28,6 +28,7 @@ func newInitCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	options := config.StarterOptions{EdgeCapacity: units.Gbps}
 	flags := command.Flags()
+	needsRSA := flags.Bool("rsa", false, "also generate viewer-rsa.crt, for old televisions that cannot use the ECDSA viewer certificate")
 	hosts := flags.StringSlice("hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines of the only region")
 	regions := flags.StringArray("region", nil, "a region and its machines, as `NAME=HOST,...`; repeat it for each region")
 	command.MarkFlagsMutuallyExclusive("hosts", "region")
@@ -66,7 +67,11 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := secrets.Directory(deployment.SecretsDirectory).Create(deployment.ListViewerHosts()); err != nil {
+		directory := secrets.Directory(deployment.SecretsDirectory)
+		if err = directory.Create(deployment.ListViewerHosts()); err == nil && *needsRSA {
+			err = directory.IssueRSACertificate(deployment.ListViewerHosts())
+		}
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Generated the secrets in %s.\nStart the nodes with `spillway cluster` on each machine.\n",

@@ -1,9 +1,11 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -83,6 +85,20 @@ func newRoleTemplate(role Role, now time.Time) *x509.Certificate {
 // IssueViewerServer returns a certificate for the HTTPS listeners that viewers use. It has no role.
 // Each of hosts is a DNS name or an IP address.
 func (a *Authority) IssueViewerServer(hosts []string, now time.Time) (KeyPair, error) {
+	return generateKeyPair(newViewerTemplate(hosts, now), &a.signer)
+}
+
+// IssueRSAViewerServer is IssueViewerServer for clients that have only RSA cipher suites.
+func (a *Authority) IssueRSAViewerServer(hosts []string, now time.Time) (KeyPair, error) {
+	const keyBitCount = 2048
+	privateKey, err := rsa.GenerateKey(rand.Reader, keyBitCount)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("generate key: %w", err)
+	}
+	return createKeyPair(newViewerTemplate(hosts, now), privateKey, &a.signer)
+}
+
+func newViewerTemplate(hosts []string, now time.Time) *x509.Certificate {
 	template := newLeafTemplate("Spillway viewer listener", x509.ExtKeyUsageServerAuth, now)
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
@@ -91,7 +107,7 @@ func (a *Authority) IssueViewerServer(hosts []string, now time.Time) (KeyPair, e
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return generateKeyPair(template, &a.signer)
+	return template
 }
 
 func newLeafTemplate(commonName string, usage x509.ExtKeyUsage, now time.Time) *x509.Certificate {
@@ -110,6 +126,10 @@ func generateKeyPair(template *x509.Certificate, signer *tls.Certificate) (KeyPa
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("generate key: %w", err)
 	}
+	return createKeyPair(template, privateKey, signer)
+}
+
+func createKeyPair(template *x509.Certificate, privateKey crypto.Signer, signer *tls.Certificate) (KeyPair, error) {
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}

@@ -153,11 +153,15 @@ func (d Directory) issueRoleCertificates() error {
 	return nil
 }
 
-func (d Directory) issueViewerCertificate(viewerHosts []string) error {
+func addLoopbackHosts(viewerHosts []string) []string {
 	hosts := append([]string{"localhost", "127.0.0.1", "::1"}, viewerHosts...)
 	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+func (d Directory) issueViewerCertificate(viewerHosts []string) error {
 	return d.issueCertificate(viewerName, func(authority *pki.Authority) (pki.KeyPair, error) {
-		return authority.IssueViewerServer(slices.Compact(hosts), time.Now())
+		return authority.IssueViewerServer(addLoopbackHosts(viewerHosts), time.Now())
 	})
 }
 

@@ -145,6 +145,11 @@ func (d Directory) promoteAuthority(viewerHosts []string) error {
 // RenewCertificates issues a new certificate for every role, and for viewerHosts unless the operator
 // has installed a viewer certificate from another authority.
 func (d Directory) RenewCertificates(viewerHosts []string) error {
+	if certificate, err := d.readCertificate(viewerRSAName); err == nil && pki.IsIssuedBySpillway(certificate.Leaf) {
+		if err := d.IssueRSACertificate(viewerHosts); err != nil {
+			return err
+		}
+	}
 	viewerCertificate, err := d.ReadViewerCertificate()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -187,3 +187,16 @@ func FuzzParseKeys(f *testing.F) {
 		}
 	})
 }
+
+func TestRotationRenewsAGeneratedRSACertificate(t *testing.T) {
+	directory := createDirectory(t)
+	testutil.RequireSuccess(t, directory.IssueRSACertificate(nil))
+	for _, step := range []Step{StepAdd, StepPromote, StepRetire} {
+		testutil.RequireSuccess(t, directory.Rotate(KindAuthority, step, []string{"edge.example"}))
+	}
+	leaf := testutil.RequireValue(directory.ReadViewerCertificates())[1].Leaf
+	_, err := leaf.Verify(x509.VerifyOptions{DNSName: "edge.example", Roots: testutil.RequireValue(directory.ReadTrustedAuthorities())})
+	if err != nil || leaf.PublicKeyAlgorithm != x509.RSA {
+		t.Errorf("the second certificate has %s and the error %v, expected a valid one with RSA", leaf.PublicKeyAlgorithm, err)
+	}
+}

@@ -3,6 +3,7 @@ package secrets
 import (
 	"crypto/tls"
 	"fmt"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
@@ -41,6 +42,13 @@ func (d Directory) ReadViewerCertificates() (certificates []ViewerCertificate, e
 		certificates = append(certificates, loaded)
 	}
 	return certificates, nil
+}
+
+// IssueRSACertificate adds a second viewer certificate, with an RSA key. RenewCertificates then renews both.
+func (d Directory) IssueRSACertificate(viewerHosts []string) error {
+	return d.issueCertificate(viewerRSAName, func(authority *pki.Authority) (pki.KeyPair, error) {
+		return authority.IssueRSAViewerServer(addLoopbackHosts(viewerHosts), time.Now())
+	})
 }
 
 func (d Directory) listViewerNames() []string {
