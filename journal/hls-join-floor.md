@@ -1,1 +1,109 @@
-# The floor of an HLS join
+# The floor of an HLS join, and what lies above it
+
+## Problem
+
+With the [three built-in players](built-in-player-models.md), the start p99 in the kickoff of `broadcast.yaml` was 951 to 1,025 ms, against a target of 600.
+Mobile HLS viewers are 5% of that audience, so the figure is about their p80. It rests on 19 joins of a run, and differs by 150 ms between seeds.
+
+## The floor
+
+A Monte Carlo model drew 400,000 of the scenario's links. A join has five round trips with their jitter: TCP, TLS, two playlists and a segment. It then receives 104 kB at the link's rate, with no window
+and no repair. A lost SYN costs 1 s, or 250 ms in Chromium; the last packet of the ClientHello 200 ms and a round trip; and any other flight of the viewer's that loses a packet 1.25 round trips.
+
+| Assumption | All viewers, p99 | Mobile built-in, p50 / p80 / p99 | Mobile browser |
+|---|---|---|---|
+| No loss | 504 | 423 / 503 / 672 | 425 / 504 / 680 |
+| **The viewer's packets are lost, which no server can repair** | **604** | 469 / 600 / 1,605 | 471 / 597 / 925 |
+| That, with the video inside a browser's media playlist | 579 | | 394 / 516 / 812 |
+| That, with everything inside its multivariant playlist | 557 | | 310 / 422 / 725 |
+| That floor, with a first segment of 26% for all | 528 | 412 / 526 / 1,571 | 412 / 521 / 847 |
+
+So 600 ms is the floor for whole segments. The three built-in kinds have the same one.
+
+Packet traces of 600 joins show the rest. The segment's request arrives 45 ms after its 4.5 round trips at p50, and 160 ms at p80, mostly for lost packets of the viewer's.
+Its first 88 kB then take 160 ms at p50, where the link needs 60. Linux opens a new receiver's window to 80 kB, so the segment has two flights, and nearly always a repair.
+
+## Media3 begins with the first variant
+
+Two kinds ignored the start pathway, and opened two cold connections to their edge. On mobile links their p80 was 1,290 to 1,370 ms, against 800 for the kind that obeys `PATHWAY-ID`.
+
+| Option | Verdict |
+|---|---|
+| **List the start pathway's variants first, for Android's `User-Agent`** | Chosen. The three kinds now start alike. |
+| For every player | An unknown television would reload from steering for ever, or stop at the error that should move it. |
+| Its tracks first too | Before 1.10, Media3 selects one playlist of a language and has no fallback for it, so its audio would never leave. |
+| Redirect the reloads | Media3 asks the first URL again, so status 410 ends the pathway instead. It comes with the first reload, unless the session has fetched a manifest. |
+| Edges answer joins | A viewer knows only steering's addresses, and DNS would choose the edge instead of the load. |
+
+Before 1.10, Media3 excludes the failed variant for only 60 s. It then asks steering again, and stops if that address is dead. So the order needs a service address, or the application's `start=steering`.
+
+These rules were read in the source of Media3 1.11.2, which was not run. The real player differs from the model, which takes its audio from the variant's pathway and has HTTP/2.
+By its source it needs ten round trips without this change and eight with it; the model needs seven and five.
+
+## Which packets to send twice
+
+The rule was "the first 64 kB on a lossy link", but a trace showed two copies. The limit counted written bytes, and a whole segment is written before the kernel sends it. The connection now waits for the kernel at each step.
+`BenchmarkJoin -container synthetic -link mobile` had 1,080 joins in each of three runs on idle cores. Cells are the median p50 / p80 in ms, and runs differ by about 15.
+
+| Copies | Initial window | Pacing limit | Built-in | Browser |
+|---|---|---|---|---|
+| The former rule | 32 | | 629 / 838 | 601 / 788 |
+| The former rule | 64 | | 635 / 853 | 592 / 791 |
+| Everything | 32 | | 628 / 834 | 609 / 797 |
+| From 80 kB | 32 | | 607 / 793 | 588 / 770 |
+| **The first 32 kB, and from 80 kB** | 32 | | 602 / 798 | 573 / 748 |
+| The same | 20 | | 619 / 800 | 590 / 754 |
+| The same | 48 | | 598 / 797 | 589 / 756 |
+| The same | 48 | 10 Mbit/s | 591 / 784 | 566 / 749 |
+| The same, but later on links under 5 Mbit/s | 32 | | 628 / 828 | 597 / 767 |
+
+**Wrong guess: enough copies remove the repair.** They take as long as the repair does, and RACK finds a loss only when the queue before it has drained. The pacing limit would cap a player's first estimate, for 14 ms.
+
+The path's round trip selects the rule, because the five packets before a segment reveal only about half of the lossy links. SLOWCOST
+
+## Not built
+
+- **A first segment in parts** (`EXT-X-PART`) takes no sequence number. Media3 parses a segment while it arrives, and would gain nothing; only its model would, after a change to the model. hls.js would gain about
+  [110 to 180 ms](hls-join.md), but only with chunked fMP4 or a new splitter for MPEG-TS, and Shaka Player and video.js, which send the same headers, would enter their low-latency modes.
+- **Video inside a browser's playlist** lowers the floor by 25 ms. hls.js would measure 13 Mbit/s on any link, and each reload would repeat the segment.
+- **Padding before the segment**, to open the window. It would take a slow link's idle round trips twice over.
+
+## The handover
+
+- **hls.js never started** if its first segment arrived between a change of pathway and that pathway's playlist. It drops the segment, and stays in `FRAG_LOADING`, because it has no transmuxer yet.
+  **Wrong guess: a slow worker.** Delaying that reproduced nothing. The manifest now keeps a script player on the start pathway until its `_HLS_throughput` has changed. Holding the first manifest instead would leave it without a `TTL` for longer.
+- **A cold connection at the handover** had as little as 2.5 s until the lag limit. On a long path, the handover is now half a segment later if that leaves more. Its gain was not measured alone: such violations were about 1 in 500 mobile joins.
+- **A step up on a short path** goes to the edge with as little as 1 s of buffer, and had no deadline. With 15 to 28 ms and up to 2% loss, a deadline took the stall ratio from 0.00124 to 0.00036, and the bitrate ratio from 0.940 to 0.927, in one run each.
+
+## Violations and renditions
+
+Seven runs of 450 mobile HLS joins with an edge's pause had about two viewers with a violation each. A log of every request showed these causes.
+
+| Cause | Change |
+|---|---|
+| Viewers who had left counted as a shared silence, so one stalled packet moved a lossy viewer from a healthy edge. | A closed connection no longer counts. |
+| A takeover's probe froze a connection whose request had been lost. | Fixed in the takeover. |
+| Several of the viewer's packets in a row were lost, mostly on a cold connection, for 3 to 5 s. | None is possible. It is about one in 500 mobile joins. |
+
+A start that "never" ends in a report was, in all 11 cases of those runs, a viewer that left 1.0 to 1.9 s after its join.
+
+**Fast, distant links** dropped to low renditions, because BBR's startup lost 20% of a segment in a short queue, and the retransmissions counted as random loss for 25 s. 600 packets without a loss now end that.
+Exempting links with twice the top bitrate had helped in only one of two trials with the real hls.js, because the link also counted as a radio link.
+
+**The mobile bitrate ratio of 0.35** is [the price of the deadlines](hls-deadlines.md), and stays. A segment of the next rendition has up to 12 Mbit, which take over 4 s when a link falls to 3 Mbit/s.
+The scenario's mobile HLS viewers meet about 60 changes of rate in a run, so by our estimate that rendition would add 0.7 violations to each.
+
+**The rise to 1,185 and 1,426 ms** came with steering's service addresses. On saturated cores they added 70 ms at p80 for the same seed, through one more hop of the emulation. The rest is within the noise of a figure that lay
+on the edge of the joins with a lost SYN. The overload queue does not show: a later build with it had 951 to 1,025.
+
+## Failures
+
+While a steering node is paused, its service address gives a start p99 of 861 ms. While a region is dead it is 3,799 ms: its addresses are silent, so a quarter of the joins wait 2.5 s for the
+application's fallback. No server can shorten that. The scenario has no health check in DNS, which would end it after some seconds.
+
+## Steering's CPU time
+
+A join on loopback has 6 s on the start pathway, with about 500 kB. With one thread it takes 6.7 ms with RSA and 5.0 ms with ECDSA at 86 joins/s, beside another benchmark, and 3.6 ms at 250 joins/s. The target of 2.5 is missed.
+Sending each response's HTTP/2 frames in one write saves a packet for each playlist, but no measurable time: 5.03 against 4.92 ms on a busy machine.
+
+The profile is flat: the handshake has 11%, our handlers 18%, `sysmon` 12%, and most of the rest is net/http's goroutine for each frame and request. Only an HTTP/2 server of our own would halve that.
