@@ -59,7 +59,7 @@ The rule was "the first 64 kB on a lossy link", but a trace showed two copies. T
 
 **Wrong guess: enough copies remove the repair.** They take as long as the repair does, and RACK finds a loss only when the queue before it has drained. The pacing limit would cap a player's first estimate, for 14 ms.
 
-The path's round trip selects the rule, because the five packets before a segment reveal only about half of the lossy links. SLOWCOST
+The path's round trip selects the rule, because the five packets before a segment reveal only about half of the lossy links. On a clean link of 1.5 Mbit/s and 60 ms with a short queue, the p50 was 1,016 ms with it and 1,055 before.
 
 ## Not built
 
@@ -77,7 +77,7 @@ The path's round trip selects the rule, because the five packets before a segmen
 
 ## Violations and renditions
 
-Seven runs of 450 mobile HLS joins with an edge's pause had about two viewers with a violation each. A log of every request showed these causes.
+Seven runs of 450 mobile HLS joins with an edge's pause had about three viewers with a violation each. A log of every request showed these causes.
 
 | Cause | Change |
 |---|---|
@@ -93,8 +93,23 @@ Exempting links with twice the top bitrate had helped in only one of two trials 
 **The mobile bitrate ratio of 0.35** is [the price of the deadlines](hls-deadlines.md), and stays. A segment of the next rendition has up to 12 Mbit, which take over 4 s when a link falls to 3 Mbit/s.
 The scenario's mobile HLS viewers meet about 60 changes of rate in a run, so by our estimate that rendition would add 0.7 violations to each.
 
-**The rise to 1,185 and 1,426 ms** came with steering's service addresses. On saturated cores they added 70 ms at p80 for the same seed, through one more hop of the emulation. The rest is within the noise of a figure that lay
-on the edge of the joins with a lost SYN. The overload queue does not show: a later build with it had 951 to 1,025.
+**The rise to 1,185 and 1,426 ms** came with steering's service addresses. On saturated cores they added 70 ms at p80 for the same seed, in one run. The rest is probably noise, because the figure lay
+where the joins with a lost SYN begin. It was not bisected: a later build with both, and with the overload queue, had 951 to 1,025.
+
+## Result
+
+`broadcast.yaml` on 32 cores. The rows did not alternate. All runs were valid.
+
+| Version | Seeds | Start p99, ms | Violations |
+|---|---|---|---|
+| 0c5e93ee, before | 8101 to 8103 | 951, 956, 1,025 | 3, 5, 0 |
+| c2a71333, without the deadline of a step up | 8201 to 8204 | 856, 848, 763, 694 | 0, 0, 0, 2 |
+| 4df774d8 | 8301 to 8305 | 827, 810, 869, 810, 798 | 1, 1, 0, 1, 1 |
+
+That is 200 ms above the floor. The last four violations were not traced: three were of mobile viewers, and one was a broadband viewer's move from a healthy edge, 6 s after its join.
+`hls-link-slows.yaml` still had 1 and 4. The one that was traced followed an [abandoned download](hls-slowed-links.md).
+
+In `BenchmarkJoin`, Media3 needs `-play 3s`. Without it no join reaches an edge, and with real video most playlists soon had one edge only, with which Media3 does not start on steering.
 
 ## Failures
 
