@@ -107,6 +107,7 @@ where the joins with a lost SYN begin. It was not bisected: a later build with b
 | 4df774d8 | 8301 to 8305 | 827, 810, 869, 810, 798 | 1, 1, 0, 1, 1 |
 
 That is 200 ms above the floor. The last four violations were not traced: three were of mobile viewers, and one was a broadband viewer's move from a healthy edge, 6 s after its join.
+One of the three looked like a later, traced case: an edge that had just returned from its pause cut its uplink estimate to 50 kbit/s, and its new connections hung. That is open.
 `hls-link-slows.yaml` still had 1 and 4. The one that was traced followed an [abandoned download](hls-slowed-links.md).
 
 In `BenchmarkJoin`, Media3 needs `-play 3s`. Without it no join reaches an edge, and with real video most playlists soon had one edge only, with which Media3 does not start on steering.
