@@ -202,8 +202,6 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, reques
 		return upload.Result{}, err
 	}
 	defer endTurn()
-	// The queue's capacity assumes a whole core. With less, its uploads would delay every probe and operator's request by seconds.
-	s.env.RequestGate.Wait()
 	var uploadID uint64
 	s.updateReplica(func() {
 		if err = s.checkUploadsAccepted(); err == nil && entries[0].IsCandidate() && !s.replica.HasCurrentPeers() {
