@@ -65,3 +65,11 @@ That resembles [the lasting collapse](cup-final-between-machines.md#the-large-ru
 After five outages of its own link, a viewer spaced all nine probes by up to 1.6 s, and left a dead edge after 7.8 s. Now nothing is delayed from 2 s to 5 s after the edge's last message.
 On a full link some packet arrives within 2 s, so the budget keeps its effect: 58 joins instead of 57 in the simulation above. The longest of those failovers takes 2.6 s.
 Exempting only the probes was not built, because a lost copy of the join or the attach request would still cost 1.6 s each.
+
+## The origin, again
+
+Publishers' probes passed the operator's gate, and reconnect at each timeout, so they now have a gate of their own. We also let one upload begin in each round of the scheduler, and removed that again.
+With that round, four runs on idle cores gave 1.01 without the probes' gate and 0.24, 0.27 and 1.46 with it, against 0.75 in one run with neither. The operator failed 75 to 100% of its calls in all, so **neither is the cause**.
+Its listen queue was empty, and a quarter of its time went to threads that return from the disk. The origin's figures in the manual are those four runs.
+
+With 300 viewers on a shared link at 40%, every native viewer had a segment within 4.6 s of its end, and nobody stalled after 10 s. The HLS bitrate ratio was 0.48 then, and 0.79 after 35 s.
