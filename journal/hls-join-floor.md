@@ -74,6 +74,7 @@ The path's round trip selects the rule, because the five packets before a segmen
   **Wrong guess: a slow worker.** Delaying that reproduced nothing. The manifest now keeps a script player on the start pathway until its `_HLS_throughput` has changed. Holding the first manifest instead would leave it without a `TTL` for longer.
 - **A cold connection at the handover** had as little as 2.5 s until the lag limit. On a long path, the handover is now half a segment later if that leaves more. Its gain was not measured alone: such violations were about 1 in 500 mobile joins.
 - **A step up on a short path** goes to the edge with as little as 1 s of buffer, and had no deadline. With 15 to 28 ms and up to 2% loss, a deadline took the stall ratio from 0.00124 to 0.00036, and the bitrate ratio from 0.940 to 0.927, in one run each.
+  It also lowered the second segment on loopback, so paths under 10 ms are exempt since the runs below.
 
 ## Violations and renditions
 

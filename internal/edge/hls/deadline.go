@@ -23,6 +23,8 @@ const (
 	maxDownloadSegments = 1.8
 	// A player steps up when it measures 1.43 times the variant's bitrate. One small segment can overstate the link's rate by a fifth.
 	stepUpRateFactor = 1.2
+	// A path below minStepUpRTT is fiber or a local network, which is rarely narrow or lossy. Its step up has no limit.
+	minStepUpRTT = 10 * time.Millisecond
 	// raiseMargin times a higher rendition must fit, so that the choice does not oscillate.
 	raiseMargin = 1.1
 )
@@ -75,7 +77,7 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	switch {
 	case !path.goodput.isMeasured() && (now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
 		plan.expectedRate, plan.lowestRate = path.goodput.assumedRate, path.goodput.assumedRate
-	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load():
+	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load() && path.minRTT >= minStepUpRTT:
 		// Only the lag limit applies, because the link may be far faster.
 		plan.expectedRate, plan.lowestRate = math.MaxInt32, stepUpRateFactor*float64(newest.Renditions[presentation.ClampRenditionIndex(newest, s.playlistIndex)].Bitrate)
 	case path.hasLoss() && !s.hasOnlyStartLoss(now, newest):

@@ -71,14 +71,17 @@ func TestUnmeasuredLongPathGetsASmallSecondSegment(t *testing.T) {
 }
 
 func TestStepUpOnAShortPathIsLimitedOnlyIfItComesLate(t *testing.T) {
-	for delay, expected := range map[time.Duration]string{0: "\n4.ts\n", 900 * time.Millisecond: "\n../2/4.ts\n"} {
+	for _, test := range []struct {
+		roundTrip, delay time.Duration
+		expected         string
+	}{{20 * time.Millisecond, 0, "\n4.ts\n"}, {20 * time.Millisecond, 900 * time.Millisecond, "\n../2/4.ts\n"}, {time.Millisecond, 900 * time.Millisecond, "\n4.ts\n"}} {
 		synctest.Test(t, func(t *testing.T) {
-			v := joinBroadcast(t, 20*time.Millisecond)
+			v := joinBroadcast(t, test.roundTrip)
 			time.Sleep(time.Second)
 			v.saveEntry()
-			time.Sleep(delay)
-			if text := v.getText(v.ticket, "3/live.m3u8?pathway=start"); !strings.Contains(text, expected) {
-				t.Errorf("delay %s: expected %q in\n%s", delay, expected, text)
+			time.Sleep(test.delay)
+			if text := v.getText(v.ticket, "3/live.m3u8?pathway=start"); !strings.Contains(text, test.expected) {
+				t.Errorf("%+v: got\n%s", test, text)
 			}
 		})
 	}
