@@ -114,7 +114,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [One presentation and one renderer](presentation-model.md)
 - [What a stock player can decode](stock-players.md)
 - [A shorter HLS join](hls-join.md)
-- [The floor of an HLS join](hls-join-floor.md)
+- [The floor of an HLS join, and what lies above it](hls-join-floor.md)
 - [Where a stock player starts](hls-start-position.md)
 - [Stock players on radio links](hls-deadlines.md)
 - [An HLS viewer whose link slows](hls-slowed-links.md)
@@ -206,7 +206,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 
 ## Bugs
 
-Each entry has one bug's symptom and cause. The [known issues](../README.md#known-issues) say which are still open.
+Each entry has one bug's symptom and cause. The [known issues](../docs/known-issues.md) say which are still open.
 
 ### Bugs: ingest
 

@@ -11,7 +11,7 @@ func ExpectFailure(t testing.TB, bugName, symptom string, reproduce func() error
 	t.Helper()
 	switch err := reproduce(); {
 	case err == nil:
-		t.Errorf("the bug %s did not show; if it is fixed, make its test an ordinary one, and remove the known issue in README.md", bugName)
+		t.Errorf("the bug %s did not show; if it is fixed, make its test an ordinary one, and remove it from docs/known-issues.md", bugName)
 	case !regexp.MustCompile(symptom).MatchString(err.Error()):
 		t.Errorf("the test of the bug %s failed without its symptom %q: %v", bugName, symptom, err)
 	default:
