@@ -71,3 +71,12 @@ Unlocked ones changed 21 times, lost none of 6,641 frames, and repeated 570.
   Under `strace`, a run has 5,852 calls of `fsync`, against 5,854.
 - Without shared timestamps, the origin keeps a segment as missed media when its arrival time lies outside the stream, although the channel may have its pictures. Three ported tests show that.
 - The tests that expected a stopped standby to end a dead primary's stream now expect an operator to.
+
+## Saves beside release 0.5.1
+
+With one encoder per channel, a save takes as long as in release 0.5.1 (`-bench EncoderUpload/encoders=1`, on 6 cores and a busy shared disk):
+
+| Pooled runs, ms | p50 | p99 | p50 of 0.5.1 | p99 of 0.5.1 |
+|---|---|---|---|---|
+| Alternately, 900 saves each | 31.6 | 72 | 29.0 | 77 |
+| Side by side, 1,200 saves each | 29.9 | 111 | 29.9 | 120 |

@@ -28,3 +28,24 @@ An edge replaced a rendition whose fetch was late by a lower one, whatever the v
 while the viewer has buffer beyond its failover reserve. With it, and with 8 cores for each shield, a third run on 99 machines had a native bitrate ratio of 0.915. Error correction between the origin and the shields would shorten the fetch itself, and is not built.
 
 That third run had 52% of its fetches ready within 0.5 s and 73% within 1 s, and a native bitrate ratio of 0.785 in the surge. [The fan-out](fan-out.md) removed that limit.
+
+## The report of the last run
+
+spillway bench scenarios/one-region.yaml --hosts ... --viewer-machines 30 --external-outage 30,3
+
+93 machines with an MTU of 1,500 bytes ran 60 edges, one each, and 450 viewers with full-size segments. The origin is 100 ms away, with 0.5% loss each way.
+An edge's machine was destroyed at 25 s, and that of the top rendition's shield at 45 s. The run is valid, with no violation or refusal.
+It has commit 756a8d7, whose edges of 120 Mbit/s forwarded two copies of a segment. They now [forward one](../docs/performance.md#shields), which has not run between machines.
+
+| Figure | Native | HLS |
+|---|---|---|
+| Start p99 in the surge, ms | 212 | 346 |
+| Bitrate ratio in the surge | 0.985 | 0.954 |
+| Stall ratio in the surge | 0 | 0 |
+
+| `spillway_relay_segment_ready_seconds` at the edges | Fetches | Mean | Within 0.5 s | Within 1 s |
+|---|---|---|---|---|
+| Before the shield's loss | 3,219 | 0.29 s | **87.1%** | 100% |
+| From 4 s before it | 2,399 | 0.34 s | 78.7% | **97.6%** |
+
+The bold cells **miss** the target of 99%.

@@ -114,3 +114,20 @@ Still wrong:
 
 - The p99 of `matchday.yaml` is its sixth slowest start. It was within 8% in seven runs, and 15% low in one; we suspect lost SYN packets, and did not trace it. A rehearsal on 4 saturated cores had it 16% low.
 - When 70 of 130 viewers leave at once, the audience reads 45 instead of 60 for 4 s, because the correction assumes that departures continue.
+
+## The dashboard's figures beside the report's
+
+Each cell is the dashboard's figure / the report's, on 6 cores of a busy machine. The rehearsal plays `matchday.yaml` against a deployment from `spillway init`.
+`refusals.yaml` has 220 viewers for 130 slots, half of them stock players.
+
+    go test ./cmd/spillway -v -run Agrees -agreement "../../scenarios/matchday.yaml --scale viewers=0.2"
+
+| Figure | `kickoff.yaml` at 0.1 | `matchday.yaml` at 0.2, worst of 3 | Its rehearsal, worst of 3 | `testdata/refusals.yaml` |
+|---|---|---|---|---|
+| Peak audience | 601 / 600 | 217 / 200 | 206 / 200 | 130 / 130 |
+| Joins | 612 / 583 | 550 / 564 | 565 / 563 | 169 / 170 |
+| Start time p50, ms | 48 / 51 | 136 / 132 | 136 / 129 | 57 / 58 in apps |
+| Start time p99, ms | 161 / 160 | **≥ 836 / 980** | 994 / 923 | 14,590 / 15,103 in apps |
+| Stall ratio in apps | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+
+The test allows 10%, and the bold cell's run failed it. No server sees [all of a stock player's delays](../docs/reference/monitoring.md#stock-players).

@@ -1,5 +1,3 @@
-// Package takeover keeps a service address reachable after its node has failed. It runs in `spillway cluster`, and connects the
-// decisions of package lease to the other machines, the kernel and the local node. docs/guides/service-addresses.md describes it.
 package takeover
 
 import (
