@@ -1,6 +1,9 @@
 package pacing
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // See journal/whole-core.md for these values.
 const (
@@ -8,12 +11,10 @@ const (
 	kernelBurstDuration, minBurstPacketCount = time.Second / 1024, 2
 	// A path's bursts grow from firstProbeDuration to longestBurstDuration.
 	firstProbeDuration, longestBurstDuration = 8 * time.Millisecond, 32 * time.Millisecond
-	// A queue that TCP can use at all holds more than a round trip divided by safeRTTDivisor.
-	safeRTTDivisor = 8
 	// A sample ends when the peer has acknowledged burstSampleLength bytes that were written with the present duration.
 	burstSampleLength = 200_000
 	// A sample is clean if under cleanLoss of its packets were lost, and shows an overflow above overflowLoss.
-	cleanLoss, overflowLoss = 0.015, 0.04
+	cleanLoss, overflowLoss = 0.01, 0.04
 )
 
 // TCPState is the kernel's view of one connection before a write. The counters are cumulative, and may wrap.
@@ -23,14 +24,13 @@ type TCPState struct {
 	DeliveredCount, LostCount uint32
 	// PacingRate is in bytes/s, and PayloadLength is that of a full packet.
 	PacingRate, PayloadLength int
-	MinRTT                    time.Duration
 }
 
 // BurstSizer chooses how many bytes a TCP connection sends at one pacing timer. Each timer costs as much CPU time as encrypting
 // about 30 kB, and a burst that exceeds the path's queue is lost. So bursts grow while the path loses almost nothing,
-// and never return to a duration that has overflowed. The zero value begins with the kernel's own bursts.
+// shrink to the kernel's own while it is lossy, and never return to a duration that has overflowed. The zero value is ready for use.
 type BurstSizer struct {
-	// duration is a time at the pacing rate. overflowDuration is 0 until a burst above the safe duration has overflowed.
+	// duration is a time at the pacing rate. overflowDuration is 0 until a burst of at least firstProbeDuration has overflowed.
 	duration, overflowDuration time.Duration
 	sampleStart                TCPState
 }
@@ -39,7 +39,7 @@ type BurstSizer struct {
 func (s *BurstSizer) ChooseLength(state TCPState, maxLength int) int {
 	if state.AcknowledgedLength >= s.sampleStart.WrittenLength+burstSampleLength {
 		lostCount, deliveredCount := int32(state.LostCount-s.sampleStart.LostCount), state.DeliveredCount-s.sampleStart.DeliveredCount
-		s.applySample(float64(lostCount)/float64(max(deliveredCount, 1)), min(state.MinRTT/safeRTTDivisor, firstProbeDuration))
+		s.applySample(float64(lostCount) / float64(max(deliveredCount, 1)))
 		s.sampleStart = state
 	}
 	getLength := func(duration time.Duration) int { return int(float64(state.PacingRate) * duration.Seconds()) }
@@ -47,15 +47,14 @@ func (s *BurstSizer) ChooseLength(state TCPState, maxLength int) int {
 	return max(length/state.PayloadLength, minBurstPacketCount) * state.PayloadLength
 }
 
-func (s *BurstSizer) applySample(loss float64, safeDuration time.Duration) {
-	longer := min(max(2*s.duration, firstProbeDuration), longestBurstDuration)
-	switch {
-	case loss > overflowLoss && s.duration >= firstProbeDuration:
-		s.duration, s.overflowDuration = s.duration/2, s.duration
-	case loss > overflowLoss:
-		s.duration = safeDuration
-	case loss < cleanLoss && (s.overflowDuration == 0 || longer < s.overflowDuration):
-		s.duration = longer
+func (s *BurstSizer) applySample(loss float64) {
+	if loss > overflowLoss && s.duration >= firstProbeDuration {
+		s.overflowDuration = s.duration
 	}
-	s.duration = max(s.duration, safeDuration)
+	maxDuration := cmp.Or(s.overflowDuration/2, longestBurstDuration)
+	if loss < cleanLoss {
+		s.duration = min(max(2*s.duration, firstProbeDuration), maxDuration)
+	} else {
+		s.duration /= 2
+	}
 }

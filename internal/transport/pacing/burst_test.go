@@ -3,7 +3,6 @@ package pacing
 import (
 	"slices"
 	"testing"
-	"time"
 )
 
 // testPath paces 1,000 packets of 1,000 bytes in each second, so that a burst has one packet for each millisecond.
@@ -12,8 +11,8 @@ type testPath struct {
 	state TCPState
 }
 
-func newTestPath(rtt time.Duration) *testPath {
-	return &testPath{state: TCPState{PacingRate: 1e6, PayloadLength: 1000, MinRTT: rtt}}
+func newTestPath() *testPath {
+	return &testPath{state: TCPState{PacingRate: 1e6, PayloadLength: 1000}}
 }
 
 // sendSamples returns the packets per burst of each of count writes of one sample, which lose the fraction that getLoss returns.
@@ -35,37 +34,36 @@ func TestBurstsFollowThePathsLoss(t *testing.T) {
 	}
 	newRandomLoss := func(loss float64) func(int) float64 { return func(int) float64 { return loss } }
 	for name, test := range map[string]struct {
-		rtt       time.Duration
 		maxLength int
 		getLoss   func(int) float64
 		expected  []int
 	}{
-		"clean":                 {20 * time.Millisecond, 1e6, newRandomLoss(0.005), []int{2, 8, 16, 32, 32, 32, 32}},
-		"queue of 20 ms":        {20 * time.Millisecond, 1e6, newQueue(20), []int{2, 8, 16, 32, 16, 16, 16}},
-		"queue of 5 ms":         {20 * time.Millisecond, 1e6, newQueue(5), []int{2, 8, 4, 4, 4, 4, 4}},
-		"queue of 3 ms":         {20 * time.Millisecond, 1e6, newQueue(3), []int{2, 8, 4, 2, 2, 2, 2}},
-		"moderate random loss":  {48 * time.Millisecond, 1e6, newRandomLoss(0.03), []int{2, 6, 6, 6, 6, 6, 6}},
-		"lossy and distant":     {400 * time.Millisecond, 1e6, newRandomLoss(0.08), []int{2, 8, 8, 8, 8, 8, 8}},
-		"narrow uplink":         {20 * time.Millisecond, 12_500, newRandomLoss(0), []int{2, 8, 12, 12, 12, 12, 12}},
-		"the kernel's own size": {20 * time.Millisecond, 0, newRandomLoss(0), []int{2, 2, 2, 2, 2, 2, 2}},
+		"clean":                 {1e6, newRandomLoss(0.005), []int{2, 8, 16, 32, 32, 32, 32}},
+		"queue of 20 ms":        {1e6, newQueue(20), []int{2, 8, 16, 32, 16, 16, 16}},
+		"queue of 5 ms":         {1e6, newQueue(5), []int{2, 8, 4, 4, 4, 4, 4}},
+		"queue of 3 ms":         {1e6, newQueue(3), []int{2, 8, 4, 2, 4, 2, 4}},
+		"moderate random loss":  {1e6, newRandomLoss(0.03), []int{2, 2, 2, 2, 2, 2, 2}},
+		"heavy random loss":     {1e6, newRandomLoss(0.08), []int{2, 2, 2, 2, 2, 2, 2}},
+		"narrow uplink":         {12_500, newRandomLoss(0), []int{2, 8, 12, 12, 12, 12, 12}},
+		"the kernel's own size": {0, newRandomLoss(0), []int{2, 2, 2, 2, 2, 2, 2}},
 	} {
-		if actual := newTestPath(test.rtt).sendSamples(len(test.expected), test.maxLength, test.getLoss); !slices.Equal(actual, test.expected) {
+		if actual := newTestPath().sendSamples(len(test.expected), test.maxLength, test.getLoss); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the bursts have %v packets, expected %v", name, actual, test.expected)
 		}
 	}
 }
 
 func TestBurstsShrinkWhenACleanPathBecomesLossy(t *testing.T) {
-	path := newTestPath(24 * time.Millisecond)
+	path := newTestPath()
 	path.state.DeliveredCount, path.sizer.sampleStart.DeliveredCount = 1<<32-500, 1<<32-500 // The counter wraps.
 	path.sendSamples(4, 1e6, func(int) float64 { return 0 })
-	if actual, expected := path.sendSamples(6, 1e6, func(int) float64 { return 0.2 }), []int{32, 16, 8, 4, 3, 3}; !slices.Equal(actual, expected) {
+	if actual, expected := path.sendSamples(6, 1e6, func(int) float64 { return 0.2 }), []int{32, 16, 8, 4, 2, 2}; !slices.Equal(actual, expected) {
 		t.Errorf("the bursts have %v packets, expected %v", actual, expected)
 	}
 }
 
 func TestBurstsGrowOnlyAfterTheirOwnBytesAreAcknowledged(t *testing.T) {
-	path := newTestPath(8 * time.Millisecond)
+	path := newTestPath()
 	path.state.WrittenLength = 5 * burstSampleLength // The kernel holds this much throughout.
 	if actual, expected := path.sendSamples(8, 1e6, func(int) float64 { return 0 }), []int{2, 8, 8, 8, 8, 8, 8, 16}; !slices.Equal(actual, expected) {
 		t.Errorf("the bursts have %v packets, expected %v", actual, expected)

@@ -63,7 +63,7 @@ func (c *viewerConnection) writeBursts(data []byte) (writtenLength int, err erro
 	burstLength := state.sizer.ChooseLength(pacing.TCPState{
 		WrittenLength: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes), AcknowledgedLength: info.Bytes_acked,
 		DeliveredCount: info.Delivered, LostCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
-		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss), MinRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss),
 	}, maxLength)
 	if info.Notsent_bytes == 0 || state.openLength >= burstLength {
 		state.openLength = 0
