@@ -94,6 +94,9 @@ The first four rows alternated for 20 runs each on a busy machine, and the last 
 
 We had first rejected B, because it gained little while the prefix's limit held the same viewers back. The code has the pacer's 98% in place of the 100%.
 
+The first version counted every timeout. An edge that returned from a pause then took the connections that its successors had continued for silent viewers, and cut 3 Gbit/s to 50 kbit/s.
+A timeout now counts only if its viewer has been heard since the pause, and within two segment intervals.
+
 ## Limits
 
 - An HLS player that has just filled its buffer requests nothing for 4 s. If the uplink narrows then, its next segment can miss the 5 s before any cut.

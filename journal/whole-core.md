@@ -64,6 +64,16 @@ A new connection begins with the kernel's default, so a join is unchanged. A bur
 
 We did not build pacing in user space. BBR would still divide each write into milliseconds, and the kernel could no longer finish a segment for a process that hangs.
 
+## Lossy paths
+
+The first rule gave a lossy path bursts of an eighth of its round trip, and the figures above and below are from it. With 120 viewers on broadband, short queues and mobile links, three seeds gave:
+
+| Rule | Violations | Stall ratio on mobile links |
+|---|---|---|
+| The kernel's default | 0, 0, 0 | 0.0004, 0.0003, 0.0006 |
+| An eighth of the round trip | 3, 2, 0 | 0.0020, 0.0014, 0.0004 |
+| **The kernel's default from 1% loss**, in separate runs | 0, 1, 0 | 0, 0.0011, 0.0005 |
+
 ## The cost of a request
 
 At 2.5 Mbit/s, requests are a third of the edge's cost, and the profile is flat. These are percent of a core for 300 viewers, of 57 in all.

@@ -49,6 +49,20 @@ type sessionPath struct {
 	isObserved, hasHeavyLoss, isNewlyCongested bool
 	// congestionEndTime is a segment interval after the session was last congested.
 	congestionEndTime time.Duration
+	// deliveryNumber is the value of prefixTable.observationCount when the session last had delivered bytes.
+	deliveryNumber int
+}
+
+// maxSilenceLength observations after its last delivered bytes, a session's timeouts are no longer evidence of congestion.
+const maxSilenceLength = 2 * peakLength
+
+// discardStaleTimeout keeps a timeout only if the viewer has been heard recently, and since the edge's last pause.
+// Other edges may have taken its viewers during that, and its first observation afterwards still has their earlier acknowledgements.
+func (p *sessionPath) discardStaleTimeout(number, pauseNumber int) {
+	if p.DeliveredBytes > 0 {
+		p.deliveryNumber = number
+	}
+	p.HasTimeout = p.HasTimeout && p.deliveryNumber > max(pauseNumber+1, number-maxSilenceLength)
 }
 
 func (p *sessionPath) isAffected() bool {
@@ -139,13 +153,17 @@ func (l *Ledger) TakeObservation(interval time.Duration) Observation {
 	defer l.mutex.Unlock()
 	l.observationMutex.Lock()
 	var total sampleSum
+	if interval == 0 {
+		l.prefixes.pauseNumber = l.prefixes.observationCount
+	}
 	for _, s := range l.observedSessions {
 		if interval > 0 {
+			s.path.discardStaleTimeout(l.prefixes.observationCount, l.prefixes.pauseNumber)
 			if s.prefixState.samples.addPath(&s.path); !s.BypassesCut() || s.prefixState.isOnTrial && s.path.isAffected() {
 				total.addPath(&s.path)
 			}
 		}
-		s.path = sessionPath{congestionEndTime: s.path.congestionEndTime}
+		s.path = sessionPath{congestionEndTime: s.path.congestionEndTime, deliveryNumber: s.path.deliveryNumber}
 	}
 	clear(l.observedSessions)
 	l.observedSessions = l.observedSessions[:0]

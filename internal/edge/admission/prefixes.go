@@ -65,6 +65,8 @@ func (p *prefixState) countReceivers() int      { return p.sessionCount - p.idle
 type prefixTable struct {
 	states           map[netip.Prefix]*prefixState
 	observationCount int
+	// pauseNumber is observationCount at the edge's latest pause.
+	pauseNumber int
 	// congestionLength is the number of consecutive observations in which the edge as a whole has been congested.
 	congestionLength int
 	// cutLength is the same for a cut.

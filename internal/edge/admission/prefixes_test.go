@@ -121,3 +121,29 @@ func TestSmallPrefixDoesNotTakeItsPartOfANarrowedUplinkForItsLink(t *testing.T) 
 		}
 	}
 }
+
+func TestTimeoutsOfViewersFromBeforeAPauseCauseNoCut(t *testing.T) {
+	for _, hasPaused := range []bool{false, true} {
+		ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+		sessions := openInPrefixes(ledger, 12)
+		for index := range 5 {
+			for _, s := range sessions {
+				ledger.RecordPath(0, s, PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true})
+			}
+			interval := ObservationInterval
+			if hasPaused && index == 3 {
+				interval = 0
+			}
+			estimator.Update(ledger.TakeObservation(interval), ObservationInterval)
+		}
+		for range sustainedLength {
+			for _, s := range sessions[2:] {
+				ledger.RecordPath(0, s, PathSample{HasTimeout: true})
+			}
+			estimator.Update(observeCongestion(ledger, 0, sessions[:2]), ObservationInterval)
+		}
+		if isCut := estimator.GetCapacity() < configuredCapacity; isCut == hasPaused {
+			t.Errorf("hasPaused %t: the cut is %t, expected the opposite", hasPaused, isCut)
+		}
+	}
+}
