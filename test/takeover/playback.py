@@ -14,7 +14,9 @@ import zlib
 from pathlib import Path
 from typing import IO, NamedTuple
 
-BROWSER_PLAYERS = ["hls.js", "shaka", "video.js", "chromium"]
+BROWSER_PLAYERS = ["hls.js", "shaka", "video.js", "chromium", "dash.js"]
+HLS_PLAYERS = ["hls.js", "shaka", "video.js", "chromium", "vlc", "mpv", "ffmpeg", "gstreamer"]
+DASH_PLAYERS = ["dash.js", "shaka", "ffmpeg", "vlc"]
 PLAYER_COMMANDS = {
     "vlc": "vlc --ignore-config --intf=dummy --play-and-exit --aout=dummy --vout=yuv --yuv-file=/dev/stdout --verbose=1 URL".split(),
     "mpv": "mpv --no-config --ytdl=no --quiet --vo=null --ao=null --vf=lavfi=[showinfo] --msg-level=ffmpeg=v URL".split(),
@@ -142,4 +144,4 @@ def start_browser(playbacks: dict[str, Playback], module_directory: Path, key_pa
     key_digest = subprocess.check_output(f"openssl pkey -in {key_path} -pubout -outform der | openssl sha256 -binary | base64", shell=True, text=True)
     subprocess.Popen(["chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--user-data-dir=/dev/shm/chromium",
                       "--autoplay-policy=no-user-gesture-required", "--remote-debugging-port=0", "--ignore-certificate-errors-spki-list=" + key_digest.strip(),
-                      "http://127.0.0.1:8000/player.html"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+                      "http://127.0.0.1:8000/player.html?" + ",".join(name for name in playbacks if name in BROWSER_PLAYERS)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -150,7 +150,7 @@ def inject_fault(fault: str, executable: Path, supervisor: subprocess.Popen[byte
 
 def run_trial(arguments: argparse.Namespace) -> None:
     executable, module_directory, output_directory = (path.resolve() for path in (arguments.executable, arguments.modules, arguments.output_directory))
-    name = f"{arguments.fault}-{arguments.container}-{arguments.phase}"
+    name = f"{arguments.fault}-{'dash' if arguments.dash else arguments.container}-{arguments.phase}"
     shutil.rmtree(output_directory / name, ignore_errors=True)
     os.makedirs(output_directory / name)
     os.chdir(output_directory / name)
@@ -158,11 +158,12 @@ def run_trial(arguments: argparse.Namespace) -> None:
     create_network()
     run_command("gst-inspect-1.0 playbin3")  # The first start builds the registry.
     supervisors = start_deployment(executable)
-    start_encoder(executable, output_directory / "source.mp4", arguments.container)
+    start_encoder(executable, output_directory / "source.mp4", "fmp4" if arguments.dash else arguments.container)
     playbacks = {}
-    for player in ["kodi"] if arguments.kodi else [*playback.BROWSER_PLAYERS, *playback.PLAYER_COMMANDS]:
+    protocol, file_name, players = ("dash", "index.mpd", playback.DASH_PLAYERS) if arguments.dash else ("hls", "index.m3u8", playback.HLS_PLAYERS)
+    for player in ["kodi"] if arguments.kodi else players:
         token = run_command(f"{executable} token final --protocol hls --subject {player}").strip()
-        playbacks[player] = playback.Playback(player, f"https://198.18.0.106:8301/hls/{token}/final/index.m3u8")
+        playbacks[player] = playback.Playback(player, f"https://198.18.0.106:8301/{protocol}/{token}/final/{file_name}")
     join_time = time.time()
     if arguments.phase == "join":
         threading.Thread(target=inject_fault, args=(arguments.fault, executable, supervisors["machine1"]), daemon=True).start()
@@ -171,7 +172,7 @@ def run_trial(arguments: argparse.Namespace) -> None:
         playbacks["kodi"].start_kodi()
     else:
         playback.start_browser(playbacks, module_directory, "secrets/viewer.key")
-        for player in playback.PLAYER_COMMANDS:
+        for player in playbacks.keys() & playback.PLAYER_COMMANDS:
             playbacks[player].start_process()
     if arguments.phase == "join":
         time.sleep(FAULT_SECONDS - 1)
@@ -205,6 +206,7 @@ def main() -> None:
     parser.add_argument("--phase", choices=["idle", "transfer", "write", "join"], default="idle",
                         help="transfer strikes every player in mid-segment, which adds up to 3 s to its freeze, and write does so before the kernel has the segment; "
                              "join strikes their steering node too, and prints start times")
+    parser.add_argument("--dash", action="store_true", help="play the MPD of an fMP4 channel in dash.js, Shaka Player, ffmpeg and VLC")
     parser.add_argument("--kodi", action="store_true", help="play in Kodi alone, which needs Xvfb, Mesa and PulseAudio")
     arguments = parser.parse_args()
     if ISOLATED_VARIABLE not in os.environ:
