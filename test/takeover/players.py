@@ -159,6 +159,7 @@ def run_trial(arguments: argparse.Namespace) -> None:
     run_command("gst-inspect-1.0 playbin3")  # The first start builds the registry.
     supervisors = start_deployment(executable)
     start_encoder(executable, output_directory / "source.mp4", "fmp4" if arguments.dash else arguments.container)
+    time.sleep(8 if arguments.dash else 0)  # VLC starts 14 s behind, and stutters on a younger stream.
     playbacks = {}
     protocol, file_name, players = ("dash", "index.mpd", playback.DASH_PLAYERS) if arguments.dash else ("hls", "index.m3u8", playback.HLS_PLAYERS)
     for player in ["kodi"] if arguments.kodi else players:

@@ -49,8 +49,10 @@ type cmafTrack struct {
 	// UseTime is the time of the latest header or segment. A write needs both mutexes.
 	UseTime time.Time `json:"use_time"`
 	// restartTime is the headerTime of the encoder process that has sent the track's first segment.
-	restartTime  time.Time
-	requestCount int
+	restartTime time.Time
+	// declareTime is when a segment of the track was last sent with a multivariant playlist, and firstSegmentTime when its first was sent.
+	declareTime, firstSegmentTime time.Time
+	requestCount                  int
 }
 
 // cmafTable holds the tracks of one channel.
@@ -118,7 +120,7 @@ func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 	if updated.declaration, updated.UseTime = updated.State.Declaration, time.Now(); hasHeader {
 		updated.headerTime = updated.UseTime
 	} else if playlist := &updated.State.Playlist; playlist.FirstSequence == 0 && len(playlist.Listings) == 1 {
-		if updated.restartTime = updated.headerTime; updated.UseTime.Sub(updated.headerTime) < reorderWindow {
+		if updated.restartTime, updated.firstSegmentTime = updated.headerTime, updated.UseTime; updated.UseTime.Sub(updated.headerTime) < reorderWindow && !t.hasJustDeclared(updated) {
 			return nil
 		}
 	}
@@ -129,7 +131,7 @@ func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 			timeout = maxOutage
 		}
 		if track.Key.ID == updated.Key.ID && (previousTime.Sub(track.UseTime) < timeout || updated.UseTime.Sub(updated.headerTime) < timeout) &&
-			(track.requestCount > 0 || !track.UseTime.Before(updated.restartTime)) {
+			(track.requestCount > 0 || !track.UseTime.Before(updated.restartTime) || updated.restartTime.Sub(track.firstSegmentTime) < reorderWindow) {
 			declarations = append(declarations, track.declaration)
 		}
 	}
@@ -139,7 +141,20 @@ func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 		return nil
 	}
 	slices.SortFunc(declarations, func(a, b translate.Declaration) int { return cmp.Compare(a.PlaylistURI, b.PlaylistURI) })
+	if !hasHeader {
+		updated.declareTime = updated.UseTime
+	}
 	return translate.RenderMultivariant(declarations)
+}
+
+// hasJustDeclared reports whether the encoder of updated has declared a ladder at about the time of updated's header, so that the first entry would lack updated.
+func (t *cmafTable) hasJustDeclared(updated *cmafTrack) bool {
+	for _, track := range t.tracks {
+		if track != updated && track.Key.ID == updated.Key.ID && updated.headerTime.Sub(track.declareTime) < reorderWindow && !track.declareTime.Before(track.headerTime) {
+			return true
+		}
+	}
+	return false
 }
 
 // cmafRequest is one POST to a track, which can have a single fragment or last as long as the stream.

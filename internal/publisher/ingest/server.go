@@ -138,7 +138,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	serveErr := make(chan error, 1)
 	if listener != nil {
 		go func() {
-			serveErr <- httpServer.Serve(connlimit.NewFairListener(listener, func() int { return min(maxConnectionCount, process.GetFileLimit()/2) }))
+			serveErr <- httpServer.Serve(connlimit.NewFairListener(pipelineListener{listener}, func() int { return min(maxConnectionCount, process.GetFileLimit()/2) }))
 		}()
 	}
 	select {

@@ -120,30 +120,48 @@ func formatLocalName(address *url.URL, suffix string) string {
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(address.Path+suffix)))
 }
 
+// trackName is the local directory of a media playlist, and its URI without the query.
+type trackName struct{ directory, uri string }
+
+// trackNames is keyed by what the multivariant playlist declares of a track, and its index among equal declarations.
+type trackNames map[string]trackName
+
 // parseMultivariant returns the playlist with local names, and the URL of each media playlist by its directory. Only the first pathway is followed.
-func parseMultivariant(base *url.URL, lines []string) (text []byte, tracks map[string]*url.URL, err error) {
+// It updates names: a track keeps its directory if only its URI changes, because an origin can put a new session ID there with each reload.
+func (names *trackNames) parseMultivariant(base *url.URL, lines []string) (text []byte, tracks map[string]*url.URL, err error) {
+	previous, current, directories, counts := *names, trackNames{}, map[string]string{}, map[string]int{}
 	tracks = map[string]*url.URL{}
-	addTrack := func(uri string) string {
+	addTrack := func(uri, declaration string) string {
 		address, resolveErr := resolveURI(base, uri)
 		if err = cmp.Or(err, resolveErr); resolveErr != nil {
 			return ""
 		}
-		directory := formatLocalName(address, "")
-		if other := tracks[directory]; other != nil && other.RawQuery != address.RawQuery {
-			directory = formatLocalName(address, address.RawQuery)
+		if directory := directories[address.RequestURI()]; directory != "" { // A later host is a backup of the first.
+			return directory + "/" + playlistName
 		}
-		if tracks[directory] == nil { // A later host is a backup of the first.
-			tracks[directory] = address
+		counts[declaration]++
+		key, name := fmt.Sprint(declaration, " ", counts[declaration]), trackName{directory: formatLocalName(address, "")}
+		name.uri, _, _ = strings.Cut(uri, "?")
+		if old, isKnown := previous[key]; isKnown && (old.uri == name.uri || !slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, old.uri) })) {
+			name.directory = old.directory
 		}
-		return directory + "/" + playlistName
+		if tracks[name.directory] != nil {
+			name.directory = formatLocalName(address, "?"+address.RawQuery)
+		}
+		current[key], directories[address.RequestURI()], tracks[name.directory] = name, name.directory, address
+		return name.directory + "/" + playlistName
 	}
+	resolution := ""
 	kept := selectFirstPathway(lines)
 	for _, line := range kept {
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case line[0] != '#':
-			line = addTrack(line)
+			line = addTrack(line, resolution)
+		case name == "#EXT-X-STREAM-INF":
+			resolution = attribute.ParseList(value).GetValue("RESOLUTION")
 		case name == "#EXT-X-MEDIA" && uriAttribute.MatchString(line):
-			line = replaceURI(line, addTrack(attribute.ParseList(value).GetValue("URI")))
+			attributes := attribute.ParseList(value)
+			line = replaceURI(line, addTrack(attributes.GetValue("URI"), attributes.GetValue("GROUP-ID")+" "+attributes.GetValue("NAME")))
 		case name == "#EXT-X-SESSION-KEY":
 			line = resolveExternalURI(base, line)
 		case name == "#EXT-X-I-FRAME-STREAM-INF", name == "#EXT-X-IMAGE-STREAM-INF":
@@ -153,6 +171,9 @@ func parseMultivariant(base *url.URL, lines []string) (text []byte, tracks map[s
 	}
 	if len(tracks) > maxTrackCount {
 		err = fmt.Errorf("multivariant playlist must name at most %d media playlists, got %d", maxTrackCount, len(tracks))
+	}
+	if err == nil {
+		*names = current
 	}
 	return text, tracks, err
 }

@@ -43,6 +43,8 @@ type Target interface {
 type origin struct {
 	client *http.Client
 	target Target
+	// Only Follow uses names.
+	names trackNames
 
 	mutex  sync.Mutex
 	tracks map[string]*track
@@ -78,7 +80,7 @@ func (o *origin) fetchMultivariant(ctx context.Context, address *url.URL) (text 
 	if !isMultivariant(lines) {
 		return nil, map[string]*url.URL{"media": address}, nil
 	}
-	text, tracks, err = parseMultivariant(base, lines)
+	text, tracks, err = o.names.parseMultivariant(base, lines)
 	return text, tracks, describeError(address, err)
 }
 

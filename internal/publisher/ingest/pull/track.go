@@ -102,6 +102,8 @@ func (t *track) findNextIndex(playlist *mediaPlaylist) int {
 	end := first + uint64(count)
 	if t.isPositioned && end >= t.nextSequence {
 		if t.staleTime = (time.Time{}); first > t.nextSequence {
+			// The origin can have restarted with higher numbers, and replaced its initialization section.
+			t.initName = ""
 			t.origin.target.ReportError(fmt.Errorf("pull: the origin has removed the segments %d to %d of %s before they were fetched", t.nextSequence, first-1, t.getPlaylistPath()))
 		}
 		return int(max(first, t.nextSequence) - first)
@@ -143,6 +145,9 @@ func (t *track) passSegment(ctx context.Context, playlist *mediaPlaylist, index 
 
 // fetchFiles returns a segment, after its initialization section if that can be new.
 func (t *track) fetchFiles(ctx context.Context, listed *segment) (files []translate.File, err error) {
+	if listed.isDiscontinuity {
+		t.initName = "" // This also applies to the next segment, if listed is a gap or is skipped.
+	}
 	if listed.isGap {
 		return nil, nil
 	}
@@ -150,7 +155,7 @@ func (t *track) fetchFiles(ctx context.Context, listed *segment) (files []transl
 	if err != nil {
 		return nil, err
 	}
-	if listed.initName != "" && (listed.initName != t.initName || listed.isDiscontinuity) {
+	if listed.initName != "" && listed.initName != t.initName {
 		section, _, err := t.origin.fetchResource(ctx, listed.initSection)
 		if err != nil {
 			return nil, err

@@ -125,9 +125,9 @@ func (t *MPDTrack) findOpenSegments(uploads Uploads) (segments []openSegment) {
 	}
 	for _, file := range uploads.ListUnlisted() {
 		for _, digits := range numberPattern.FindAllString(file.Path, -1) {
-			// The digits of an ID can precede those of the number.
+			// The digits of an ID can precede those of the number. Shaka Packager's low-latency mode begins one before its startNumber.
 			for ; digits != ""; digits = digits[1:] {
-				if number, _ := strconv.ParseUint(digits, 10, 64); number >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
+				if number, _ := strconv.ParseUint(digits, 10, 64); number+1 >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
 					!slices.ContainsFunc(segments, func(other openSegment) bool { return other.number == number }) {
 					segments = append(segments, openSegment{number, file.Body})
 				}
@@ -140,7 +140,7 @@ func (t *MPDTrack) findOpenSegments(uploads Uploads) (segments []openSegment) {
 // listOpenSegment returns the playlist that ends with segment. A predecessor that last lacks has the nominal duration.
 func (t *MPDTrack) listOpenSegment(last *Playlist, segment openSegment, header *remux.TrackHeader) *Playlist {
 	const listedCount = 6
-	next := &Playlist{FirstSequence: max(segment.number-min(segment.number, listedCount-1), t.open.startNumber)}
+	next := &Playlist{FirstSequence: max(segment.number-min(segment.number, listedCount-1), min(t.open.startNumber, segment.number))}
 	for number := next.FirstSequence; number <= segment.number; number++ {
 		listed := Listing{URI: t.open.formatURI(number, 0), InitURI: t.InitURI, Duration: t.open.duration}
 		if number == segment.number && header.Handler != "" {

@@ -22,7 +22,7 @@ import (
 )
 
 // Limits of an MPD. Only its newest periods count.
-const maxMPDTrackCount, maxMPDPeriodCount, maxURILength = 64, 8, 1024
+const maxMPDTrackCount, maxMPDPeriodCount, maxURILength, maxTicks = 64, 8, 1024, 1 << 62
 
 var (
 	identifierPattern = regexp.MustCompile(`\$(\w*)(?:%0(\d{1,2})d)?\$`)
@@ -129,15 +129,17 @@ func ParseMPD(name string, body []byte) (*MPD, error) {
 	if root.XMLName.Local != "MPD" {
 		return nil, fmt.Errorf("root element must be MPD, got %.32q", root.XMLName.Local)
 	}
-	parsed, defaults := &MPD{isEnded: root.Type != "dynamic"}, root.inherit(&mpdElement{})
+	parsed, defaults := &MPD{isEnded: !strings.EqualFold(root.Type, "dynamic")}, root.inherit(&mpdElement{})
 	for _, period := range root.Periods[max(0, len(root.Periods)-maxMPDPeriodCount):] {
 		cues, err := parsed.listCues(period.EventStreams)
 		if err != nil {
 			return nil, err
 		}
 		for _, set := range period.AdaptationSets {
+			parent := set.inherit(period.inherit(defaults))
+			longest := parsed.findLongestTimeline(parent)
 			for _, representation := range set.Representations {
-				if err := parsed.addRepresentation(name, representation.inherit(set.inherit(period.inherit(defaults))), cues); err != nil {
+				if err := parsed.addRepresentation(name, representation.inherit(parent), longest, cues); err != nil {
 					return nil, fmt.Errorf("%s %.32q: %w", representation.XMLName.Local, representation.ID, err)
 				}
 			}
@@ -227,7 +229,7 @@ func (e *mpdElement) findKind() Kind {
 	}
 }
 
-func (m *MPD) addRepresentation(name string, e *mpdElement, cues []cue) error {
+func (m *MPD) addRepresentation(name string, e *mpdElement, longest []timedSegment, cues []cue) error {
 	var numbers numberParser
 	declared := Declaration{
 		PlaylistURI: url.PathEscape(name + "." + strings.ReplaceAll(e.ID, "/", "_") + ".m3u8"), Kind: e.findKind(), Name: strings.TrimSpace(cmp.Or(e.Labels...)),
@@ -257,7 +259,7 @@ func (m *MPD) addRepresentation(name string, e *mpdElement, cues []cue) error {
 		box, _ := base64.StdEncoding.DecodeString(strings.TrimSpace(protection.SystemHeader)) // The initialization section has the box too, as a rule.
 		track.systems = append(track.systems, remux.ParseProtectionSystems(box)...)
 	}
-	track.addSegments(e, cues, &numbers)
+	track.addSegments(e, longest, cues, &numbers)
 	return numbers.err
 }
 
@@ -298,9 +300,8 @@ func (e *mpdElement) expandTemplate(template string, number, decodeTime uint64) 
 	return "./" + strings.NewReplacer("\n", "", "\r", "", `"`, "%22").Replace(e.BaseURLs[0]) + uri
 }
 
-// addSegments lists the newest segments of the period of e after those of earlier periods.
-func (t *MPDTrack) addSegments(e *mpdElement, cues []cue, numbers *numberParser) {
-	const maxTicks = 1 << 62
+// addSegments lists the newest segments of the period of e after those of earlier periods. longest is a result of findLongestTimeline.
+func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue, numbers *numberParser) {
 	template := e.Template
 	if length := max(len(template.Media), len(template.Initialization)) + len(e.BaseURLs[0]); length > maxURILength {
 		numbers.err = fmt.Errorf("BaseURL and each template of SegmentTemplate must have at most %d bytes together, got %d", maxURILength, length)
@@ -311,6 +312,9 @@ func (t *MPDTrack) addSegments(e *mpdElement, cues []cue, numbers *numberParser)
 	number := numbers.parseNumber("SegmentTemplate@startNumber", template.StartNumber, 1, 0, maxTicks)
 	formatURI := func(number, decodeTime uint64) string { return e.expandTemplate(template.Media, number, decodeTime) }
 	isFirstPeriod, hasNumbers := len(t.playlist.Listings) == 0, formatURI(0, 0) != formatURI(1, 0)
+	if template.Timeline == nil && template.Duration == "" && !t.playlist.IsEnded {
+		return // Shaka Packager omits the SegmentTimeline until the track has a segment in the period.
+	}
 	t.InitURI, t.open = e.expandTemplate(template.Initialization, 0, 0), nil
 	if !hasNumbers && (template.Timeline == nil || formatURI(0, 0) == formatURI(0, 1)) {
 		numbers.err = fmt.Errorf("SegmentTemplate@media must have $Number$, or $Time$ and a SegmentTimeline, got %.64q", template.Media)
@@ -321,16 +325,11 @@ func (t *MPDTrack) addSegments(e *mpdElement, cues []cue, numbers *numberParser)
 		t.open = &openTemplate{formatURI, number, media.ConvertTicks(int64(ticks), int64(timeScale))}
 		return
 	}
-	type timedSegment struct{ number, decodeTime, ticks uint64 }
-	var segments []timedSegment
-	var decodeTime uint64
-	for _, run := range template.Timeline.Runs {
-		decodeTime = numbers.parseNumber("S@t", run.Time, decodeTime, 0, maxTicks)
-		ticks, count := numbers.parseNumber("S@d", run.Duration, 0, 1, timeScale*3600), 1+numbers.parseNumber("S@r", run.RepeatCount, 0, 0, math.MaxUint32)
-		for index := count - min(count, windowLength); index < count; index++ {
-			segments = append(segments[max(0, len(segments)+1-windowLength):], timedSegment{number + index, decodeTime + index*ticks, ticks})
+	segments := template.listSegments(numbers)
+	if len(segments) > 0 {
+		if index := slices.Index(longest, segments[len(segments)-1]); index >= 0 {
+			segments = append(segments, longest[index+1:]...)
 		}
-		number, decodeTime = number+count, decodeTime+count*ticks
 	}
 	if isFirstPeriod && len(segments) > 0 {
 		if t.playlist.FirstSequence = segments[0].number; !hasNumbers {
@@ -348,6 +347,39 @@ func (t *MPDTrack) addSegments(e *mpdElement, cues []cue, numbers *numberParser)
 		}
 		t.playlist.addListing(listed)
 	}
+}
+
+// timedSegment is a segment of a SegmentTimeline.
+type timedSegment struct{ number, decodeTime, ticks, timeScale uint64 }
+
+// listSegments returns the newest segments of the timeline of t.
+func (t *segmentTemplate) listSegments(numbers *numberParser) (segments []timedSegment) {
+	timeScale := numbers.parseNumber("SegmentTemplate@timescale", t.TimeScale, 1, 1, math.MaxUint32)
+	number := numbers.parseNumber("SegmentTemplate@startNumber", t.StartNumber, 1, 0, maxTicks)
+	var decodeTime uint64
+	for _, run := range t.Timeline.Runs {
+		decodeTime = numbers.parseNumber("S@t", run.Time, decodeTime, 0, maxTicks)
+		ticks, count := numbers.parseNumber("S@d", run.Duration, 0, 1, timeScale*3600), 1+numbers.parseNumber("S@r", run.RepeatCount, 0, 0, math.MaxUint32)
+		for index := count - min(count, windowLength); index < count; index++ {
+			segments = append(segments[max(0, len(segments)+1-windowLength):], timedSegment{number + index, decodeTime + index*ticks, ticks, timeScale})
+		}
+		number, decodeTime = number+count, decodeTime+count*ticks
+	}
+	return segments
+}
+
+// findLongestTimeline returns the segments of the video Representation of set that ends last, which the aligned ones continue with.
+// ffmpeg can write each version between the uploads of two renditions, and the second would then be a segment late in every entry.
+func (m *MPD) findLongestTimeline(set *mpdElement) (longest []timedSegment) {
+	for _, representation := range set.Representations[:min(len(set.Representations), maxMPDTrackCount)] {
+		if e := representation.inherit(set); !m.isEnded && e.findKind() == KindVideo && e.Template != nil && e.Template.Timeline != nil {
+			// addSegments reports an error.
+			if segments := e.Template.listSegments(new(numberParser)); len(segments) > 0 && (longest == nil || segments[len(segments)-1].number > longest[len(longest)-1].number) {
+				longest = segments
+			}
+		}
+	}
+	return longest
 }
 
 // HasOpenTemplate reports whether m describes segments that it does not list, so that its encoder need not send another version.
