@@ -15,3 +15,13 @@ A second path into the assembler was rejected: the session rules depend on playl
 
 A long CMAF request is never acknowledged, so a crash of the publisher loses its current segment unless the encoder repeats that.
 ffmpeg 5.1 with `$Time$` names its first audio segment by a negative time and lists it as 0, so that segment is unplaced.
+
+## Losses with real encoders and origins
+
+Each was found by counting the packets of a 24 s push on a cluster, and has a test in `packager_quirks_test.go`.
+
+| Symptom | Cause and change |
+|---|---|
+| With `-http_persistent 1` and a publisher that was paused at the end, 200 of 240 frames and no end arrived. | ffmpeg pipelines, and exits without reading. The kernel keeps the queued requests after the reset, but `net/http` stops at the first failed response. Such a write now counts as sent. |
+| With `-c copy`, 10 of 12 entries began with a gap. | ffmpeg counts an audio flush as a rendition's, and then writes each MPD before the last rendition's segment. An aligned rendition now continues with the longest timeline of its set, and 1 entry does. Listing every uploaded file at once was rejected: it would miss the periods and events of the next version. |
+| A pull from an origin with session IDs in its URLs had a discontinuity every 5 s, and 220 of 240 frames. | Each reload made new tracks. Naming tracks only by their declarations failed when an origin restarted with other resolutions, so a track keeps its name if either stays. |

@@ -2,6 +2,7 @@ package steering
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"fmt"
 	"hash/crc32"
@@ -43,6 +44,9 @@ func (s *server) serveDASHJoin(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	selection := s.selectMPD(placed, newest, player)
+	if newest.IsEnd && placed.RewindDuration > 0 {
+		selection.Start = min(selection.Start, s.findRewindStart(request.Context(), newest, placed.RewindDuration)+time.Millisecond)
+	}
 	if len(placed.Edges) > 0 {
 		redirectToMPD(writer, request, player, dashformat.FormatBaseURL(placed.Edges[0].HTTPSHost, placed.Ticket)+selection.FormatName())
 		return
@@ -52,6 +56,15 @@ func (s *server) serveDASHJoin(writer http.ResponseWriter, request *http.Request
 		selection = dashformat.Selection{Kind: dashformat.Clip, Start: selection.Start, End: newest.GetEnd(), RenditionCount: selection.RenditionCount}
 	}
 	redirectToMPD(writer, request, player, placed.CDNs[0].BaseURL+selection.FormatName())
+}
+
+// findRewindStart returns the earliest position of the stream that newest ends, within duration of its end. After a failed lookup, that is the start of newest.
+func (s *server) findRewindStart(ctx context.Context, newest *media.Entry, duration time.Duration) time.Duration {
+	entries, err := s.listReplayEntries(ctx, newest, min(duration, newest.GetEnd()))
+	if err != nil || entries[len(entries)-1].Sequence != newest.Sequence {
+		return newest.Start
+	}
+	return presentation.SelectRewindable(entries, duration).Entries[0].Start
 }
 
 // redirectToMPD gives a pinned player location also as a cookie. Such a player reloads the URL of its join, and would be placed again each time.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,32 @@ func TestDASHJoinRedirectsToTheSelectedMPD(t *testing.T) {
 		if expected.StartUnixMillis, expected.Delay = actual.StartUnixMillis, actual.Delay; *actual != expected || actual.Delay < 4*time.Second {
 			t.Errorf("%q: got %+v, expected %+v with a delay of at least 4 s", query, actual, expected)
 		}
+	}
+}
+
+func TestDASHJoinRewindsAStreamThatHasEnded(t *testing.T) {
+	for _, earlierCount := range []int{0, 5} {
+		t.Run(strconv.Itoa(earlierCount), func(t *testing.T) {
+			source := feedtest.NewSource()
+			for index := range earlierCount + 40 {
+				entry := media.Entry{
+					Channel: "final", Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerFMP4,
+					Renditions: []media.Rendition{{Bitrate: 400e3, FirstTimestamp: 2 * int64(index), TimeScale: 1}},
+				}
+				if entry.IsEnd = index == earlierCount-1 || index == earlierCount+39; index >= earlierCount {
+					entry.Discontinuity = 1
+				}
+				source.Append(entry, []byte("low"))
+			}
+			f, streamStart := startHLSFixtureWithSource(t, 1, source), time.Duration(earlierCount)*2*time.Second
+			for query, expected := range map[string]time.Duration{"?dvr=30m": streamStart, "?dvr=1m": streamStart + 20*time.Second} {
+				response, body := f.sendDASHJoin(query)
+				actual, err := dashformat.ParseName(path.Base(response.Header.Get("Location")))
+				if err != nil || actual.Kind != dashformat.Clip || actual.Start != expected+time.Millisecond {
+					t.Errorf("%s after %d earlier entries: got %+v and %q, expected a clip from %v", query, earlierCount, actual, body, expected)
+				}
+			}
+		})
 	}
 }
 

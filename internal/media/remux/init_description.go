@@ -3,6 +3,7 @@ package remux
 import (
 	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
@@ -66,9 +67,13 @@ func describeAudio(codec codecs.Codec) (sampleRate, channelCount int) {
 	case *codecs.MPEG1Audio:
 		return codec.SampleRate, codec.ChannelCount
 	case *codecs.AC3:
-		return codec.SampleRate, codec.ChannelCount
+		// The sample entry of AC-3 and E-AC-3 declares 2 channels for any layout.
+		return codec.SampleRate, ac3.BSI{Acmod: codec.Acmod, LfeOn: codec.LfeOn}.ChannelCount()
 	case *codecs.EAC3:
-		return codec.SampleRate, codec.ChannelCount
+		if channelCount = (ac3.BSI{Acmod: codec.Acmod, LfeOn: codec.LfeOn}).ChannelCount(); codec.NumDepSub > 0 {
+			channelCount += 2 // A dependent substream extends 5.1 to 7.1, as a rule.
+		}
+		return codec.SampleRate, channelCount
 	case *codecs.Opus:
 		return 48_000, codec.ChannelCount
 	default:
