@@ -107,4 +107,4 @@ We had expected a busier core to be much more efficient. It is not, and at 420 v
 The edge's bitrate ratio is up to 0.03 below nginx's with or without long bursts. Most of that is on mobile links, where it [lists lower renditions](hls-deadlines.md): 0.3 to 0.6 against 0.6 to 0.8.
 
 With 90 viewers at 8 Mbit/s on six cores of a busy machine, release 0.5.1 had 1.06, 1.05 and 1.01, the tuned edge 1.79, 1.86 and 1.71, and nginx with BBR 1.34, 1.12 and 1.04.
-With the final rule for lossy paths and the first two of those seeds, the edge had 1.75 and 0.00, and nginx 1.50 and 1.28. So the ratio depends on the seed and the host by more than a fifth.
+With the final rule for lossy paths and the first two of those seeds, the edge had 1.75 and 1.73, and nginx 1.50 and 1.28. So the ratio depends on the seed and the host by more than a fifth.
