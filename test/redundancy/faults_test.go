@@ -106,35 +106,6 @@ func (d *deployment) getFrameNumbers(segment []byte) []int {
 	return d.frameNumbers[digest]
 }
 
-// joinPayloads returns what a publisher keeps of a file beside filler: its packets' payloads, without repetitions of a table.
-func joinPayloads(segment []byte) (payloads []byte) {
-	const packetLength, unitStartFlag, adaptationFlag = 188, 0x40, 0x20
-	var previous []byte
-	for packet := range slices.Chunk(segment, packetLength) {
-		payload := packet[4:]
-		if packet[3]&adaptationFlag != 0 {
-			payload = payload[1+packet[4]:]
-		}
-		if packet[1]&unitStartFlag == 0 || !bytes.Equal(payload, previous) {
-			payloads = append(payloads, payload...)
-		}
-		previous = payload
-	}
-	return payloads
-}
-
-// recordFittedSegment makes segment a copy of the sent file from which it differs only in its continuity counters.
-func (d *deployment) recordFittedSegment(segment []byte) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	digest, payloads := media.ComputeDigest(segment), joinPayloads(segment)
-	for _, copies := range d.sentSegments {
-		if d.sentSegments[digest] == nil && bytes.Equal(joinPayloads(copies[0].data), payloads) {
-			d.sentSegments[digest] = copies
-		}
-	}
-}
-
 // findSources returns the files that can have become rendition, whose frames may be unknown.
 func (d *deployment) findSources(rendition media.Rendition, frames []int) (sources []sentSegment) {
 	d.mutex.Lock()
@@ -170,7 +141,6 @@ func (d *deployment) describeSegments(name string, renditions []media.Rendition,
 		if fetchSegment != nil {
 			data = fetchSegment(index)
 			frames = d.getFrameNumbers(data)
-			d.recordFittedSegment(data)
 		}
 		sources := d.findSources(rendition, frames)
 		// Only a split removes the name of the encoder process from a file.

@@ -115,25 +115,11 @@ func terminateLastPES(segment []byte, pid uint16) []byte {
 	if binary.BigEndian.PutUint16(payload[lengthOffset:], uint16(length-prefixLength)); length > len(payload) {
 		return segment
 	}
-	return slices.Insert(segment, firstOffset+len(first), splitPacket(first, 1)...)
-}
-
-// splitPacket moves the last count bytes of the payload of packet into one new packet each, and returns those. count must be below the payload's length.
-func splitPacket(packet []byte, count int) (added []byte) {
-	payload := getPayload(packet)
-	for index, value := range payload[len(payload)-count:] {
-		next := bytes.Repeat([]byte{0xff}, len(packet))
-		copy(next, []byte{SyncByte, packet[1] &^ unitStartFlag, packet[2], adaptationFlag | payloadFlag | (packet[3]+byte(index)+1)&counterMask, astits.MpegTsPacketSize - 6, 0})
-		next[len(next)-1] = value
-		added = append(added, next...)
-	}
-	copy(payload[count:], payload)
-	copy(payload, bytes.Repeat([]byte{0xff}, count))
-	// The stuffing follows the adaptation field's length and flags, which packet may have lacked.
-	payloadOffset := len(packet) - len(payload)
-	if payloadOffset <= 5 && payloadOffset+count > 5 {
-		packet[5] = 0
-	}
-	packet[3], packet[4] = packet[3]|adaptationFlag, byte(payloadOffset+count-5)
-	return added
+	// The last byte moves to a new packet. The adaptation field, which newPacket always adds, gains a stuffing byte.
+	second := bytes.Repeat([]byte{0xff}, len(first))
+	copy(second, []byte{SyncByte, first[1] &^ unitStartFlag, first[2], adaptationFlag | payloadFlag | (first[3]+1)&counterMask, astits.MpegTsPacketSize - 6, 0})
+	second[len(second)-1] = payload[length-1]
+	copy(payload[1:], payload)
+	payload[0], first[4] = 0xff, first[4]+1
+	return slices.Insert(segment, firstOffset+len(first), second...)
 }

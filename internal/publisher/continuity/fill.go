@@ -62,7 +62,11 @@ func (f *gapFiller) fillGap(gap *file, original *source) error {
 	if err != nil {
 		return err
 	}
-	if length := len(template.InitSection) + len(filler.Body) + f.sumFileLengths(); length > media.MaxSegmentLength {
+	length := len(template.InitSection) + len(filler.Body)
+	for _, other := range f.files {
+		length += len(other.body)
+	}
+	if length > media.MaxSegmentLength {
 		return fmt.Errorf("segment length must be at most %d bytes, got %d", media.MaxSegmentLength, length)
 	}
 	*gap = file{media.File{StartOffset: filler.Start - entryStart, Duration: filler.End - filler.Start, Keys: original.Keys, IsFiller: true}, filler.Body}

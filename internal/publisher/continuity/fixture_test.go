@@ -43,7 +43,7 @@ func encodeRecording(t *testing.T, container media.Container, isMultiplexed bool
 }
 
 func newRecording(video mediatest.Track, audioTracks ...mediatest.Track) (submissions recording) {
-	for index := range video.Bodies {
+	for index := range 3 {
 		parseFile := func(track mediatest.Track) ([]byte, *remux.Clip) {
 			segment := slices.Concat(track.InitSection, track.Bodies[index])
 			return segment, testutil.RequireValue(remux.ParseSegment(track.Container, segment, len(track.InitSection), 0))

@@ -133,13 +133,6 @@ func (p *part) findMedia(firstIndex int) *file {
 	return nil
 }
 
-func (p *part) sumFileLengths() (length int) {
-	for _, next := range p.files {
-		length += len(next.body)
-	}
-	return length
-}
-
 func (p *part) isAudio() bool { return p.track != nil && p.track.Kind == media.TrackAudio }
 
 func (p *part) readFirstTimestamp() remux.Timestamp {

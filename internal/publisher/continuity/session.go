@@ -51,9 +51,9 @@ type stream struct {
 	// fileTime is the ProgramTime of the entry with the last file. isFillerReplaced means that a late file has taken the place of that one.
 	fileTime         time.Time
 	isFillerReplaced bool
-	Counters         remux.Counters `json:"counters,omitempty"`
-	// fillers describes a rendition's newest filler in MPEG-TS.
-	fillers []fillerCounters
+	// Counters lacks the packets of uncountedBody.
+	Counters      remux.Counters `json:"counters,omitempty"`
+	uncountedBody []byte
 }
 
 // addEntry returns submission with continued timestamps and filler. The error names what remains a discontinuity or a gap.
@@ -159,9 +159,8 @@ func (s *session) completeEntry(e *entry, successors map[string]*remux.Template)
 		filler := gapFiller{p, current.Source, successors[p.stream], s.Position, s.DecodeTime, s.getTime}
 		err = cmp.Or(err, filler.fillGaps())
 		for index := range p.files {
-			current.fileTime = e.ProgramTime
+			current.fileTime, current.isFillerReplaced = e.ProgramTime, false
 			s.recordFile(current, p, &p.files[index])
-			current.isFillerReplaced = false
 		}
 	}
 	if !isRemainder {
@@ -172,13 +171,29 @@ func (s *session) completeEntry(e *entry, successors map[string]*remux.Template)
 }
 
 func (s *session) recordFile(current *stream, owner *part, next *file) {
-	if len(next.body) > 0 && owner.container == media.ContainerMPEGTS && !next.isOpaque() {
-		current.continueCounters(owner, next, s.Continuation.isActive())
+	if current.End, current.EndsInFiller = s.Position+next.getEndOffset(), next.IsFiller; len(next.body) == 0 {
+		return
 	}
-	current.End, current.EndsInFiller = s.Position+next.getEndOffset(), next.IsFiller
-	if len(next.body) > 0 && !next.IsFiller && owner.stream != s.ClockStream {
+	if owner.container == media.ContainerMPEGTS {
+		if next.IsFiller || s.Continuation.isActive() {
+			current.renumberPackets(next.body)
+		} else {
+			current.uncountedBody = next.body
+		}
+	}
+	if !next.IsFiller && owner.stream != s.ClockStream {
 		current.Source = newSource(owner, *next, s.Position, s.DecodeTime)
 	}
+}
+
+// renumberPackets makes the continuity counters of body follow those of the previous file. ffmpeg and VLC take a step in them for packet loss.
+func (s *stream) renumberPackets(body []byte) {
+	if s.Counters == nil {
+		s.Counters = remux.Counters{}
+	}
+	s.Counters.Advance(s.uncountedBody)
+	s.Counters.Renumber(body)
+	s.uncountedBody = nil
 }
 
 // addLateSegments gives the late segments of the entry with index the timestamps of that entry, and fills the gaps between their files.
@@ -191,11 +206,8 @@ func (s *session) addLateSegments(index uint64, submission *publisher.Submission
 	}
 	for _, p := range e.parts {
 		if original := p.findMedia(0); original != nil {
-			if current := s.Streams[p.stream]; current != nil {
-				if current.fileTime.Equal(e.ProgramTime) {
-					current.isFillerReplaced = p.findMedia(len(p.files)-1) != nil
-				}
-				current.fitLateSegment(p, e.ProgramTime)
+			if current := s.Streams[p.stream]; current != nil && current.fileTime.Equal(e.ProgramTime) {
+				current.isFillerReplaced = p.findMedia(len(p.files)-1) != nil
 			}
 			own := newSource(p, *original, 0, s.DecodeTime)
 			filler := gapFiller{part: p, previous: own, expectedStart: s.DecodeTime, getTime: own.getTime}

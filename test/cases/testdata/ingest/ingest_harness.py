@@ -295,13 +295,6 @@ def format_timeline(segments):
     return " ".join("| " * segment.is_discontinuity + "gap:" * segment.is_gap + f"{segment.duration:g}" for segment in segments)
 
 
-def join_payloads(body: bytes) -> bytes:
-    """Returns what the publisher keeps of an MPEG-TS file beside filler: its packets' payloads, without repetitions of a table."""
-    packets = [body[offset:offset + 188] for offset in range(0, len(body), 188)]
-    return b"".join(packet[5 + packet[4] if packet[3] & 0x20 else 4:] for previous, packet in zip([b""] + packets, packets)
-                    if not (packet[1] & 0x40 and packet[4:] == previous[4:]))
-
-
 def list_frame_digests(data, *input_options):
     """Decodes the video in data, and returns the MD5 of each picture."""
     with tempfile.NamedTemporaryFile(dir=".") as file:

@@ -25,8 +25,8 @@ def check_case():
         subprocess.run(["dd", "if=/dev/zero", "of=disk/filler", "bs=4k"], capture_output=True)
     refused_count += push_uploads(publisher, "final", [(seconds - 5, path, body) for seconds, path, body in uploads if seconds >= 5])
     time.sleep(4)
-    indexes = {join_payloads(segment.body): index for index, segment in enumerate(high)}
-    replay = [indexes.get(join_payloads(segment.body), "gap") for segment in download_replay("final", 1)]
+    indexes = {segment.body: index for index, segment in enumerate(high)}
+    replay = [indexes.get(segment.body, "gap") for segment in download_replay("final", 1)]
     return [f"rendition 1 is {replay}, expected no gap; {refused_count} uploads were refused"] * (replay != list(range(len(high))))
 
 

@@ -13,7 +13,7 @@ RENDITION_COUNT = 5
 
 def check_case() -> list[str]:
     encode_source("source.mp4", 150, "-b:v", "40k")
-    bodies = [join_payloads(segment.body) for segment in segment_source("source.mp4", "media")]
+    bodies = [segment.body for segment in segment_source("source.mp4", "media")]
     publisher = Publisher()
     url = publisher.get_url("final")
     start_ffmpeg("-re", "-i", "source.mp4", *["-map", "0:v", "-map", "0:a"] * RENDITION_COUNT, "-c", "copy", "-f", "hls", "-hls_time", 2, "-master_pl_name", "master.m3u8", "-master_pl_publish_rate", 1,
@@ -30,7 +30,7 @@ def check_case() -> list[str]:
     print(publisher.get_status("final"))
     violations = []
     for index in range(RENDITION_COUNT):
-        names = ["gap" if segment.is_gap else bodies.index(join_payloads(segment.body)) for segment in download_replay("final", index)]
+        names = ["gap" if segment.is_gap else bodies.index(segment.body) for segment in download_replay("final", index)]
         violations += [f"rendition {index} is {' '.join(map(str, names))}"] * (names != list(range(len(names))))
     return violations
 

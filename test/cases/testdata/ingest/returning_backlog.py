@@ -46,7 +46,7 @@ def check_backlog_audio(partition_time: int, audio_duration: float, is_encrypted
     findings, primary_audio = [], list(itertools.takewhile(lambda segment: not segment.is_discontinuity, audio_replay))
     for name, sent, duration, listed in (("video", video, 2, replay + missed), ("audio", audio, audio_duration, primary_audio + missed_audio)):
         # Ingest splits long clear audio files.
-        get_content = bytes if is_encrypted else extract_audio_frames if name == "audio" else join_payloads
+        get_content = extract_audio_frames if name == "audio" and not is_encrypted else bytes
         saved = b"".join(get_content(segment.body) for segment in listed if not segment.is_gap)
         missing = [index for index in range(int((STANDBY_START_TIME - 2) / duration)) if get_content(sent[index].body) not in saved]
         gap_count = sum(segment.is_gap for segment in listed)
