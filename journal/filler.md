@@ -73,8 +73,8 @@ ffmpeg discards a keyframe while the publisher is down, so a restart across a se
 | Counters that fit both neighbours | The next segment is not known when the filler is made. |
 | A `discontinuity_indicator` after the filler | Not built. A late segment would need one too, and a player may reset its decoder at it. |
 | New counters in all later segments | Not built. One lost upload would change every later segment, and each late one would step at both ends. |
-| **Fit the first segment after the filler** | It begins at the filler's counters and ends at its own, through repeated tables and a split packet. A rendition's late segment gets its filler's counters at both ends. Separate audio's does not, because its files have other boundaries than their filler. |
-| **State the length of the filler's last video PES packet** | It remains for a publisher's crash. libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
+| Fit the first segment after the filler | Built in 39cf9a43, and removed: it changed the bytes of a first encoder, and ended no freeze. It begins at the filler's counters and ends at its own, through repeated tables and a split packet. A rendition's late segment gets its filler's counters at both ends. Separate audio's does not, because its files have other boundaries than their filler. |
+| **State the length of the filler's last video PES packet** | libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
 
 **Wrong guess:** that the upgrade leaves a gap, because 0.5.1 stores no keyframe for filler. The retried segment supplies one.
 `TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.

@@ -2,8 +2,7 @@
 // marked filler, moves a restarted encoder's timestamps onto its predecessor's clock, and states each segment's first timestamp.
 // Whatever it cannot repair passes as ingest has submitted it. See docs/reference/timeline.md.
 //
-// In MPEG-TS, a late segment that replaces filler and the first one after filler get other continuity counters, and up to 15 more packets for each
-// PID, so that the counters do not step.
+// In MPEG-TS, the continuity counters step after filler, because the encoder's bytes are kept.
 //
 // # Pauses
 //
