@@ -120,3 +120,6 @@ The first version passed `MSG_CMSG_CLOEXEC` to a packet socket, which refuses it
 
 With that, `many-sites.yaml` and a thousandth of `cup-final-broadcast.yaml` still saturated 32 cores, and the first never recovered. In a profile of saturated edges, mutual TLS handshakes took a third of the time, and viewers an eighth:
 each overdue status poll closed its connection and asked witnesses. A request now outlives the polls that wait for it. Without that loop the profile is flat. An edge with 25 viewers takes 50 to 60 ms/s, of which the monitor thread has 11%, and no other function over 7%.
+
+With that and a timer slack of 1.4 ms, `many-sites.yaml` was valid at 76% of the cores, with 15 moves from healthy edges. We took them for edges that call themselves isolated at the end of their own pause.
+After that fix, two other seeds had no such move, on a host that also withheld less time. The cup final still saturates the machine.
