@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
@@ -42,6 +43,8 @@ type cmafTrack struct {
 	State translate.CMAFTrack `json:"state"`
 	// owner is the latest request.
 	owner *cmafRequest
+	// hasRestartedPeer is set by the encoder's other tracks, and moves to State with the next fragment.
+	hasRestartedPeer atomic.Bool
 
 	// The mutex of the table guards these. declaration is a copy of that in State.
 	declaration translate.Declaration
@@ -186,11 +189,30 @@ func receiveCMAF(target *registeredChannel, key fileKey, sender uint32, body io.
 	for err == nil {
 		var box []byte
 		if box, err = r.readBox(body); err == nil {
-			err = r.updateTrack(string(box[4:8]) == "moov", func(state *translate.CMAFTrack) error { return state.AddBox(string(box[4:8]), box) })
+			err = r.updateTrack(string(box[4:8]) == "moov", func(state *translate.CMAFTrack) error { return r.addBox(state, box) })
 		}
 	}
 	if endErr := r.updateTrack(false, (*translate.CMAFTrack).EndRequest); errors.Is(err, io.EOF) {
 		return endErr
+	}
+	return err
+}
+
+// addBox passes a restart of the track on to the encoder's other tracks, so that all of them join the new session.
+func (r *cmafRequest) addBox(state *translate.CMAFTrack, box []byte) error {
+	boxType, restartCount := string(box[4:8]), state.RestartCount
+	if boxType == "mdat" {
+		state.HasRestartedPeer = r.track.hasRestartedPeer.Swap(false)
+	}
+	err := state.AddBox(boxType, box)
+	if table := &r.target.cmaf; state.RestartCount != restartCount {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		for _, peer := range table.tracks {
+			if peer != r.track && peer.Key.ID == r.track.Key.ID {
+				peer.hasRestartedPeer.Store(true)
+			}
+		}
 	}
 	return err
 }

@@ -135,6 +135,11 @@ func (c *channel) translateMPDs(now time.Time) {
 
 func (p *dashPush) addPlaylists(now time.Time) {
 	c := p.channel
+	for index, file := range c.unlisted {
+		if p.mayHaveSent(file) {
+			c.unlisted[index].path = p.state.GetListedPath(p, file.path)
+		}
+	}
 	multivariant, files := p.state.TakePlaylists(p)
 	if multivariant != nil {
 		files = slices.Insert(files, 0, translate.File{Path: url.PathEscape(path.Base(p.Key.Path)) + ".m3u8", Body: multivariant})

@@ -41,6 +41,7 @@ func TestFFmpegIsPlayableByCMAFIngestAndDASHPush(t *testing.T) {
 		"CMAF fragments":     formatCMAFOutputs("frag_keyframe", "Streams(NAME.cmfv)"),
 		"CMAF chunks":        formatCMAFOutputs("frag_every_frame", "@run/NAME.cmfv"),
 		"DASH timeline":      dashOutput + "PREFIX/live.mpd",
+		"DASH time names":    dashOutput + "-media_seg_name $RepresentationID$-$Time$.m4s PREFIX/live.mpd",
 		"DASH low latency":   dashOutput + "-use_timeline 0 -streaming 1 -ldash 1 PREFIX/live.mpd",
 		"DASH with playlist": dashOutput + "-hls_playlist 1 PREFIX/live.mpd",
 	} {

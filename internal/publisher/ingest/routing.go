@@ -90,6 +90,13 @@ func (c *channel) findSession(version *playlistVersion, file *upload) *session {
 		}
 		matches = append(matches, c.matchSession(s, version.path, &listed, step, version.upload, file))
 	}
+	// A version that only adds EXT-X-ENDLIST would also advance the shorter session that its encoder had before a restart.
+	if index := slices.IndexFunc(matches, func(m sessionMatch) bool { return !m.isSuperseded }); version.isEnded && file == nil && index >= 0 {
+		if current := matches[index]; current.step == 0 && !current.isNewTrack && !current.hasOtherSender &&
+			!slices.ContainsFunc(matches[index+1:], func(m sessionMatch) bool { return !m.isSuperseded }) {
+			return current.session
+		}
+	}
 	slices.SortStableFunc(matches, compareMatches)
 	best, second := matches[0].session, matches[1].session
 	if matches[0].isAmbiguous(matches[1]) && file != nil && best.assembler.getLadder().hasVariant(version.path) {

@@ -51,6 +51,10 @@ type CMAFTrack struct {
 	SentDuration time.Duration `json:"sent_duration,omitempty"`
 	// TargetDuration is the least duration of a segment, unless the keyframes are over half of that apart.
 	TargetDuration time.Duration `json:"-"`
+	// HasRestartedPeer means that another track of the encoder has restarted since the previous fragment of this one.
+	HasRestartedPeer bool `json:"-"`
+	// RestartCount increases whenever the track's numbers begin again.
+	RestartCount int `json:"-"`
 
 	header *remux.TrackHeader
 	// prefix holds the boxes of the next header or fragment, and fragment is nil until those include a moof box.
@@ -65,7 +69,9 @@ type CMAFTrack struct {
 	hasSync, hasChunks     bool
 	// isDeclared is set once the files have included the initialization section.
 	isDeclared bool
-	files      []File
+	// followsHeader is set from a header until the next fragment with samples.
+	followsHeader bool
+	files         []File
 }
 
 // CountBufferedBytes returns the length of the boxes that are in no File yet.
@@ -127,7 +133,7 @@ func (t *CMAFTrack) addHeader(moov []byte) error {
 		return err
 	}
 	t.cutSegment()
-	t.header, t.InitSection, t.isDeclared = header, section, false
+	t.header, t.InitSection, t.isDeclared, t.followsHeader = header, section, false, true
 	t.Declaration = Declaration{
 		PlaylistURI: t.Directory + "/index.m3u8", Kind: cmp.Or(trackKinds[header.Handler], Kind(header.Handler)), Language: strings.TrimPrefix(header.Language, "und"),
 		Codecs: header.Codecs, Bitrate: cmp.Or(header.Bitrate, t.Declaration.Bitrate), ChannelCount: header.ChannelCount,
@@ -178,13 +184,15 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 	}
 	// An encoder that reconnects can number its moof boxes anew.
 	checksum, goesBack := crc32.Update(uint32(info.Start.Microseconds()), crc32.IEEETable, mdat), info.Start < t.End-min(cutTolerance, info.Duration/2)
-	switch {
-	case goesBack && slices.Contains(t.Remembered, checksum) && t.End-info.Start <= max(maxRepeatAge, 3*info.Duration) && !t.Playlist.IsEnded:
+	isRepeat := goesBack && t.isRepeat(info, checksum)
+	switch t.followsHeader = false; {
+	case isRepeat:
 		return nil
 	case goesBack || t.Playlist.IsEnded:
 		// Numbers that begin again give a restarted encoder a session of its own.
 		t.cutSegment()
 		t.Playlist, t.Remembered, t.hasSync, t.hasChunks, t.syncInterval, t.isDeclared = Playlist{}, nil, false, false, 0, false
+		t.RestartCount++
 	}
 	if len(t.segment) == 0 {
 		t.segmentStart = info.Start
@@ -204,6 +212,14 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		return t.AddBox("mfra", nil)
 	}
 	return nil
+}
+
+// isRepeat reports whether a fragment that goes back is a retransmission. An encoder that restarts on the same file sends equal bytes too,
+// but begins with the header and the track's first fragment. A reconnect does so only within two segments. See journal/ingest-formats.md.
+func (t *CMAFTrack) isRepeat(info *remux.FragmentInfo, checksum uint32) bool {
+	index, age := slices.Index(t.Remembered, checksum), t.End-info.Start
+	isRestart := index == 0 && t.followsHeader && (t.HasRestartedPeer || age > 2*max(info.Duration, t.TargetDuration)+cutTolerance)
+	return index >= 0 && !isRestart && age <= max(maxRepeatAge, 3*info.Duration) && !t.Playlist.IsEnded
 }
 
 // expectsKeyframe reports whether the next fragment begins with one. Waiting for its moof box would delay each segment by a fragment.

@@ -4,11 +4,12 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
-var numberPattern = regexp.MustCompile(`\d{1,19}`)
+var numberPattern, negativeTimePattern = regexp.MustCompile(`\d{1,19}`), regexp.MustCompile(`^-\d+$`)
 
 // Uploads is what a DASHPush needs to know about the encoder's other files. Each URI is relative to the MPD.
 type Uploads interface {
@@ -36,6 +37,22 @@ func (p *DASHPush) HasSegments(uploads Uploads) bool {
 	return slices.ContainsFunc(p.mpd.Tracks, func(track *MPDTrack) bool {
 		return len(track.playlist.Listings) > 0 || len(track.findOpenSegments(uploads)) > 0
 	})
+}
+
+// GetListedPath returns the path by which the MPD lists the upload at path.
+// ffmpeg names its first audio segment by the negative time of the priming samples, and lists it at the time 0.
+func (p *DASHPush) GetListedPath(uploads Uploads, path string) string {
+	for _, track := range p.mpd.Tracks {
+		if track.formatFirstURI == nil {
+			continue
+		}
+		prefix, suffix, _ := strings.Cut(uploads.ResolveURI(track.formatFirstURI(maxTicks)), strconv.FormatUint(maxTicks, 10))
+		rest, hasPrefix := strings.CutPrefix(path, prefix)
+		if timeText, hasSuffix := strings.CutSuffix(rest, suffix); hasPrefix && hasSuffix && negativeTimePattern.MatchString(timeText) {
+			return uploads.ResolveURI(track.formatFirstURI(0))
+		}
+	}
+	return path
 }
 
 // TakePlaylists returns what the latest version and the unlisted segments have changed: the multivariant playlist, or nil, and media playlists, whose paths are URIs.
@@ -127,7 +144,11 @@ func (t *MPDTrack) findOpenSegments(uploads Uploads) (segments []openSegment) {
 		for _, digits := range numberPattern.FindAllString(file.Path, -1) {
 			// The digits of an ID can precede those of the number. Shaka Packager's low-latency mode begins one before its startNumber.
 			for ; digits != ""; digits = digits[1:] {
-				if number, _ := strconv.ParseUint(digits, 10, 64); number+1 >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
+				number, _ := strconv.ParseUint(digits, 10, 64)
+				if t.open.findNumber != nil {
+					number = t.open.findNumber(number)
+				}
+				if number+1 >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
 					!slices.ContainsFunc(segments, func(other openSegment) bool { return other.number == number }) {
 					segments = append(segments, openSegment{number, file.Body})
 				}

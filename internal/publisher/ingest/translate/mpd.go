@@ -106,9 +106,11 @@ type MPDTrack struct {
 	InitURI string
 	// playlist has the segments of the timelines. Its numbers count from the oldest period that has the track.
 	playlist Playlist
-	// open is nil unless the newest period has no timeline. Its segments are then known only by their uploads.
+	// open is nil unless the newest period has no timeline, or one that ends with a negative S@r. Its segments are then known only by their uploads.
 	open    *openTemplate
 	systems []remux.ProtectionSystem
+	// formatFirstURI is nil unless the track has $Time$ names and lists a segment at the time 0. It returns that segment's URI for any time.
+	formatFirstURI func(decodeTime uint64) string
 }
 
 // openTemplate names the segments of a track from startNumber on.
@@ -116,6 +118,8 @@ type openTemplate struct {
 	formatURI   func(number, decodeTime uint64) string
 	startNumber uint64
 	duration    time.Duration
+	// findNumber returns the segment that can have value in its name. It is nil if value is the number.
+	findNumber func(value uint64) uint64
 }
 
 // ParseMPD reads body. name begins the URI of each media playlist. An error names the element and the attribute at fault.
@@ -128,6 +132,9 @@ func ParseMPD(name string, body []byte) (*MPD, error) {
 	}
 	if root.XMLName.Local != "MPD" {
 		return nil, fmt.Errorf("root element must be MPD, got %.32q", root.XMLName.Local)
+	}
+	if len(root.Periods) == 0 {
+		return nil, errors.New("MPD must have at least one Period, got none")
 	}
 	parsed, defaults := &MPD{isEnded: !strings.EqualFold(root.Type, "dynamic")}, root.inherit(&mpdElement{})
 	for _, period := range root.Periods[max(0, len(root.Periods)-maxMPDPeriodCount):] {
@@ -322,10 +329,17 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 	}
 	if template.Timeline == nil {
 		ticks := numbers.parseNumber("SegmentTemplate@duration", template.Duration, 0, 1, timeScale*3600)
-		t.open = &openTemplate{formatURI, number, media.ConvertTicks(int64(ticks), int64(timeScale))}
+		t.open = &openTemplate{formatURI: formatURI, startNumber: number, duration: media.ConvertTicks(int64(ticks), int64(timeScale))}
 		return
 	}
-	segments := template.listSegments(numbers)
+	segments, openRun := template.listSegments(numbers)
+	if openRun != nil {
+		t.open = newOpenTimeline(segments, *openRun, hasNumbers, formatURI)
+		return
+	}
+	if len(segments) > 0 && segments[0].decodeTime == 0 && formatURI(0, 0) != formatURI(0, 1) {
+		t.formatFirstURI = func(decodeTime uint64) string { return formatURI(number, decodeTime) }
+	}
 	if len(segments) > 0 {
 		if index := slices.Index(longest, segments[len(segments)-1]); index >= 0 {
 			segments = append(segments, longest[index+1:]...)
@@ -352,20 +366,53 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 // timedSegment is a segment of a SegmentTimeline.
 type timedSegment struct{ number, decodeTime, ticks, timeScale uint64 }
 
-// listSegments returns the newest segments of the timeline of t.
-func (t *segmentTemplate) listSegments(numbers *numberParser) (segments []timedSegment) {
+// newOpenTimeline returns the template of a timeline that has the segments earlier, and then repeats run without a bound.
+func newOpenTimeline(earlier []timedSegment, run timedSegment, hasNumbers bool, formatURI func(number, decodeTime uint64) string) *openTemplate {
+	if !hasNumbers { // A later version can begin at another time with the same startNumber.
+		run.number = max((run.decodeTime+run.ticks-1)/run.ticks, uint64(len(earlier)))
+	}
+	open := &openTemplate{startNumber: run.number - uint64(len(earlier)), duration: media.ConvertTicks(int64(run.ticks), int64(run.timeScale))}
+	open.formatURI = func(number, _ uint64) string {
+		if index := number - open.startNumber; index < uint64(len(earlier)) {
+			return formatURI(number, earlier[index].decodeTime)
+		}
+		return formatURI(number, run.decodeTime+(number-run.number)*run.ticks)
+	}
+	if !hasNumbers {
+		open.findNumber = func(decodeTime uint64) uint64 {
+			if index := slices.IndexFunc(earlier, func(segment timedSegment) bool { return segment.decodeTime == decodeTime }); index >= 0 {
+				return open.startNumber + uint64(index)
+			}
+			return run.number + uint64((int64(decodeTime)-int64(run.decodeTime))/int64(run.ticks))
+		}
+	}
+	return open
+}
+
+// listSegments returns the newest segments of the timeline of t. If the last S has a negative @r, openRun is its first segment, and segments precede that.
+func (t *segmentTemplate) listSegments(numbers *numberParser) (segments []timedSegment, openRun *timedSegment) {
 	timeScale := numbers.parseNumber("SegmentTemplate@timescale", t.TimeScale, 1, 1, math.MaxUint32)
 	number := numbers.parseNumber("SegmentTemplate@startNumber", t.StartNumber, 1, 0, maxTicks)
 	var decodeTime uint64
-	for _, run := range t.Timeline.Runs {
+	for runIndex, run := range t.Timeline.Runs {
 		decodeTime = numbers.parseNumber("S@t", run.Time, decodeTime, 0, maxTicks)
-		ticks, count := numbers.parseNumber("S@d", run.Duration, 0, 1, timeScale*3600), 1+numbers.parseNumber("S@r", run.RepeatCount, 0, 0, math.MaxUint32)
+		ticks := numbers.parseNumber("S@d", run.Duration, 0, 1, timeScale*3600)
+		var count uint64
+		switch repeatCount, err := strconv.ParseInt(strings.TrimSpace(run.RepeatCount), 10, 64); {
+		case err != nil || repeatCount >= 0:
+			count = 1 + numbers.parseNumber("S@r", run.RepeatCount, 0, 0, math.MaxUint32)
+		case runIndex == len(t.Timeline.Runs)-1:
+			return segments, &timedSegment{number, decodeTime, ticks, timeScale}
+		default:
+			endTime := numbers.parseNumber("S@t after a negative S@r", t.Timeline.Runs[runIndex+1].Time, 0, decodeTime+1, maxTicks)
+			count = (endTime - decodeTime + ticks - 1) / ticks
+		}
 		for index := count - min(count, windowLength); index < count; index++ {
 			segments = append(segments[max(0, len(segments)+1-windowLength):], timedSegment{number + index, decodeTime + index*ticks, ticks, timeScale})
 		}
 		number, decodeTime = number+count, decodeTime+count*ticks
 	}
-	return segments
+	return segments, nil
 }
 
 // findLongestTimeline returns the segments of the video Representation of set that ends last, which the aligned ones continue with.
@@ -374,7 +421,7 @@ func (m *MPD) findLongestTimeline(set *mpdElement) (longest []timedSegment) {
 	for _, representation := range set.Representations[:min(len(set.Representations), maxMPDTrackCount)] {
 		if e := representation.inherit(set); !m.isEnded && e.findKind() == KindVideo && e.Template != nil && e.Template.Timeline != nil {
 			// addSegments reports an error.
-			if segments := e.Template.listSegments(new(numberParser)); len(segments) > 0 && (longest == nil || segments[len(segments)-1].number > longest[len(longest)-1].number) {
+			if segments, _ := e.Template.listSegments(new(numberParser)); len(segments) > 0 && (longest == nil || segments[len(segments)-1].number > longest[len(longest)-1].number) {
 				longest = segments
 			}
 		}
