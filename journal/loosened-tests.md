@@ -52,6 +52,7 @@ The test had let the operator help also when the suspended replica itself was th
 | `TestBenchRunsWebTransportViewers` (9bacf22) | 6 viewers instead of 60 under the race detector | **Weaker** in that build |
 | The matrix's mixed fMP4 ladder (f9e5130) | It no longer changes the sample rate, at which plain servers freeze too. | A narrower workload, accepted by a second model |
 | The overload benchmark (9a14800) | Viewers join 7 s after the publisher's start, so HLS players are not the last to be admitted. | Favourable |
+| Campaign: `ingest` for refused filler (7fa27818) | A refused or missed candidate that is only filler is no violation. | A right correction, by a second model's reading: the check compared filler with entries whose filler had become gaps, so it could never pass. All nine candidates had filler and at most an empty WebVTT file. But it also excused the encoder's audio or cues beside filler video. These are now checked, also beside a gap, and that campaign's record has no violation of `ingest`. |
 
 ## What the checks still allow
 

@@ -42,12 +42,23 @@ func (c *checker) checkUnnumberedUploads() {
 				c.addViolation(Quorum, upload.Time, "candidate %s of %s was acknowledged under faults %v", upload.Candidate, upload.Channel, c.listFaults(period))
 			}
 		}
-		if upload.State != "held" && hasMedia(upload, 0) && !slices.ContainsFunc(c.run.Uploads, func(other record.Upload) bool {
-			return other.IsAcknowledged && other.Channel == upload.Channel && slices.Contains(other.Renditions, upload.ListSegments()[0])
+		segments := listEncoderSegments(upload)
+		if upload.State != "held" && len(segments) > 0 && !slices.ContainsFunc(c.run.Uploads, func(other record.Upload) bool {
+			return other.IsAcknowledged && other.Channel == upload.Channel && slices.Contains(other.ListSegments(), segments[0])
 		}) {
 			c.addViolation(Ingest, upload.Time, "candidate %s of %s is %s, and no entry has its media", upload.Candidate, upload.Channel, upload.State)
 		}
 	}
+}
+
+// listEncoderSegments returns the renditions and tracks of upload that are not gaps, filler, deferred or empty subtitles.
+func listEncoderSegments(upload record.Upload) []record.Rendition {
+	// The publisher does not mark the WebVTT file that it generates as filler.
+	const emptyWebVTTLength = len("WEBVTT\n\n")
+	upload.Tracks = slices.DeleteFunc(slices.Clone(upload.Tracks), func(track record.Track) bool {
+		return track.IsFiller || track.IsDeferred || track.Length <= emptyWebVTTLength
+	})
+	return upload.ListSegments()
 }
 
 // listStartTimestamps returns the encoder's timestamp of each saved rendition of entry that a readback has parsed.

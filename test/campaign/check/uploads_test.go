@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,12 +81,24 @@ func TestCandidatesWithoutASequenceNumber(t *testing.T) {
 			}
 		}
 	}
+	refuseFillerWithTrack := func(track record.Rendition) func(*record.Record) {
+		return applyAll(addEvents(true, "upload", "refused"), func(run *record.Record) {
+			run.UnnumberedUploads[0].Renditions[0].IsFiller, run.UnnumberedUploads[0].Tracks = true, []record.Track{{Rendition: track}}
+		})
+	}
 	runRecordCases(t, []recordCase{
 		{"covered repeat", addEvents(false, "upload", "refused"), nil},
 		{"covered media of the only encoder", addEvents(true, "upload", "held", "refused"), []string{check.Ingest}},
 		{"covered filler of a publisher with an old disk", applyAll(addEvents(true, "upload", "refused"), func(run *record.Record) {
 			run.UnnumberedUploads[0].Renditions[0].IsFiller = true
 		}), nil},
+		{"covered filler with filler audio", refuseFillerWithTrack(record.Rendition{Length: 1000, Digest: "silence", IsFiller: true}), nil},
+		{"covered filler with empty subtitles", refuseFillerWithTrack(record.Rendition{Length: 8, Digest: "empty"}), nil},
+		{"covered filler with the encoder's audio", refuseFillerWithTrack(record.Rendition{Length: 1000, Digest: "audio"}), []string{check.Ingest}},
+		{"covered filler with a rendition of the encoder", applyAll(addEvents(true, "upload", "refused"), func(run *record.Record) {
+			refused := &run.UnnumberedUploads[0]
+			refused.Renditions = slices.Insert(refused.Renditions, 0, record.Rendition{Bitrate: 1, Length: 1, Digest: "filler", IsFiller: true})
+		}), []string{check.Ingest}},
 		{"missed media of the only encoder", addEvents(true, "upload", "missed"), []string{check.Ingest}},
 	})
 }
