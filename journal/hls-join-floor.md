@@ -113,6 +113,30 @@ One of the three looked like a later, traced case: an edge that had just returne
 
 In `BenchmarkJoin`, Media3 needs `-play 3s`. Without it no join reaches an edge, and with real video most playlists soon had one edge only, with which Media3 does not start on steering.
 
+## `live_lag` after a join on a lossy link
+
+200 players of the hls.js model joined three idle edges in 20 s, with 65 to 95 ms, 3 to 6% loss, and renditions of 0.5 and 1.5 Mbit/s. A temporary log had each request's connection time, first byte and end.
+The runs shared five cores with other tests, and did not alternate. A cell lists the viewers that missed `live_lag` in each run.
+
+| Version | 200 players, seed 13 | Stall ratio | 450 players, seeds 13 to 15 |
+|---|---|---|---|
+| f6f1c6db, before this entry's changes | 1, 0, 0 | 0.00002, 0.00010, 0 | Not run |
+| 09dce5a0 | 1, 0, 1 | 0.00035, 0.00012, 0.00034 | 2, 4, 4 |
+| That, with the top rendition on steering for a long path | 2, 0, 0 | 0.00039, 0.00009, 0.00018 | 9, 14, 11 |
+
+So the earlier version has the fault too. Its stall ratio is lower, but three runs cannot show a change in the rate of violations, and nothing was bisected.
+With 450 players the emulated links were 41 to 68 ms late at p99, so that column includes the machine's overload. The traces show two causes.
+
+- **The first playlist from the edge is late.** After its first segment, hls.js steps up to the top rendition, which only the edge has. It loads nothing until it has that playlist, and has 1.2 to 1.3 s of buffer.
+  One viewer had its first segment at 3.84 s, its preconnected connection at 5.56 s, the playlist at 5.66 s and the second segment at 6.17 s. It kept the stall of 1 s as lag.
+  The same viewer had the other violation of 09dce5a0. Among 450 players, one more waited 1.7 s for that connection, and one 2.2 s for the playlist's first byte.
+- **A start of about 2 s or more**, mostly with a first segment that takes 0.8 to 2.2 s instead of 0.45. The position is fixed at the join and allows at most 1.5 s, so the rest remains as lag.
+
+Lost packets are the likely reason for both; no packets were captured.
+
+**Rejected: steering also serves a top rendition of up to 3 Mbit/s on a long path** (`countStartRenditions`). No violation of the first kind was among those traced, but the second remained.
+The bitrate ratio fell from 0.992 to 0.995 to between 0.971 and 0.989, and the larger runs were worse. The edge's first segment then often has the top rendition on a cold connection, which took up to 4.3 s.
+
 ## Failures
 
 While a steering node is paused, its service address gives a start p99 of 861 ms. While a region is dead it is 3,799 ms: its addresses are silent, so a quarter of the joins wait 2.5 s for the
