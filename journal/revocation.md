@@ -87,3 +87,5 @@ The peak resident memory rose by about 40 MiB on edges and steering nodes, 58 Mi
 
 A test in Chromium found that an edge aborted the blocking reload of an evicted player. The page took that for a dead edge and joined again, so an excess session lasted 30 s.
 A waiting request now gets the denial, and a body that has begun is completed.
+
+On an idle machine, nine rounds with rights and prefixes gave 0.89 to 0.97 of the plain rate in the same round, and 0.93 by the medians.
