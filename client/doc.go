@@ -3,6 +3,7 @@
 // A Stream joins through steering, verifies every segment, changes edges when
 // one fails, and falls back to HTTPS on networks that block UDP. The application
 // reads its events in order.
+//
 // # Tags of skipped segments
 //
 // The tags of a gap or of skipped segments come with the next delivered segment. An edge holds the newest 64 KiB of tags since it
@@ -33,6 +34,9 @@
 //   - No UDP answer from steering for 1 s: It uses UDP and HTTPS at once, and keeps the one that delivers media first. If only
 //     edges are silent, it waits 2 s, or 10 s once one has answered. On HTTPS it probes UDP at least every 8 s, and returns when
 //     its edge answers. If UDP fails again within a minute, it waits 15 s, and then 4 times longer each time.
+//   - Large datagrams are dropped for 1.5 s, or five parts are corrupt without a good segment: It moves the session to HTTPS, and
+//     stays there until HTTPS fails. A connection that delivers nothing for 5 s is replaced, and so is a failed UDP socket.
+//   - A replay's offset or time lies between two streams: It starts with the later stream.
 //   - A replay starts at the live point, or stalls there: It waits until the segment is one segment duration old, which leaves
 //     the buffer that higher renditions need.
 package client

@@ -27,10 +27,10 @@ type DenialError = wire.Denial
 
 // The values of DenialError. ReadEvent returns them.
 var (
-	ErrRevoked       error = wire.DenialRevoked
-	ErrSessionLimit  error = wire.DenialSessionLimit
-	ErrAddressDenied error = wire.DenialAddress
-	ErrCountryDenied error = wire.DenialCountry
+	ErrRevoked       = error(wire.DenialRevoked)
+	ErrSessionLimit  = error(wire.DenialSessionLimit)
+	ErrAddressDenied = error(wire.DenialAddress)
+	ErrCountryDenied = error(wire.DenialCountry)
 )
 
 // Causes of StreamLate and Unreachable events.

@@ -21,9 +21,7 @@ func TestIPv4ServerIsReachedThroughNAT64(t *testing.T) {
 	if os.Getenv(namespaceVariable) == "" {
 		t.Parallel()
 		testutil.SkipWithoutIPv6(t)
-		if _, err := exec.LookPath("ip"); err != nil {
-			testutil.SkipOutsideCI(t, "the test needs ip from iproute2")
-		}
+		testutil.SkipWithoutPrograms(t, "ip")
 		command := exec.Command("sh", "-c", `ip link set lo up && ip address add 64:ff9b::198.51.100.7 dev lo nodad && exec "$0" -test.run "$1"`, os.Args[0], t.Name())
 		command.Env, command.SysProcAttr = append(os.Environ(), namespaceVariable+"=1"), &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		if output, err := command.CombinedOutput(); command.Process == nil {

@@ -115,6 +115,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [What a stock player can decode](stock-players.md)
 - [A shorter HLS join](hls-join.md)
 - [The floor of an HLS join, and what lies above it](hls-join-floor.md)
+- [The slowest HLS joins, packet by packet](hls-join-tail.md)
 - [Where a stock player starts](hls-start-position.md)
 - [Stock players on radio links](hls-deadlines.md)
 - [An HLS viewer whose link slows](hls-slowed-links.md)
@@ -134,6 +135,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Service addresses](service-addresses.md)
 - [Connections that survive the edge's process](connection-checkpoints.md)
 - [Finishing a failed machine's responses](finishing-responses.md)
+- [Connections that have had no response](unanswered-connections.md)
+- [Takeovers with little room](takeover-with-little-room.md)
 - [Built-in players and a lost region](lost-region-and-built-in-players.md)
 - [Restarting every node during a match](rolling-restart.md)
 
@@ -186,11 +189,17 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The baseline](baseline.md)
 - [Comparing with nginx and BBR behind the same links](peer-lossy-links.md)
 - [One region between machines](one-region.md)
+- [One region's whole audience between machines](one-region-broadcast.md)
+- [The scaled cup final saturates one machine](scaled-cup-final.md)
 - [Running 2,400 edges and 6.6 million viewers](scale.md)
 - [The cup final with every viewer on another machine](cup-final-between-machines.md)
+- [Results of versions 0.5.0 and 0.5.1](earlier-results.md)
 
 ## Audits and reviews
 
+- [The audit of 0.6.0](audit-release.md)
+- [A review of the last changes of 0.6.0](release-review.md)
+- [The reproduction scripts of earlier bugs, on 0.6.0](reproduction-scripts.md)
 - [An independent audit of the promises](audit.md)
 - [The audit's new faults, and the upgrade](audit-faults.md)
 - [Auditing every host](audit-hosts.md)
@@ -200,6 +209,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Three checks of the campaign misread the record](campaign-check-corrections.md)
 - [Making the checker fail on defects that it passed](checker-defects.md)
 - [Tests that had been loosened](loosened-tests.md)
+- [Tests that were deleted after 0.5.1](deleted-tests.md)
+- [Tests that failed on a saturated machine](tests-under-load.md)
 - [A second reading of the origin and the publisher](origin-audit.md)
 - [Reading the code against what it relies on](dependency-review.md)
 - [A maintainer's review](maintainer-review.md)
@@ -226,7 +237,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Segments that were skipped during downtime left no gaps](bug-downtime-without-gaps.md)
 - [A source that dropped frames lost two thirds of its video](bug-dropped-frames-taken-for-outage.md)
 - [An encoder that started in a downtime got its predecessor's initialization section](bug-earlier-init-section-after-downtime.md)
-- [Early audio without timestamps became gaps (partly open)](bug-early-audio-without-timestamps.md)
+- [Early audio without timestamps became gaps](bug-early-audio-without-timestamps.md)
 - [An early restart filled a gap of the previous process](bug-early-restart-mixes-runs.md)
 - [A restart that changed only the edit list had no discontinuity](bug-edit-list-restart.md)
 - [Segments that a restarted encoder's playlist overtakes are discarded](bug-encoder-restart-discards-overtaken-segments.md)
@@ -255,6 +266,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A late or lost segment lost its tags, and misplaced or lost others](bug-late-or-lost-segment.md)
 - [One late subtitle file delayed every later cue](bug-late-subtitle-file-delays-all-cues.md)
 - [An upload that was 11 s late became the live picture](bug-late-upload-published-as-live.md)
+- [A channel on air yielded to the 65th](bug-live-channel-evicted.md)
 - [Audio files that outlast a video segment became gaps](bug-long-audio-files-lost.md)
 - [Long encrypted audio files followed gaps for their own time](bug-long-encrypted-audio-follows-its-gaps.md)
 - [The backlog of a long pause loses overtaken files](bug-long-pause-loses-overtaken-files.md)
@@ -294,6 +306,9 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A takeover lost or repeated as much as the source had once paused](bug-uneven-source-stays-behind.md)
 - [An encrypted segment that no playlist lists is discarded (a limit)](bug-unlisted-encrypted-segment.md)
 - [An accepted segment was lost if its encoder crashed](bug-unlisted-waiting-segment.md)
+- [An upgrade discarded the separate audio of an MPEG-TS channel](bug-upgrade-loses-audio.md)
+- [An upgrade renumbered a running HLS replay](bug-upgrade-renumbers-replay.md)
+- [An upgrade silenced HLS players of an encoder without a multivariant playlist](bug-upgrade-silences-players.md)
 - [A publisher's restart lost uploads that it had answered](bug-waiting-uploads-lost.md)
 - [WebVTT cues become the header](bug-webvtt-cues-become-header.md)
 - [Cues were sent under another file's timestamp map](bug-webvtt-timestamp-map.md)
@@ -318,7 +333,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Two disks without a free byte stopped expiry](bug-disks-without-free-bytes.md)
 - [`recover` gave up a file's only copy without consent](bug-early-recover-ignores-missing-file.md)
 - [A replica with an emptied directory neither recovered nor exited](bug-emptied-directory-never-recovers.md)
-- [A takeover between encoders loses an audio file (partly open)](bug-encoder-takeover-loses-audio-file.md)
+- [A takeover between encoders loses an audio file](bug-encoder-takeover-loses-audio-file.md)
 - [One entry's encrypted audio stopped a whole backlog](bug-encrypted-backlog-is-refused.md)
 - [A stream could not be ended after a crash of the publisher](bug-end-after-publisher-crash.md)
 - [A stream ended before a standby publisher could take over](bug-end-before-publisher-takeover.md)
@@ -332,6 +347,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A takeover lost a late rendition](bug-late-rendition-lost-in-takeover.md)
 - [A late rendition was lost while the disk was full](bug-late-rendition-on-full-disk.md)
 - [A standby that started late made the primary discard its backlog](bug-late-standby-discards-backlog.md)
+- [A reported loss erased the replay window](bug-loss-erases-replay-window.md)
 - [One lost file and a dead replica stopped every channel](bug-lost-file-stops-publishing.md)
 - [A lost segment was reported as expired, or not at all](bug-lost-segment-reported-as-expired.md)
 - [A restart lost the segments in memory without a gap](bug-memory-segments-lost-unmarked.md)
@@ -412,7 +428,6 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [One waiting viewer kept an edge from finding its narrowed uplink](bug-idle-prefix-blocks-cut.md)
 - [Idle sessions kept their share of an edge](bug-idle-sessions-hold-grants.md)
 - [Viewers froze while an idle viewer delayed a capacity cut](bug-idle-viewer-delays-cut.md)
-- [A channel on air yielded to the 65th](bug-live-channel-evicted.md)
 - [The first edge to notice lossy shields sends its viewers away](bug-lossy-shields-move-viewers.md)
 - [A viewer leaves a healthy edge after an outage of its own link](bug-lossy-viewer-leaves-healthy-edge.md)
 - [After a move to HTTPS, the edge waited for symbols that the old path had dropped](bug-lost-symbols-count-for-new-path.md)
@@ -435,7 +450,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Unanswered attach requests kept a saturated edge from recovering](bug-retries-keep-edge-saturated.md)
 - [A saturated edge recovers slowly from a pause or a flood of joins](bug-saturated-edge-does-not-recover.md)
 - [A full link with several address prefixes lowered other viewers' renditions](bug-several-prefixes-lower-clean-viewers.md)
-- [Viewers behind one full link stalled instead of lowering their quality (partly open)](bug-shared-link-stalls.md)
+- [Viewers behind one full link stalled instead of lowering their quality](bug-shared-link-stalls.md)
 - [An overloaded node gives HLS viewers no answer](bug-shed-hls-viewer-gets-no-answer.md)
 - [An edge left hung shields late after an outage of the origin](bug-shield-search-backs-off.md)
 - [An edge with many address prefixes did not find a slightly narrow uplink](bug-slightly-narrow-uplink-is-not-found.md)
@@ -458,7 +473,6 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [One gap stopped replay while the origin had no quorum](bug-gap-blocks-replay-without-quorum.md)
 - [An idle edge refused the CDN's replay pulls](bug-idle-edge-refuses-replay-pulls.md)
 - [A change of language stopped a replay of the first half](bug-language-change-stops-first-half-replay.md)
-- [A reported loss erased the replay window](bug-loss-erases-replay-window.md)
 - [A moved replay counts as stalled](bug-moved-replay-counts-as-stalled.md)
 - [A change of rendition freezes a replay of the first half](bug-rendition-change-freezes-ended-replay.md)
 - [A replay by date started at the wrong segment](bug-replay-by-date-start.md)
@@ -492,7 +506,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The live stream's end or outage disturbed Chromium's replay](bug-chromium-replay-follows-live-stream.md)
 - [Chromium's own player showed a replay with other sound](bug-chromium-replay-has-live-sound.md)
 - [Chromium's own player left a replay for the live point](bug-chromium-replay-jumps-to-live.md)
-- [Chromium's own player skips a part of a replay after a pause (partly open)](bug-chromium-skips-pause.md)
+- [Chromium's own player skips a part of a replay after a pause](bug-chromium-skips-pause.md)
 - [Chromium's own player failed to start during an encoder's outage](bug-chromium-start-in-outage.md)
 - [Chromium's own player failed to start with short audio files](bug-chromium-start-with-short-audio.md)
 - [A player changed its language when it moved to a cloned pathway](bug-clone-changes-language.md)
@@ -520,7 +534,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [mpv, VLC and ffmpeg played a replay at the live point](bug-pinned-players-ignore-replay.md)
 - [A placed URL got status 404 from the CDN during an upgrade](bug-placed-url-404-during-upgrade.md)
 - [A placed URL still joined after its token key was retired](bug-placed-url-after-retire.md)
-- [GStreamer's playbin starts fMP4 late (open)](bug-playbin-starts-fmp4-late.md)
+- [GStreamer's playbin starts fMP4 late](bug-playbin-starts-fmp4-late.md)
 - [hls.js and Shaka Player did not end if the last segment was a gap](bug-players-never-end-at-gap.md)
 - [A drain redirected more players than the other edge could take](bug-redirect-overfills-edge.md)
 - [A drain stopped a replay in its first 30 s](bug-redirect-restarts-replay.md)
@@ -530,10 +544,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A replay in Shaka Player fails at the gaps of a restore (the player's limit)](bug-shaka-fails-at-gaps-of-restore.md)
 - [Shaka Player reports a critical error after a publisher's restart](bug-shaka-fails-at-newest-gap.md)
 - [Shaka Player reports a critical error at the takeover by a late standby](bug-shaka-fails-at-reserved-gaps.md)
-- [Shaka Player reports error 1011 if its variant changes near a gap (open)](bug-shaka-fails-at-variant-change-near-gap.md)
+- [Shaka Player reports error 1011 if its variant changes near a gap](bug-shaka-fails-at-variant-change-near-gap.md)
 - [A silent edge of another region stalled Shaka Player's join](bug-shaka-join-waits-for-reserve.md)
 - [Shaka Player's sound left the picture after an encoder's restart](bug-shaka-loses-sync-after-restart.md)
-- [After an encoder's restart, a change of language shifts Shaka Player's sound (open)](bug-shaka-shifts-sound-at-language-change.md)
+- [After an encoder's restart, a change of language shifts Shaka Player's sound](bug-shaka-shifts-sound-at-language-change.md)
 - [A live playlist was shorter than three target durations](bug-short-live-playlist.md)
 - [Stable IDs appeared twice in one tag](bug-stable-ids-declared-twice.md)
 - [The start pathway gave segments other numbers than an edge](bug-start-pathway-numbering.md)
@@ -541,13 +555,13 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Open bugs that follow from a stock player's own behaviour](bug-stock-player-limits.md)
 - [A long segment changes the target duration (a limit)](bug-target-duration-changes.md)
 - [Two players lose tracks at a change of pathway](bug-tracks-lost-at-change-of-pathway.md)
-- [video.js freezes at the first discontinuity after a move (open)](bug-video-js-freezes-after-move.md)
-- [video.js freezes at the restart of an MPEG-TS encoder (open)](bug-video-js-freezes-at-encoder-restart.md)
+- [video.js freezes at the first discontinuity after a move](bug-video-js-freezes-after-move.md)
+- [video.js freezes at the restart of an MPEG-TS encoder](bug-video-js-freezes-at-encoder-restart.md)
 - [A replay in video.js did not pass a gap](bug-video-js-freezes-at-gap.md)
 - [video.js froze on a cloned pathway](bug-video-js-freezes-on-clone.md)
 - [video.js freezes at a change of language before an encoder's restart](bug-video-js-language-change-before-restart.md)
-- [video.js does not report the end of a live stream (open)](bug-video-js-never-ends.md)
-- [An encoder's restart freezes VLC, GStreamer and ffmpeg (open)](bug-vlc-freezes-after-restart.md)
+- [video.js does not report the end of a live stream](bug-video-js-never-ends.md)
+- [An encoder's restart freezes VLC, GStreamer and ffmpeg](bug-vlc-freezes-after-restart.md)
 - [An encoder's restart stopped VLC in fMP4](bug-vlc-loses-init-section.md)
 
 ### Bugs: CDNs
@@ -586,7 +600,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Late audio that dropped out right after the join never played behind the gateway](bug-gateway-late-audio-drops-out-after-join.md)
 - [Late audio stopped browsers behind the gateway](bug-gateway-late-audio-stops-chromium.md)
 - [The gateway omitted closed captions and VIDEO-RANGE](bug-gateway-omits-captions.md)
-- [Script players fail in a gateway replay that starts in an audio dropout (open)](bug-gateway-replay-starts-in-audio-dropout.md)
+- [Script players fail in a gateway replay that starts in an audio dropout](bug-gateway-replay-starts-in-audio-dropout.md)
 - [The gateway offered old segments after its idle timeout](bug-gateway-resumes-with-stale-segments.md)
 - [hls.js behind the gateway misplaced cues after a change of rendition](bug-gateway-subtitle-time.md)
 - [Shaka Player froze behind the gateway when the subtitle track ended](bug-gateway-subtitles-end.md)
@@ -601,7 +615,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A long skip lost its oldest tags](bug-long-skip-loses-oldest-tags.md)
 - [Clients got only the newest 880 bytes of skipped segments' tags](bug-long-tags-of-skipped-segments.md)
 - [One slow handshake delays every failover of the browser player](bug-lost-handshake-delays-failover.md)
-- [Viewers keep asking steering when two regions with a replica are dead (open)](bug-lost-quorum-makes-viewers-poll.md)
+- [Viewers keep asking steering when two regions with a replica are dead](bug-lost-quorum-makes-viewers-poll.md)
 - [A local playlist called saved segments a gap](bug-merged-skip-claims-gap.md)
 - [A missing lowest rendition stalled a whole edge, and broke bitrate limits](bug-missing-lowest-rendition.md)
 - [MP3 at two sample rates ended a recording](bug-mp3-sample-rate-ends-recording.md)
@@ -611,7 +625,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The browser player does not report a pending track](bug-pending-track-is-not-reported.md)
 - [Recorded cues started again from 0 beside AES-128 video](bug-recorded-cues-beside-aes-128.md)
 - [Recorded cues were early after a publisher's restart, and a day late after 13 hours](bug-recorded-cues-drift.md)
-- [Recorded cues are late in ffmpeg after a long skip (open)](bug-recorded-cues-late-after-long-skip.md)
+- [Recorded cues are late in ffmpeg after a long skip](bug-recorded-cues-late-after-long-skip.md)
 - [Recorded subtitles did not show over their recording](bug-recorded-cues-never-shown.md)
 - [Recorded subtitles started again from 0 after an encoder's restart](bug-recorded-cues-overlap.md)
 - [Recorded subtitles ignored every timestamp map but the first](bug-recorded-subtitles-timestamp-map.md)
@@ -677,7 +691,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 ### Bugs: security
 
 - [A publisher could make a segment share the key of a bundle](bug-bundle-key-collision.md)
-- [A captured Attach is amplified (partly open)](bug-captured-attach-is-amplified.md)
+- [A captured Attach is amplified](bug-captured-attach-is-amplified.md)
 - [A compromised edge could pose as any other](bug-edge-reports-for-another.md)
 - [Steering sent HLS players to an edge with an invalid certificate](bug-edge-with-invalid-certificate.md)
 - [The gateway reported an expired token as full edges](bug-expired-token-reported-as-full.md)
@@ -752,9 +766,6 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The dashboard's total of joins fell](bug-total-of-joins-falls.md)
 - [`spillway tune` deleted the default route](bug-tune-deletes-route.md)
 - [The off-air alert ended when the viewers gave up](bug-unwatched-channel-has-no-alert.md)
-- [An upgrade discarded the separate audio of an MPEG-TS channel](bug-upgrade-loses-audio.md)
-- [An upgrade renumbered a running HLS replay](bug-upgrade-renumbers-replay.md)
-- [An upgrade silenced HLS players of an encoder without a multivariant playlist](bug-upgrade-silences-players.md)
 - [The dashboard hid the viewers of dead edges](bug-viewers-of-dead-edges-are-not-counted.md)
 
 ### Bugs: benchmarks and tests

@@ -97,6 +97,19 @@ We had first rejected B, because it gained little while the prefix's limit held 
 The first version counted every timeout. An edge that returned from a pause then took the connections that its successors had continued for silent viewers, and cut 3 Gbit/s to 50 kbit/s.
 A timeout now counts only if its viewer has been heard since the pause, and within two segment intervals.
 
+## Which tests pass
+
+Each ran repeatedly on 14 cores with a load average of 57 to 198.
+
+| Test | Runs that passed | Worst run | Now |
+|---|---|---|---|
+| `narrowed_edge_uplink_stalls_viewers` | 12 of 12 | A wait of 4.6 s | Must pass |
+| `uplink_estimate_rises_during_congestion` | 20 of 20 | A wait of 4.4 s | Must pass |
+| `shared_link_stalls_instead_of_lowering_quality` | 20 of 20 | No freeze | Must pass |
+| `narrowed-uplink-stalls-hls-viewers` | 23 of 24 | One viewer waited 5.5 s, and missed the lag limit | Open |
+
+That viewer's last segment came 3.6 s before the narrowing, which is the first limit below.
+
 ## Limits
 
 - An HLS player that has just filled its buffer requests nothing for 4 s. If the uplink narrows then, its next segment can miss the 5 s before any cut.

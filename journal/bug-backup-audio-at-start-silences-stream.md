@@ -8,8 +8,8 @@
 
 **Fix.** At the first video, `removeRivalAudio` chooses between audio files of one track and number: by sender, and else by the nearer timestamps.
 Demoting any audio whose timestamps are far from the video's was not built, because audio that has passed a splice first looks the same.
-A second tester showed the same loss if only the backup's audio precedes the video. A playlist's first audio from another sender, over 10 s from the first video, now leaves the air too.
-That first lost audio whose own sender had merely started earlier, as a third tester showed, so a run that has reached the video's timestamps stays.
+A second test showed the same loss if only the backup's audio precedes the video. A playlist's first audio from another sender, over 10 s from the first video, now leaves the air too.
+That first lost audio whose own sender had merely started earlier, as a third test showed, so a run that has reached the video's timestamps stays.
 The loss remained with one sender, or if the backup's audio came between the first video and its audio. In a stream's first 10 s, `removeStandbyAudio` therefore
 replaces audio that fits the standby's video by audio that fits the video on air. A playlist's first file does so only within a target duration of the first video,
 because a restarted primary's otherwise displaced a file of the backup.

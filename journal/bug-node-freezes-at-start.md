@@ -2,7 +2,7 @@
 
 **Found by** a failed CI run, and traced by a model that tested the start of nodes independently.
 
-**Symptom.** An edge of `TestPlayerMatrix` logged "starting" and nothing else for 60 s. The tester saw that in 2 of 63,720 starts.
+**Symptom.** An edge of `TestPlayerMatrix` logged "starting" and nothing else for 60 s. That happened in 2 of 63,720 starts.
 
 **Cause.** With `--impair-from-stdin`, a goroutine waits in a blocking `read(0)`. If Go 1.26's first collection stops the world while the
 runtime's monitor inspects that goroutine, the collector waits until the next timer, and a starting node has none. The CI run had no

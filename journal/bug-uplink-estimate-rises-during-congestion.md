@@ -9,6 +9,6 @@ Viewers without loss then got no segment for the 16 to 19 s observed. Waits exce
 
 **Partly open.** The estimate [now stays near the uplink](uplink-states.md), but viewers still wait over 5 s after the first cut.
 
-**Test.** `uplink_estimate_rises_during_congestion`, expected to fail, and intermittent.
+**Test.** `uplink_estimate_rises_during_congestion`.
 
 What was left open here is traced in [bottlenecks](bottlenecks.md), and its test must now pass.

@@ -7,7 +7,7 @@ the promises have to be judged as the run goes, on many machines, and still be c
 
 ## Decisions
 
-**One stream of events, two uses.** The generator turns the client's events into `history.Event`. A `history.Session`
+**One stream of events, two uses.** The generator turns the client's events into `history.Event`. A `history.ViewerState`
 derives the playhead, the failovers and the edge loads from them, and the checker and the report both read its steps.
 `spillway check` feeds the same code from a file, and every checker test goes through that file.
 

@@ -9,4 +9,4 @@
 - **A clip that ends in the future is refused** with `Retry-After`. A playlist of type `VOD` must not change, and the CDN caches it.
 - **A channel's retention travels in the log's clock steps,** so that all replicas expire the same entries, whatever their own configuration says during a restart.
 
-Segments of 1 s needed no change. [Their cost](../docs/performance.md#stock-hls-players) is in the requests, so it was measured at the edge; the encoder's extra keyframes and the origin's doubled entries were not.
+Segments of 1 s needed no change. [Their cost](../docs/performance.md#short-segments-and-rewind) is in the requests, so it was measured at the edge; the encoder's extra keyframes and the origin's doubled entries were not.

@@ -45,11 +45,27 @@ Runs in turn differed by 20%, which hid these effects. The figures are each proc
 | Checkpoints and heartbeats, 6 runs | +5.3% to +8.0% | +2.4% to +4.0% |
 | The record layer (d788ce02 against 0924ddff), 3 runs of each | **+3%** (+2% to +4%) | -5% (-2% to -7%) |
 
-- Checkpoints take 4 to 10 µs of a request in a closed loop (`BenchmarkRequest`), and about 22 µs on these edges, whose caches are cold. Mapping the file would save two system calls a request, and is untried.
+- Checkpoints take 4 to 10 µs of a request in a closed loop (`BenchmarkRequest`), and about 22 µs on these edges, whose caches are cold.
 - I expected the record layer to gain at every bitrate. In a profile at 400 kbit/s, `memmove` halved, but the cipher took two thirds of that back, and goroutine stacks grew more often.
 - TLS 1.3 encrypts a type byte after the content, which forces a copy. A record of a segment therefore ends before a byte that has this value, within 1,024 bytes of a fixed grid.
   The grid keeps a response's length independent of its content, so a finished response needs no file. In `BenchmarkSeal` on cold memory, the median of eight runs rose from 2.5 to 3.0 GB/s, but two runs were slower by a fifth.
   The lengths of the records reveal where that byte occurs. A segment's length already identifies it, and nothing but segments is sealed this way.
+
+### Together with the copies
+
+Three edges with service addresses ran in `spillway bench` on the links of `broadcast.yaml`, with separate audio. A patch removed both stores, and kept the supervisors and the network.
+The variants ran side by side, on 8 cores each. Cells are the additional CPU time of the edges' processes for each byte, with one figure for each seed.
+
+| Version | 450 viewers at 1 Mbit/s | 100 viewers at 8 Mbit/s |
+|---|---|---|
+| Before | **12.7%, 14.7%, 13.2%, 12.3%** | 8.8%, **10.5%** |
+| Short checkpoints go through a mapping, and a copy's header is encoded without reflection | **10.3%**, 9.6%, **10.4%**, 8.2% | 5.4%, 7.9% |
+
+In a profile of the first row, the two `pwrite` calls of each request took 1.8% of the time, and the reflection 0.4%. We did not time the two changes apart.
+
+- A mapping of the sparse copies would need two page tables for each connection. So the file starts with two adjacent copies of 4 KiB for each slot, and the loader takes the newest complete one of four.
+- The largest remaining cost is the write to the first replica, at 3.7%. Over half of that is the emulated switch and the replica's TCP, which run inside the sender's system call. To batch those writes [cost more](finishing-responses.md#the-cost).
+- At 1 Mbit/s the cost is thus at the limit of 10%, and not safely below it. Process time lacks most interrupts, so the share of a whole core is smaller.
 
 ## Real players
 
@@ -94,3 +110,15 @@ The trials ran in network namespaces with OpenSSL's client and segments of 5 MB,
 a restart, a dead machine, and a crash followed by a pause or death of the machine. CBC suites and multipart responses were cut. KeyUpdate worked across two kills.
 A revocation and the cap held across kills. `spillway restart` with four native and four HLS viewers took 0.3 s, and no request failed.
 Repeated crashes lengthen the supervisor's delay, so a hang after three of them moved the address.
+
+## A hang
+
+With a timeout of 1 s, a hang in mid-segment froze ffmpeg for 3.9 s and Shaka Player for 3.2 s. The watchdog counts only checks at which every thread sleeps, so the timeout need not cover a starved process.
+It is now 500 ms, and a node that has run for 10 s restarts without the former 100 ms. In four trials ffmpeg froze for 1.8 to 2.2 s, and Shaka Player for at most 0.4 s.
+That is more than the 0.6 s that the change explains; the earlier trials were single runs, perhaps on busier cores, and did not alternate with these.
+300 ms was rejected on paper: a supervisor whose reading thread is descheduled for that long would kill a healthy edge.
+
+## Native viewers and inherited sessions
+
+An inherited session needs its channel's timeline, and only HLS requests admitted the waiting ones first. A native viewer could attach in between. Every admission now does so,
+and the sessions are decoded before the UDP engines start. Reserving bare slots would have needed no timeline, but also a floor, which only the timeline states.

@@ -61,7 +61,7 @@ showed why. We first blamed the hosts, which withheld up to 35% of a guest's tim
 
 ## The large runs
 
-[Scale](../docs/scale.md#the-cup-final-between-machines) has the figures of 24a58d7. Both runs failed. The last fix above had been checked on one machine only, and no trial between machines had been free of violations.
+[Earlier results](earlier-results.md#the-cup-final-between-machines) has the figures of 24a58d7. Both runs failed. The last fix above had been checked on one machine only, and no trial between machines had been free of violations.
 Hosts withheld 4% of the median guest's time, and up to 54% of some in 5 s. The trial with the lost region had as much, and only one violation, so that alone is no explanation.
 
 **The lost region.** The region's loss itself had a stall ratio of 0.00001 and a bitrate ratio of 0.924.

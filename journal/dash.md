@@ -38,7 +38,17 @@ The first version took the delay from the HLS start position. That rounds to who
 
 A dynamic MPD with a duration never ended dash.js. A static one makes it stop requesting at once, which would cut off a viewer that is behind. The first fix changed the type once the session had requested the last segments. Shaka Player then shifted its periods by the start of its seek range, and never ended.
 The ended MPD now stays dynamic, and its `Location` names a static one once the session has requested the last segment. Shaka Player shifts nothing if a dynamic MPD has had the duration first. That duration is the shorter of video and audio, or it waits for the rest.
-The CDN has no session, so its ended MPD is not reloaded, and an expiry event in the last second makes only dash.js request the static one.
+Shaka Player still missed two ends. Its debug log and source showed why.
+
+| Case | Cause | Change |
+|---|---|---|
+| A replay or rewind over 10 s behind | With `mediaPresentationDuration` in a dynamic MPD, it caps the time for which it buffers at the duration minus its delay. It froze 10 s after the stream's end, and lost the rest of the replay. | The last period has the duration. The MPD has it only once the last segment has been requested. |
+| Live on the CDN | The ended MPD was not reloaded, and only dash.js follows the expiry event. | It is reloaded after the lag limit, when a live viewer has played everything. |
+
+**Wrong guess:** that the first case was only a missing event, as its test said. Omitting the attribute from the static MPD too left dash.js without an end.
+
+A replay or rewind on the CDN can be any time behind, also through a pause, and the CDN has no session. A reload of the static MPD would cut dash.js off, and both players reload the same `Location`.
+So that MPD is not reloaded, and Shaka Player plays to the last picture without reporting the end (`shaka-misses-end-of-dash-replay-on-cdn`).
 
 ## Addressing
 

@@ -95,6 +95,10 @@ The table has ten VLCs that joined 0.2 s apart in `interruption_matrix.py gap 2 
 It is therefore held only for a player without separate audio. The freeze with separate audio remains.
 With multiplexed fMP4, four players froze for 2.5 s in all without the hold, and four for 1.1 to 1.7 s with it. The script read wrong times from a few pictures of those that froze, which is not traced.
 
+**Control.** `vlc_freezes_beyond_gap_with_separate_audio --plain-server` has a regular stream that misses nothing, and lists one segment 3 s late. Two of six VLCs froze for 2.0 and 2.1 s there,
+and two of six for 1.9 and 2.0 s beyond the gap on Spillway, in one run each. Without the gap none froze. A server learns of a lost upload only from the next one, 2 s later, so it cannot list filler on time without taking the place of media that may still come.
+Holding both tracks' reloads only once the newest entry is two target durations old made it worse: four and five of ten froze for 2.0 to 2.8 s. A longer playlist would add a segment to every VLC's delay, and was not built.
+
 ## Cost
 
 `go test ./internal/media/remux -run '^$' -bench Segment`, for 2 s of 1080p at 8 Mbit/s on a Xeon core:
@@ -120,4 +124,5 @@ Once that follows the step in the dates, it subtracts the step twice, and discar
 | The discontinuity and the step before the filler | It lost 4 s. |
 | **Once an edge has listed the step to a player, its playlist of subtitles begins there** | 0 of 150, in two runs |
 
-The CDN's shared playlist cannot know that, so the loss remains there.
+The CDN's shared playlist cannot know that. It begins at the step two entries later, when every player has had two reloads, and the discarded file returns before it is due.
+Video and audio begin there too, or a new player would correct only their dates. With that, 0 of 151 samples lacked a subtitle instead of 60, in one run each.

@@ -71,9 +71,19 @@ over 16 KiB, and the fence drops a FIN or reset with that priority. Delaying eve
 A reset of a connection that has not had a response yet is final for libavformat and GStreamer, which retry only on a reused one. No successor can continue a handshake
 without sealing new records. A dead machine exposes the two round trips of a handshake. A stopped process on a live kernel exposes the whole lease, because that kernel
 accepts the connection and acknowledges the ClientHello, which the client then never repeats. GStreamer did not start in the trial that pauses its steering node during the join.
+[A later change](unanswered-connections.md) continues most of those that a paused kernel has accepted.
 
 ## Wrong guesses
 
 - A restored socket has no sample of the round trip, so a lost FIN took 1 s. The supervisor sends a second one if the client has the whole response.
 - The list of replicas first reached the edge with the next heartbeat, up to 100 ms after the first client. A server that was no replica itself reset 1 to 3 of 12 connections. Each question now names the replicas.
 - `shutdown` on a socket that does not listen yet fails, but still ends the input of every connection that it later accepts.
+
+## A second model's review
+
+A model that had written none of `internal/edge/resumption` read all of it, with its callers. It found no way to seal two plaintexts under one record number: a late or stale copy only repeats its own records,
+and a connection without receiving keys ends after its response. Three weaknesses remain, none of which changes a byte.
+
+- A lookup waits its whole second if two of the three replicas are silent.
+- A replica drops expired copies only when it next uses its table, so an idle one keeps sending keys in memory.
+- A response that a successor finishes is in no session record.

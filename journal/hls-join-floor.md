@@ -137,6 +137,24 @@ Lost packets are the likely reason for both; no packets were captured.
 **Rejected: steering also serves a top rendition of up to 3 Mbit/s on a long path** (`countStartRenditions`). No violation of the first kind was among those traced, but the second remained.
 The bitrate ratio fell from 0.992 to 0.995 to between 0.971 and 0.989, and the larger runs were worse. The edge's first segment then often has the top rendition on a cold connection, which took up to 4.3 s.
 
+### A step up without a cold connection
+
+That trial's larger runs had been on an overloaded machine, and it sent the top rendition's bytes. Now steering serves every variant's *playlist* on a path of 60 ms or more, and lists the renditions that it has anyway.
+The player meets its edge at the handover, with two segments in its buffer. These runs had six exclusive cores, and were valid. They did not alternate.
+
+| Version | Of 500 players, missed `live_lag` | Lag over 6 s | Stall ratio | Bitrate ratio |
+|---|---|---|---|---|
+| 293b9ee2 | 7 | 33 | 0.00109 | 0.978 |
+| All playlists on steering | 0, and one `silent_stall` | 14 | 0.00012 | 0.941 |
+| That, and 1.5 s instead of 1 s for the start from 75 ms on | 0 | 7 | 0.00028 | 0.920 |
+| **That, and 1.3 s from 90 ms on** (seeds 13 and 14) | 0, 0 | 10, 7 | 0.00022, 0.00026 | 0.934, 0.936 |
+
+The bitrate ratio pays for one or two more low segments in sessions of 18 s. The third row also cost steady playback: in `hls-link-slows.yaml` its bitrate ratio was 0.84 and 0.85, against 0.93 to 0.96 for the second and fourth.
+The `silent_stall` was a top segment that took 3.2 s, which later segments do as often as the edge's first.
+
+The second cause is only rarer. Four of the first row's seven had a first frame 1.8 to 2.5 s after their join, by lost packets, and the last row's worst lag was 6.47 s of the allowed 6.5.
+No server can repair that afterwards: the player already has the playlist, and an error on its second segment would cost it 2 s of media to save a fraction of a second.
+
 ## Failures
 
 While a steering node is paused, its service address gives a start p99 of 861 ms. While a region is dead it is 3,799 ms: its addresses are silent, so a quarter of the joins wait 2.5 s for the

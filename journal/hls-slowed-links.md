@@ -51,6 +51,20 @@ The same debt delays viewers when the uplink does narrow. These are 80 viewers o
 and 2 once the abandoned segment got a deadline too. The stall ratio fell from 0.010 to 0.0025. The five traced violations of the run with 8 had all abandoned a download, and then waited 0.9 to 1.7 s for a playlist.
 A later run had one violation, of another kind: 300 kB took 4.7 s. That run also had one false cut of an uplink. Whether the cut was the cause is not traced.
 
+## Every violation of five runs
+
+A log of each request covered five runs of `hls-link-slows.yaml` on six exclusive cores. Two were of 293b9ee2, with 3 and 2 viewers in violation, and three had the change below, with 3, 0 and 3.
+
+| Cause | Before | After | Who could avoid it |
+|---|---|---|---|
+| The first hold of a reload delayed a top segment by 1.1 s, just as the link slowed. | 3 | 0 | The edge. A radio link that is an entry behind now gets that entry at the assumed 2.5 Mbit/s. |
+| The player abandoned a listed segment, and its next connection took 1.0 to 2.4 s, as after lost handshake packets. | 0 | 3 | Only the player, with a spare connection. |
+| A playlist's request got no answer for 4.4 and 4.8 s. | 1 | 1 | Probably only the player, with a shorter timeout. It fits three losses in a row, but no capture shows their direction. |
+| A segment of one of the two lower renditions took 4.4 to 5.4 s. | 1 | 2 | Not known. It fits TCP's backoff, or the false cut. |
+
+So the first cause is gone, but the totals show no gain. In most runs, one or two edges still took 150 links that slow at one instant for their own uplink. That adds 0.3 to 0.7 s to each
+playlist for about a second, and the stall ratio was 0.0034 in the run without it, and 0.005 to 0.009 in the others.
+
 ## After a policer
 
 BBR keeps a policer's rate for 48 rounds. At 5 kB/s, with 30 lost packets to resend, that outlasts the policer by far, and the restart above did not apply: nothing was unsent, and the goodput had decayed too.

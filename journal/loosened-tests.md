@@ -2,6 +2,23 @@
 
 Several tests had been relaxed after a failure. A model that wrote none of the fixes compared each with its history. The verdicts are that model's reading, not a person's.
 
+Every test marked **Weaker** or narrower below [runs in its strict form again](#the-strict-forms), as an ordinary test or an expected failure. [Deleted tests](deleted-tests.md) have an entry of their own.
+
+## The strict forms
+
+| Test | Strict form | Result |
+|---|---|---|
+| Detection of a narrowing by delay | A cut after 0.4 s | Expected failure `narrowed-uplink-is-detected-late`. It contradicts the test that a delay of under a second causes no cut, so a fix needs a second signal. |
+| Skips after a 15 s outage | One, in each of 30 seeds | Expected failure `second-skip-after-long-outage` |
+| The dashboard's agreement | Start times and the stall ratio of all viewers, under refusals | Expected failure `dashboard-omits-stock-players`: a median start of 62 ms against 267. The figures that the page claims agreed within 4% in the same run. The stage `scenarios` runs both. |
+| Campaign: the page's `seek` | No skip over an entry of which any rendition has media | Strict again, except at a track's gap without filler, where the manual promises that skip. The player had long searched other renditions at a gap, but not at filler: a replay that began in filler of the lowest rendition jumped over the others' media. That is fixed. |
+| `TestExcessViewersOverflowToCDN` | The first 8 s have no jump. | It failed in 1 of 4 runs on busy cores, with an announced jump of 0.9 s after 2.4 s. A CDN's first playlist has no age, and the start is already the latest that leaves a buffer. Intermittent expected failure `page-jumps-after-start-on-cdn` |
+| VLC in the player matrix | VLC's default decoder | Strict with `-matrix`. 64 starts, half of them behind plain servers, had no decoding error. That does not exclude a rate of 4%, so the default stages keep the flag. |
+| `TestBenchRunsWebTransportViewers` | 60 viewers under the race detector | Passes, 2 of 2. The stage `timing` runs it on cores of its own, and there any violation fails it. |
+| The matrix's mixed fMP4 ladder | Two sample rates | Intermittent expected failure `browser-freezes-at-change-of-sample-rate`, with `-matrix`. hls.js froze for 1.9 s behind the plain servers. |
+| Benchmarks without a steering node | A viewer with a working edge is held to `silent_stall`. A native one needs a notice every 5 s under any fault, also on a dead link. | Strict. A failover without any steering node stays unchecked, because the guarantees exclude it. |
+| `test/takeover/player.html` | Chromium is loaded again only before its first frame, and the outcome counts that as `failed-starts`. | The condition had been `frames.length < 100`, but the page empties `frames` every 300 ms. So it reloaded Chromium after **any** error, also one that the fault had caused, and earlier figures can have shown a stop as a freeze. |
+
 ## Loosened before 4d16799
 
 | Test | Before | Loosened | Now | Fix | Verdict |
@@ -53,6 +70,20 @@ The test had let the operator help also when the suspended replica itself was th
 | The matrix's mixed fMP4 ladder (f9e5130) | It no longer changes the sample rate, at which plain servers freeze too. | A narrower workload, accepted by a second model |
 | The overload benchmark (9a14800) | Viewers join 7 s after the publisher's start, so HLS players are not the last to be admitted. | Favourable |
 | Campaign: `ingest` for refused filler (7fa27818) | A refused or missed candidate that is only filler is no violation. | A right correction, by a second model's reading: the check compared filler with entries whose filler had become gaps, so it could never pass. All nine candidates had filler and at most an empty WebVTT file. But it also excused the encoder's audio or cues beside filler video. These are now checked, also beside a gap, and that campaign's record has no violation of `ingest`. |
+| Campaign: a page's preloaded segment (04e88c3d, 7c465f4b) | It has the time of its arrival instead of that of its use. | [A right correction](audit-release.md#errors-of-the-campaign), by a second model's reading |
+| Campaign: viewers' tokens (04e88c3d) | Each viewer has its own subject. | No check changed. No subject has enough sessions to yield one any more. |
+
+## Changed for the release
+
+A second model read every change of a test, checker or scenario from 293b9ee2 to 5d443cf3. No assertion was loosened, and no test of 293b9ee2 was deleted.
+
+| Change | Verdict |
+|---|---|
+| Campaign: a page's preloaded segment is dated by its arrival. | A right correction. Its first form also backdated the first segment after a failover, and was narrowed. |
+| Campaign: each viewer has its own subject. | A right correction. The campaign no longer meets the eviction of a subject with many sessions. |
+| `TestServiceAddressOutlivesItsMachine` waits for the address's return before it tests new viewers. | As strict for the return. It no longer notices that `status` can report a resumed node as ready before that. |
+| `one-region-broadcast.yaml` has segments of 1% instead of 2%. | A lighter workload, which its report states |
+| A dense machine emulates links in slots of up to 2.1 ms. | A connection can open up to one slot sooner than its link allows. |
 
 ## What the checks still allow
 
@@ -65,6 +96,6 @@ The test had let the operator help also when the suspended replica itself was th
 | Campaign: slow readers | No time bounds | The record has only the times at which they read. |
 | Campaign: pages | No `order` for the requests of hls.js | It repeats them by design. `picture` checks what is shown. |
 | `test/hosts` | A start up to 20 segments old, a minute for a read, and any skip as `late` | Its segments last 250 ms, and it shares its cores. The campaign checks the times. |
-| Benchmarks | Silence or a slow failover while no steering node is alive | **Weaker** than the promise of a notice under any fault, which only the campaign checks |
+| Benchmarks | A slow failover while no steering node is alive | The guarantees exclude it. |
 
-Deleted tests went with their code or have a successor. The other changed assertions are as strict.
+The other changed assertions are as strict.

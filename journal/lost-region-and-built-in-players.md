@@ -17,3 +17,17 @@ and the player waits until the region returns or its application joins again. Th
 abort the request, as it does in hls.js, but in Media3 it would only exclude a working variant. We did not build that. The checker counts both, so **this scenario cannot be clean with these players**.
 
 **The checker's exception** covered more than players that cannot leave: a join that began after the loss, and an application that had already joined again. Both have other URLs, and are now held to `silent_stall`.
+
+## At the scenario's own scale
+
+Seed 9101 had 116 violations on 32 cores, of which it used at most 58%.
+
+| Violations | Viewers | Cause |
+|---|---|---|
+| 25 of `failover`, 29 of `silent_stall`, 34 of `live_lag` | Mostly Media3 and the specification's player | In those that we read, a segment request was in flight when the region died. They resumed after 10 to 11 s, or when it returned. Nine are of players without Content Steering, and were not read. |
+| 26 of `live_lag` | 20 with hls.js, and 19 on mobile links | The first segments after the publisher's pause. In the two that we read, the lag lasted 0.5 and 0.8 s, and one had been moved at that moment. **This is open**, and not shown to be beyond a server. |
+| 1 of `failover`, 1 of `live_lag` | hls.js | A rebalancing move lowered a rendition, and a join on a lossy link was late. |
+
+Only a packet from the dead region's address could end such a request. Another region cannot send one, because networks filter foreign source addresses, and moving the prefix is a matter of routing.
+
+In a run of 200 viewers, the only violation at a pause was another one: hls.js joined 0.1 s before the backlog was saved, played all of it, and stayed beyond the limit.

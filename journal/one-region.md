@@ -1,7 +1,7 @@
 # One region between machines
 
 Every earlier figure with full-size segments came from loopback, where a segment reaches an edge within 30 ms of its save. `scenarios/one-region.yaml` puts 60 edges on their own machines, with an MTU of
-1,500 bytes, behind an origin that is 100 ms away and loses 0.5% of its packets. [Scale](../docs/scale.md#one-region-between-machines) has the result.
+1,500 bytes, behind an origin that is 100 ms away and loses 0.5% of its packets. [Earlier results](earlier-results.md#one-region-between-machines) has the result.
 
 ## The first run measured the harness
 
@@ -35,7 +35,7 @@ spillway bench scenarios/one-region.yaml --hosts ... --viewer-machines 30 --exte
 
 93 machines with an MTU of 1,500 bytes ran 60 edges, one each, and 450 viewers with full-size segments. The origin is 100 ms away, with 0.5% loss each way.
 An edge's machine was destroyed at 25 s, and that of the top rendition's shield at 45 s. The run is valid, with no violation or refusal.
-It has commit 756a8d7, whose edges of 120 Mbit/s forwarded two copies of a segment. They now [forward one](../docs/performance.md#shields), which has not run between machines.
+It has commit 756a8d7, whose edges of 120 Mbit/s forwarded two copies of a segment. They now [forward one](earlier-results.md#shields), which has not run between machines.
 
 | Figure | Native | HLS |
 |---|---|---|

@@ -73,3 +73,21 @@ With that round, four runs on idle cores gave 1.01 without the probes' gate and 
 Its listen queue was empty, and a quarter of its time went to threads that return from the disk. The origin's figures in the manual are those four runs.
 
 With 300 viewers on a shared link at 40%, every native viewer had a segment within 4.6 s of its end, and nobody stalled after 10 s. The HLS bitrate ratio was 0.48 then, and 0.79 after 35 s.
+
+## The origin's scheduler rounds
+
+`GODEBUG=schedtrace` showed 100 to 280 runnable goroutines on a throttled replica, of which 100 to 200 ran in a second. Each step of an operator's call, and each Raft message, then waits over a second, and the leader keeps changing.
+A follower also spent 13% of its time decoding appends that it already held: a leader that probes repeats its append at each heartbeat reply, 50 times a second in the simulation.
+
+Commit 12bd55a4 let one upload, one file and one fetch begin in each round, and limited those repetitions to four a second. **We removed it again.** Cells are one for each run.
+
+| Runs | Version | Operator's calls that failed | `useful_work` |
+|---|---|---|---|
+| In turn, on busy cores | Before | 75% | 0.03 |
+| | The gates, and a follower that drops repetitions | 0 | 0 |
+| | 12bd55a4 | 40% | 0.16 |
+| Six at once, on an idle machine with one disk | Before | 13%, 25%, 40% | 0.52, 0, 1.19 |
+| | 12bd55a4 | 100%, 50%, 60% | 0, 0, 2.56 |
+
+The gates did shorten the run queue, mostly to under 60. But a replica with a short queue still ran nothing for seconds, for a reason that we did not find.
+The six runs served only 33 to 61% of their calibration's load, so they rank the versions poorly. A next attempt needs a calibration that the origin sustains.

@@ -160,8 +160,8 @@ When that region died, no viewer stalled and the slowest failover took 3,105 ms.
 | `--seed 3` | 1.04, 1.03 | 196, 196 | 0 | under 0.00001 | 0.997 |
 | `--set steering.algorithm=textbook` | 19.7, 6.3 | 1,246, 1,110 | 654 | 0.0013 | 0.417 |
 
-![Load ratio over time with bounded rings and with the textbook algorithm](../docs/images/herd-load.svg)
-![Join time with bounded rings and with the textbook algorithm](../docs/images/herd-join-time.svg)
+![Load ratio over time with bounded rings and with the textbook algorithm](images/herd-load.svg)
+![Join time with bounded rings and with the textbook algorithm](images/herd-join-time.svg)
 
 The edges and the generator peak at about 15 cores. With fewer, the run is invalid; `--scale viewers=0.2,nodes=0.2` needs 8.
 At full size the current version has a load ratio of 1.02 to 1.05 and a join p99 of 93 to 95 ms in the shocks, and refuses nobody (three seeds).

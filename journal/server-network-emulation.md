@@ -18,7 +18,7 @@ kernel has no `netem`.
   9 kB, so eight faults during one pause would have filled the pipe and blocked the code that ends the pause. A paused process now gets the
   newest conditions when it resumes.
 - The emulation does not model TCP's slow start over the added delay, so the first large transfer between regions is too fast. The run
-  with real delay in [docs/scale.md](../docs/scale.md#one-region-between-machines) covers that.
+  with real delay in [one region](earlier-results.md#one-region-between-machines) covers that.
 
 A real outage, such as a destroyed machine, must reach the checker before the viewers react, or their moves look unprovoked. Declaring
 its time in advance would be too coarse, because the tool that injects it has its own latency. So the machine sends a heartbeat every 50 ms,

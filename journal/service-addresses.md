@@ -139,3 +139,8 @@ A probe now acknowledges 32 KiB less, and its bytes end before the client's posi
 
 It measured 2.7 to 4.7 s. A trace of each request showed most of that in the test's own dials, which held a new thread each until they connected.
 With only the socket's creation on such a thread, six cores gave 1.5, 2.1 and 2.1 s instead of 4.3, 2.7 and 2.7 s. Saturated cores gave 1.3 and 6.2 s, the latter with 2,812 failed attempts.
+
+## Refusals beside edges with room
+
+A full successor gave its redirect up if the first edge that it chose had no room. Steering still names a dead edge, which counts as working but full once its address is taken over.
+Under the race detector, 2 of 12 runs of `TestServiceAddressKeepsViewersBeyondTheRoomOfTheirSuccessor` refused a viewer, and 13 searches failed. The search now goes on to the next edge, and none failed in 24 runs.

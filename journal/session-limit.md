@@ -22,6 +22,26 @@ The tolerated overlap was 3 s at first. The browser player keeps HLS until WebTr
 The newest session ends. If the oldest did, a thief would evict the owner. A join is not refused, because nobody can tell it from a change of channel; a program that keeps rejoining needs a revocation.
 A verdict also goes to the ticket's other edges, or a stock player would get another 10 s on each.
 
+## Which session is the newest
+
+In 1 of 22 loaded runs of `TestSessionLimitEndsTheExcessAndSparesAFailover`, an excess HLS viewer was never denied. That run left no log. A fault campaign later recorded the first of the two causes below with real processes. The first guess was a lost verdict,
+but an edge that has missed one counts the ticket again, and ends it (`TestExcessEndsOnAnEdgeThatHasMissedItsVerdict` passed before the change).
+
+Simulation showed two other ways to that result, in both of which the *owner* ended instead. Sessions were ordered by the start of their interval, and two events restart it:
+
+- A native viewer's move begins a session. The test restarts an edge just after the excess has joined, and its HLS player is the only viewer that never moves.
+- A stall of over 7 s restarts all intervals. That of HLS begins at a request, and a native one only at the end of a transfer.
+
+| Order | Verdict |
+|---|---|
+| The counting node links a session to the one that has just ended | The record of a dead edge expires before its successor has lasted 5 s. |
+| A fixed bonus for a ticket whose reason is a move | An excess viewer that moves would outrank an owner that joined just before it. |
+| By the first ticket alone | A thief could keep an old ticket, and evict the owner at any time. |
+| **By the first ticket, but at most 30 s before the interval** | Chosen. A native move presents its previous ticket, and the new one has the time since the join, in one byte. |
+
+Overlap is still proven by intervals alone. Wall clocks now affect the order, but only of sessions that join within their error. A client of 0.5.0 presents no ticket, so its move still makes it the newest.
+A player that resumes now outranks one that joined in the last 30 s.
+
 ## Who counts
 
 | Option | Why not |

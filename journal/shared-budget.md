@@ -8,7 +8,7 @@ looks to each viewer much like radio loss.
 ## The budget
 
 A viewer's share is a wire rate, so more repair means a lower rendition. `edge.shared_budget=false` leaves repair out of shares and pacing, and turns the
-uplink estimate off. The figures of both are in [performance](../docs/performance.md#loss-and-a-narrower-uplink). Without the budget, overhead peaks at 0.39 to 0.44
+uplink estimate off. The figures of both are in [the results of 0.5.0](earlier-results.md#loss-and-a-narrower-uplink). Without the budget, overhead peaks at 0.39 to 0.44
 (two runs) and viewers stall. We expected it to run away. It does not, because each viewer's rate controller still backs off from the queue: the
 spiral is bounded, but it lasts as long as the shortfall. The price of the budget is bitrate: 0.87 against 0.96 of the reference while the uplink is narrow.
 
@@ -59,4 +59,4 @@ backlog never clears.
 
 Measured on AMD EPYC guests with version 0.4.0, which is what "now" and "current" mean here, unless a commit is named.
 
-![Egress with and without the shared budget](../docs/images/spiral-egress.svg) ![Stalled viewers with and without it](../docs/images/spiral-stalls.svg)
+![Egress with and without the shared budget](images/spiral-egress.svg) ![Stalled viewers with and without it](images/spiral-stalls.svg)

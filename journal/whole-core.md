@@ -108,3 +108,96 @@ The edge's bitrate ratio is up to 0.03 below nginx's with or without long bursts
 
 With 90 viewers at 8 Mbit/s on six cores of a busy machine, release 0.5.1 had 1.06, 1.05 and 1.01, the tuned edge 1.79, 1.86 and 1.71, and nginx with BBR 1.34, 1.12 and 1.04.
 With the final rule for lossy paths and the first two of those seeds, the edge had 1.75 and 1.73, and nginx 1.50 and 1.28. So the ratio depends on the seed and the host by more than a fifth.
+
+## Why tuned nginx was cheaper
+
+We profiled both with `perf` on the server's core, with 260 viewers at 2.5 Mbit/s. Five benchmarks shared the machine, which raises every figure. Cells are percent of the core, as means of seeds 1 to 3.
+
+| Work | nginx | Edge | Cause of the difference |
+|---|---|---|---|
+| Acknowledgements, with their interrupts | 20.4 | 21.2 | None: one for each 2.6 kB on both |
+| Pacing timers and sending | 3.6 | **7.9** | 12 to 14 kB for each send, against 28 |
+| The copy into the kernel | 2.3 | 2.4 | None |
+| The cipher, requests and the runtime | 10.0 | **17.0**, of which the cipher is 3.0 | Sessions, tickets, `net/http` and the scheduler |
+| All | 36.3 | 48.5 | |
+
+A log of every write explained the second row. Viewers on mobile links had 8% of the bytes and about 60% of the timers, because their random loss held them at two packets for each.
+
+The fourth row has no single cause. A request takes about 150 µs, and no function has over 5% of that. Parsing the header is the largest step, and the ticket, two routers, the meter and the response's header each take 1 to 2% of the edge's total.
+
+**The floor** is nginx's first three rows and our cipher: 29.3, or 1.24 times tuned nginx. The target of 1.2 thus leaves 1 for all the requests, which take 14, and about 7 in nginx.
+
+### Each option alone
+
+These are viewers per core in the same runs. The last four options were added to batches of 25 ms. They and the batches of 50 ms ran without nginx beside them, which may explain up to 5% of their lead, so the profile is the better evidence.
+
+| Option | Seeds 1, 2, 3 | Its row of the profile, before and after | Kept |
+|---|---|---|---|
+| Tuned nginx | 589, 595, 679 | | |
+| The edge | 448, 446, 500 | | |
+| Reads, writes, polls and `TCP_INFO` that bypass Go's scheduler | 431, 464, 493 | Wake-ups: 1.2, 0.9 | No |
+| That, and requests in batches of 10 ms | 457, 453, 502 | Requests: 8.8, 8.3 | No |
+| Of 25 ms | 418, 471, 483 | 8.8, 9.3 | No |
+| Of 50 ms | 493, 474, 504 | 8.8, 7.8 | No |
+| A batch's headers before its segments | 469, 478, 524 | 8.8, 7.5 | No |
+| `GOGC=800` | 489, 480, 525 | Collector: 0.8, 0 | No |
+| A socket filter that drops 7 of 8 reports of a short hole | 491, 503, 513 | Acknowledgements: 21.2, 18.7 | No |
+| **Bursts of 8 ms on long lossy paths** | 509, 500, 532 | Timers: 7.9, 5.5 | In the form below |
+
+- **Wrong guess: requests are slow because their code has left the caches, so batches would warm it.** Even 26 requests in a row saved only a tenth, for 25 ms of delay on average. We do not know why; cold data of each connection and the hypervisor's exits are candidates.
+- **The filter** is the only way that we found to make acknowledgements cheaper than nginx's. It gains only where packets are reordered, as these links' jitter does and few real ones do, and it delays the repair of a loss. It and the batches are in the commit "Try batched requests and a filter for acknowledgements".
+- **`GOGC`** trades memory for 2%. A run this short also overstates the collector, because its cache is nearly empty.
+- **Not built.** `MSG_ZEROCOPY` can save at most the third row, and the TUN device copies such pages anyway. A connection loop in place of `net/http` would save about 5% by the profile. The meter's `TCP_INFO` takes under 1%. In this benchmark a whole segment fits under `TCP_NOTSENT_LOWAT`, so its writer does not wait.
+
+### Bursts on lossy paths, again
+
+**Wrong conclusion: longer bursts stall mobile viewers.** The [first comparison](#lossy-paths) had too few of them. This one has 250 on mobile links, 24 behind queues of 20 ms and 24 behind queues of 5 ms, for 40 s. The four rules ran side by side on seeds 1 to 4, and all runs were valid.
+
+| Shortest burst | Violations | Stall ratio on mobile links, in 10⁻⁵ | Their bitrate ratio | Overhead behind 20 and 5 ms |
+|---|---|---|---|---|
+| The kernel's default | 5, 1, 1, 6 | 59, 59, 52, 51 | 0.36 to 0.37 | 10%, 16% |
+| 8 ms, from a round trip of 30 ms | 6, 4, 1, 2 | 78, 37, 18, 24 | 0.35 to 0.37 | 11%, 18% |
+| **Half of the queueing delay** | 8, 1, 2, 0 | 50, 50, 40, 23 | 0.37 to 0.39 | 11%, 18% |
+| All of it | 8, 3, 0, 2 | 133, 43, 35, 48 | 0.36 to 0.38 | 12%, **23%** |
+
+The queueing delay is the smoothed round trip less the shortest. Unlike the longest queue seen, it forgets a delayed acknowledgement. The rule raised the bytes of a send from 14 to 20 kB, and costs one to two points of overhead behind short queues.
+
+### Long bursts on and off
+
+`broadcast.yaml` ran in turn with the kernel's default and with long bursts under the final rule, on an idle machine. All six runs were valid.
+
+| Seeds 9401, 9402, 9403 | Off | On |
+|---|---|---|
+| Start p99 in the kickoff, ms | 794, 887, 928 | 771, 900, 942 |
+| Stall ratio, in 10⁻⁵ | 9, 4, 9 | 6, 7, 13 |
+| The same on mobile links | 5, 2, 33 | 20, 35, 46 |
+| Bitrate ratio | 0.954, 0.941, 0.949 | 0.956, 0.943, 0.946 |
+| Violations, all during the edge's pause | 1, 0, 1 | 0, 1, 3 |
+| CPU seconds of the whole machine | 1,056, 1,065, 1,044 | 987, 1,016, 998 |
+
+Start and bitrate are equal. Mobile viewers stalled more with long bursts in all three pairs, and less in the table above, which has about seven times their watch time. We follow the larger sample, but it has no failover, so an effect on that is not excluded.
+
+## Final runs
+
+These are viewers per core with seeds 21, 22 and 23, on b6edb598. The two bitrates ran side by side, and the servers in turn. All runs were valid.
+The first series, on a quiet host, is the [manual's table](../docs/performance.md#edge-throughput), and nobody stalled for a ratio over 0.00001. Its ratios in each round are:
+
+| The tuned edge over | 8 Mbit/s | 2.5 Mbit/s |
+|---|---|---|
+| nginx with BBR | 1.51, 1.59, 1.60 | 1.22, 1.39, 1.32 |
+| Tuned nginx | 0.91, 0.95, 0.86 | 0.75, 0.87, 0.71 |
+| Release 0.5.1 | 1.92, 1.76, 1.43 | 1.44, 1.47, 1.35 |
+
+Release 0.5.1 had only 90 and 100 of the 110 viewers in its first two rounds at 8 Mbit/s, which we did not trace. The edge is thus at 0.73 and 0.6 of a floor of 1.24 times tuned nginx, which we computed only for 2.5 Mbit/s.
+
+In the second series, the machine waited for its host for up to 72 s in a minute, over all cores. The three runs in brackets had `other_tasks_busy` over 0.03, which the method discards.
+
+| Server | 8 Mbit/s | kB for each send | 2.5 Mbit/s | kB for each send |
+|---|---|---|---|---|
+| Tuned edge | 212, 218, 231 | 23 to 25 | 458, 466, 498 | 17 to 19 |
+| The same without the rule for queueing delay | 227, 250, 197 | 19 to 21 | 454, 501, 420 | 13 |
+| Edge without `spillway tune` | (144), (140), 158 | 6 | (343), 388, 406 | 6 |
+| nginx with CUBIC | 360, 261, 301 | 5 | 892, 637, 698 | 4 |
+
+**The rule's gain is within the spread of these runs.** It removes a sixth and a quarter of the sends, which the profile values at about 5% of the cost at 2.5 Mbit/s, and less at 8.
+CUBIC's bitrate ratio was 0.84 to 0.85 and 0.93 to 0.95, against the edge's 0.93 to 0.96 and 0.99. The untuned edge had stall ratios of up to 0.0009, the tuned one up to 0.0001, and CUBIC up to 0.001.

@@ -3,7 +3,7 @@
 duration: 130s
 region_rtt: 0ms
 hls_platform_share: 60%
-scale: {media: 0.02}
+scale: {media: 0.01}
 
 regions:
   - name: city

@@ -65,9 +65,7 @@ func TestBrowserWithLateAudioJoinsOnce(t *testing.T) {
 }
 
 func TestMultiplexedSegmentHasItsOwnAudioOrSilence(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	directory := t.TempDir()
 	command := exec.CommandContext(t.Context(), "ffmpeg", append(strings.Fields("-f lavfi -i testsrc2=s=64x36:r=10 -f lavfi -i sine=r=48000 -t 8 -map 0 -map 1 -c:v libx264 -g 20 -bf 0 -c:a aac "+
 		"-f hls -hls_segment_type fmp4 -hls_fmp4_init_filename %v.mp4 -hls_segment_filename %v-%d.m4s -start_number 1 -var_stream_map"), "v:0 a:0", "%v.m3u8")...)

@@ -15,9 +15,7 @@ import (
 )
 
 func TestConvertedSegmentsWithFLACShareOneInitializationSection(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	var segmentConverter converter
 	var output []byte
 	for index, size := range []string{"160x96", "320x192"} {
@@ -35,9 +33,7 @@ func TestConvertedSegmentsWithFLACShareOneInitializationSection(t *testing.T) {
 }
 
 func TestAudioPlaylistContinuesWithEmbeddedAudio(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	p := &playback{window: localhls.NewWindow(3), trackNames: map[client.TrackKind]string{}}
 	separate, embedded := newSegmentWithAudio(1, client.ContainerMPEGTS, "", true), newSegment(2)
 	embedded.Container = client.ContainerMPEGTS

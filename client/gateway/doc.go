@@ -15,4 +15,7 @@
 //     unrequested.
 //   - A playlist request waits for up to 7 s if the player has already requested every listed segment. That of Chromium's own
 //     player also waits for the first three.
+//
+// Selected subtitles, and audio that is encrypted, in MPEG-TS or not multiplexed, have their own playlists. EXT-X-ENDLIST follows
+// the end of a stream, unless the channel has already started again. That end is then a skip with the reason "end".
 package gateway

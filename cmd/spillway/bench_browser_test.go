@@ -15,8 +15,8 @@ import (
 func TestBenchRunsWebTransportViewers(t *testing.T) {
 	testutil.SkipIfShort(t)
 	var initialCount, joinCount int64 = 20, 40
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		initialCount, joinCount = 2, 4 // With the race detector, 60 viewers need over a core.
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && !*isMachineIdle {
+		initialCount, joinCount = 2, 4 // With the race detector, 60 viewers need over a core, which the stage timing of .ci/run gives them.
 	}
 	w := newSerialBenchWorkspace(t, strings.NewReplacer("loss: 2%", "loss: 2%, webtransport_share: 100%", "count: 4", "count: 1",
 		"0s: 20, 1s: 60", fmt.Sprintf("0s: %d, 1s: %d", initialCount, initialCount+joinCount)).Replace(smallScenario))

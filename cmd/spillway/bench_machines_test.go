@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
+
 	"github.com/bolero-sports/spillway/internal/bench/report"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/lan"
@@ -47,6 +49,10 @@ func TestBenchMovesServiceAddressesWithinEachOfSeveralMachines(t *testing.T) {
 		machine := testutil.RequireValue(network.AddMachine(netip.MustParsePrefix(host + "/24")))
 		machines.Go(func() {
 			if err := machine.CallInside(func() error {
+				// A port of an earlier run remains while a socket keeps its namespace alive.
+				if err := netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: "swlan0p0"}, PeerName: "stale"}); err != nil {
+					return err
+				}
 				if output, exitCode := w.runCommand("bench", "scenario.yaml", "--hosts", strings.Join(hosts, ","), "--machine-index", fmt.Sprint(index), "--viewer-machines", "1",
 					"--service-addresses", "--start", start, "--secrets", "secrets", "--partial", fmt.Sprint(index, ".json")); exitCode != exitSuccess {
 					return fmt.Errorf("exit code %d:\n%s", exitCode, output)

@@ -73,9 +73,7 @@ func (w *workspace) checkReportOnAnyMachine(output string, exitCode int) *report
 	if err != nil {
 		w.t.Fatalf("%v; output:\n%s", err, output)
 	}
-	isUnexpected := func(reason string) bool {
-		return !strings.HasPrefix(reason, "the generator") && !strings.HasSuffix(reason, "after the start time")
-	}
+	isUnexpected := func(reason string) bool { return !strings.HasPrefix(reason, "the generator") }
 	all, violations := result.Windows[report.WholeRun], result.Violations
 	if (exitCode == exitSuccess) != result.IsPassing() || slices.ContainsFunc(result.InvalidReasons, isUnexpected) ||
 		violations[checker.Durability]+violations[checker.Integrity]+violations[checker.Order] > 0 || all.PeakViewerCount == 0 {
@@ -117,19 +115,27 @@ func TestBenchOnTwoMachines(t *testing.T) {
 	w := newBenchWorkspace(t, smallScenario+"faults: [{at: 3s, action: kill, role: edge, count: 1, select: busiest}]")
 	w.requireCommand("bench", "secrets", "secrets")
 	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1,127.%[1]d.%[2]d.2", 1+rand.IntN(254), rand.IntN(256))
-	start := time.Now().Add(5 * time.Second).Format(time.RFC3339)
-	var machines sync.WaitGroup
-	for _, index := range []string{"0", "1"} {
-		machines.Go(func() {
-			output, exitCode := w.runCommand("bench", "scenario.yaml", "--hosts", hosts, "--machine-index", index,
-				"--start", start, "--secrets", "secrets", "--partial", index+".json")
-			if exitCode != exitSuccess {
-				t.Errorf("machine %s exited with %d:\n%s", index, exitCode, output)
-			}
-		})
+	runMachines := func(startDelay time.Duration) (mergeOutput string, mergeExitCode int) {
+		start := time.Now().Add(startDelay).Format(time.RFC3339Nano)
+		var machines sync.WaitGroup
+		for _, index := range []string{"0", "1"} {
+			machines.Go(func() {
+				output, exitCode := w.runCommand("bench", "scenario.yaml", "--hosts", hosts, "--machine-index", index,
+					"--start", start, "--secrets", "secrets", "--partial", index+".json")
+				if exitCode != exitSuccess {
+					t.Errorf("machine %s exited with %d:\n%s", index, exitCode, output)
+				}
+			})
+		}
+		machines.Wait()
+		return w.runCommand("bench", "merge", "scenario.yaml", "0.json", "1.json", "--report", "report.json")
 	}
-	machines.Wait()
-	result := w.checkReport(w.runCommand("bench", "merge", "scenario.yaml", "0.json", "1.json", "--report", "report.json"))
+	// --start must follow the start of both clusters, whose duration depends on the machine's load. A generator that is not running yet loses handoffs.
+	output, exitCode := runMachines(5 * time.Second)
+	if strings.Contains(output, "after the start time") && !*isMachineIdle {
+		output, exitCode = runMachines(time.Minute)
+	}
+	result := w.checkReport(output, exitCode)
 	var extras struct{ Deployment bench.Deployment }
 	testutil.RequireSuccess(t, json.Unmarshal([]byte(w.readFile("report.json")), &extras))
 	if joinCount := result.Windows[report.WholeRun].JoinCount; joinCount != 40 || extras.Deployment.Handoffs.Received == 0 {

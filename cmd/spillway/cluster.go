@@ -34,7 +34,7 @@ func newClusterCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	impairments := addImpairFlag(command)
 	stopTimeout := command.Flags().Duration("stop-timeout", time.Minute, "time between SIGTERM and SIGKILL for a node")
-	hangTimeout := command.Flags().Duration("hang-timeout", time.Second, "time after which a hung edge or steering node is restarted, or 0; if given, SIGSTOP counts as a hang")
+	hangTimeout := command.Flags().Duration("hang-timeout", 500*time.Millisecond, "time after which a hung edge or steering node is restarted, or 0; if given, SIGSTOP counts as a hang")
 	command.RunE = func(command *cobra.Command, selectors []string) error {
 		executable, err := findExecutable(os.Args[0])
 		if err != nil {

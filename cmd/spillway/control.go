@@ -10,8 +10,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations"
 )
 
-// controlSession is the input of a command that calls running nodes.
-type controlSession struct {
+// controlInput is the input of a command that calls running nodes.
+type controlInput struct {
 	// deployment is configured with the edges that only report to steering.
 	configured, deployment *config.Config
 	targets                []config.Node
@@ -19,7 +19,7 @@ type controlSession struct {
 }
 
 // setControlFunc makes command select nodes by its arguments, and call run with a client that has one of roles.
-func setControlFunc(command *cobra.Command, roles []pki.Role, run func(controlSession) error) {
+func setControlFunc(command *cobra.Command, roles []pki.Role, run func(controlInput) error) {
 	configFile := addConfigFlag(command)
 	command.Long += "\n\n" + selectorHelp
 	command.RunE = func(command *cobra.Command, selectors []string) error {
@@ -41,6 +41,6 @@ func setControlFunc(command *cobra.Command, roles []pki.Role, run func(controlSe
 		if err != nil {
 			return newUsageError("%s: %w", configFile.path, err)
 		}
-		return run(controlSession{configured: configured, deployment: deployment, targets: targets, client: client})
+		return run(controlInput{configured: configured, deployment: deployment, targets: targets, client: client})
 	}
 }

@@ -25,15 +25,15 @@ func newDrainCommand() *cobra.Command {
 	isCancel := command.Flags().Bool("cancel", false, "admit viewers again")
 	command.MarkFlagsMutuallyExclusive("deadline", "cancel")
 	requirePositiveFlags(command, "deadline")
-	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
-		edges := slices.DeleteFunc(session.targets, func(target config.Node) bool { return target.Role != pki.RoleEdge })
+	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(input controlInput) error {
+		edges := slices.DeleteFunc(input.targets, func(target config.Node) bool { return target.Role != pki.RoleEdge })
 		if len(edges) == 0 {
 			return newUsageError("only edges can be drained, and %q selects none", command.Flags().Args())
 		}
 		if *isCancel {
-			return session.client.CancelDrain(command.Context(), edges)
+			return input.client.CancelDrain(command.Context(), edges)
 		}
-		if err := session.client.Drain(command.Context(), edges, *deadline); err != nil {
+		if err := input.client.Drain(command.Context(), edges, *deadline); err != nil {
 			return err
 		}
 		for _, edge := range edges {

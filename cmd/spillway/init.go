@@ -28,6 +28,8 @@ func newInitCommand() *cobra.Command {
 	configFile := addConfigFlag(command)
 	options := config.StarterOptions{EdgeCapacity: units.Gbps}
 	flags := command.Flags()
+	// RSA serves televisions without ECDSA suites. It is off because its signatures cost steering far more CPU time.
+	// Turn it on to test such a device: see journal/listener-conformance.md.
 	needsRSA := flags.Bool("rsa", false, "also generate viewer-rsa.crt, for old televisions that cannot use the ECDSA viewer certificate")
 	hosts := flags.StringSlice("hosts", []string{"127.0.0.1"}, "IP addresses or DNS names of the machines of the only region")
 	regions := flags.StringArray("region", nil, "a region and its machines, as `NAME=HOST,...`; repeat it for each region")

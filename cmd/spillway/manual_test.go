@@ -32,7 +32,7 @@ func TestManualNamesOnlyExistingCommandsFlagsAndScenarios(t *testing.T) {
 			}
 			command.InitDefaultHelpFlag()
 			for _, argument := range arguments {
-				argument = strings.Trim(argument, "[]")
+				argument, _, _ = strings.Cut(strings.Trim(argument, "[]"), "=")
 				if name, isFlag := strings.CutPrefix(argument, "--"); isFlag && command.Flag(name) == nil {
 					t.Errorf("%s: %s has no flag %s", page, command.CommandPath(), argument)
 				}

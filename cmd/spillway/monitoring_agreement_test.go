@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -93,11 +94,37 @@ func TestRehearsalAgreesWithTheDashboard(t *testing.T) {
 
 func TestDashboardAgreesWithTheReport(t *testing.T) {
 	arguments, w := parseAgreementScenario(t), newWorkspace(t)
-	wait := w.startGenerator(append([]string{"bench", "--dashboard", "--history", "history.jsonl"}, arguments...))
-	view := followDashboard(w.waitForDashboardURL("generator.log"))
-	result := wait()
+	view, result := w.runBenchWithDashboard(arguments...)
 	w.omitUnfinishedStarts(result.Windows[report.WholeRun])
 	expectAgreement(t, view, result)
+}
+
+func TestDashboardCoversAllViewersUnderRefusals(t *testing.T) {
+	if !*isMachineIdle {
+		t.Skip("the test needs -idle-machine")
+	}
+	w := newWorkspace(t)
+	view, result := w.runBenchWithDashboard(testutil.RequireValue(filepath.Abs("testdata/refusals.yaml")))
+	all := result.Windows[report.WholeRun]
+	testutil.ExpectFailure(t, "dashboard-omits-stock-players", `^start p50 is \d\d\b`, func() error {
+		return errors.Join(checkAgreement("start p50", view.Totals.StartP50, all.Start.P50), checkAgreement("start p99", view.Totals.StartP99, all.Start.P99),
+			checkAgreement("stall ratio", view.Totals.StallRatio, *all.StallRatio))
+	})
+	w.omitUnfinishedStarts(all)
+	expectAgreement(t, view, result)
+}
+
+func (w *workspace) runBenchWithDashboard(arguments ...string) (dashboardView, *report.Report) {
+	wait := w.startGenerator(append([]string{"bench", "--dashboard", "--history", "history.jsonl"}, arguments...))
+	view := followDashboard(w.waitForDashboardURL("generator.log"))
+	return view, wait()
+}
+
+func checkAgreement(name string, shown, reported float64) error {
+	if shown > 1.1*reported || shown < 0.9*reported {
+		return fmt.Errorf("%s is %.5g on the dashboard, expected within 10%% of the report's %.5g", name, shown, reported)
+	}
+	return nil
 }
 
 // omitUnfinishedStarts reads the start times again from the history. A report gives a viewer that
@@ -105,7 +132,7 @@ func TestDashboardAgreesWithTheReport(t *testing.T) {
 func (w *workspace) omitUnfinishedStarts(window *report.Window) {
 	var run *history.Run
 	var all, apps report.Sketch
-	sessions := map[uint64]history.Session{}
+	sessions := map[uint64]history.ViewerState{}
 	testutil.RequireSuccess(w.t, history.ReadRecords(strings.NewReader(w.readFile("history.jsonl")), func(record *history.Record) error {
 		if record.Header != nil {
 			run = history.NewRun(record.Header.Scenario)
@@ -158,8 +185,8 @@ func expectAgreement(t *testing.T, view dashboardView, result *report.Report) {
 		{"stall ratio", view.Totals.StallRatio, *selectViewers(view.Totals.StallCoverage).StallRatio},
 	} {
 		t.Logf("%s: dashboard %.5g, report %.5g", figure.name, figure.shown, figure.reported)
-		if figure.shown > 1.1*figure.reported || figure.shown < 0.9*figure.reported {
-			t.Errorf("%s differs by more than 10%%", figure.name)
+		if err := checkAgreement(figure.name, figure.shown, figure.reported); err != nil {
+			t.Error(err)
 		}
 	}
 }

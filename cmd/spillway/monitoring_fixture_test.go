@@ -32,9 +32,7 @@ type monitoredDeployment struct {
 
 func startMonitoredDeployment(t *testing.T) *monitoredDeployment {
 	browsertest.FindChromium(t)
-	if _, err := exec.LookPath("prometheus"); err != nil {
-		testutil.SkipOutsideCI(t, "prometheus is not on PATH")
-	}
+	testutil.SkipWithoutPrograms(t, "prometheus")
 	d := &monitoredDeployment{testDeployment: startDeployment(t)}
 	d.startPrometheus()
 	d.startCommand("dashboard", "--port", "0")

@@ -138,6 +138,9 @@ func TestDrainThatCutsViewersOffFails(t *testing.T) {
 	}
 }
 
+// onlyEdgesLag matches a status whose only nodes out of service are lagging edges.
+var onlyEdgesLag = regexp.MustCompile(`Not in service: (edge-\d in main \(lagging\)(, | and )?)+\.`)
+
 func TestViewerCertificateForOtherHostsIsReported(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
@@ -149,10 +152,20 @@ func TestViewerCertificateForOtherHostsIsReported(t *testing.T) {
 			return exitCode == exitFailure && strings.Contains(output, "viewer.crt does not cover viewer_address")
 		})
 	}
+	// On a saturated machine an edge rightly reports that it lags. Any other problem fails the test at once.
+	requireHealthyStatus := func() {
+		testutil.WaitUntil(t, "no edge lags", func() bool {
+			output, exitCode := d.runCommand("status")
+			if exitCode != exitSuccess && (!onlyEdgesLag.MatchString(output) || strings.Contains(output, "viewer.crt")) {
+				t.Fatalf("spillway status exited with %d:\n%s", exitCode, output)
+			}
+			return exitCode == exitSuccess
+		})
+	}
 	requireReport("reload")
-	d.requireCommand("status")
+	requireHealthyStatus()
 	requireReport("restart", "steering-1")
-	d.requireCommand("status")
+	requireHealthyStatus()
 	d.signalNodes(syscall.SIGKILL, "steering-1")
 	requireReport("status")
 }

@@ -18,18 +18,18 @@ func newReloadCommand() *cobra.Command {
 			"A node that rejects its files keeps the previous ones, and is named in the error.",
 	}
 	isForced := command.Flags().Bool("force", false, "reload all nodes at once, even if that evicts viewers")
-	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
+	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(input controlInput) error {
 		var err error
 		if *isForced {
-			err = session.client.ReloadAtOnce(command.Context(), session.targets)
+			err = input.client.ReloadAtOnce(command.Context(), input.targets)
 		} else {
-			err = session.client.ReloadInStages(command.Context(), session.deployment, session.targets)
+			err = input.client.ReloadInStages(command.Context(), input.deployment, input.targets)
 		}
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Reloaded nodes: %d.\n", len(session.targets))
-		for _, status := range session.client.CollectStatuses(command.Context(), session.targets) {
+		fmt.Fprintf(command.OutOrStdout(), "Reloaded nodes: %d.\n", len(input.targets))
+		for _, status := range input.client.CollectStatuses(command.Context(), input.targets) {
 			if status.Warning != "" {
 				command.PrintErrf("Warning from %s: %s.\n", status.Name, status.Warning)
 			}

@@ -23,7 +23,7 @@ func newRestartCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.Pause, "pause", 3*time.Second, "time between one node's readiness and the next one's stop")
 	isForced := command.Flags().Bool("force", false, "stop an edge that cannot keep its connections, even if it has HLS players that cannot change their edge")
 	requirePositiveFlags(command, "timeout")
-	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(session controlSession) error {
+	setControlFunc(command, []pki.Role{pki.RoleAdmin}, func(input controlInput) error {
 		progress := log.New(command.OutOrStdout(), "", 0)
 		options.OnRestarted = func(target config.Node, elapsed time.Duration) {
 			progress.Printf("Restarted %s in %v.", target.Name, elapsed.Round(100*time.Millisecond))
@@ -33,7 +33,7 @@ func newRestartCommand() *cobra.Command {
 				progress.Printf("Stopping %s cuts off up to %s.", target.Name, viewers)
 			}
 		}
-		return session.client.RestartNodes(command.Context(), session.deployment, session.targets, options)
+		return input.client.RestartNodes(command.Context(), input.deployment, input.targets, options)
 	})
 	return command
 }

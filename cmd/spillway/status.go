@@ -23,16 +23,16 @@ func newStatusCommand() *cobra.Command {
 	}
 	isJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	waitTimeout := command.Flags().Duration("wait", 0, "first wait up to this long for the nodes to be ready")
-	setControlFunc(command, []pki.Role{pki.RoleMonitor, pki.RoleAdmin}, func(session controlSession) error {
-		statuses := session.client.CollectReadyStatuses(command.Context(), session.targets, *waitTimeout)
-		operations.CompareConfigurations(session.configured, statuses)
+	setControlFunc(command, []pki.Role{pki.RoleMonitor, pki.RoleAdmin}, func(input controlInput) error {
+		statuses := input.client.CollectReadyStatuses(command.Context(), input.targets, *waitTimeout)
+		operations.CompareConfigurations(input.configured, statuses)
 		var err error
 		if *isJSON {
 			encoder := json.NewEncoder(command.OutOrStdout())
 			encoder.SetIndent("", "  ")
 			err = encoder.Encode(statuses)
 		} else {
-			err = writeStatusText(command.OutOrStdout(), session.deployment, statuses)
+			err = writeStatusText(command.OutOrStdout(), input.deployment, statuses)
 		}
 		if err != nil {
 			return fmt.Errorf("write status: %w", err)

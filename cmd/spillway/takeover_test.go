@@ -108,14 +108,15 @@ func TestServiceAddressOutlivesItsMachine(t *testing.T) {
 
 			d.resetCount.Store(0)
 			endFault()
-			d.waitUntilReady()
-			d.requireUnlessStarved(checkReturn(d, viewers, bystanders))
+			// A resumed node can report its status from before the pause, so only the hook shows the return.
 			for _, address := range []string{"198.18.0.101", "2001:db8::101"} {
 				testutil.WaitUntil(t, "takeover.command has followed "+address, func() bool {
 					calls := d.readFile("takeover.log")
 					return strings.Count(calls, "acquire "+address) >= 3 && strings.Count(calls, "release "+address) >= 2
 				})
 			}
+			d.waitUntilReady()
+			d.requireUnlessStarved(checkReturn(d, viewers, bystanders))
 		})
 	}
 }

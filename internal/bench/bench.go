@@ -165,6 +165,7 @@ func (r *run) createGenerator() error {
 		BindAddress:     r.cluster.GetHost(),
 		ShardCount:      r.ShardCount,
 		TimerSlack:      r.cluster.GetTimerSlack() / generatorSlackDivisor,
+		SlotDuration:    r.cluster.GetTimerSlack(),
 		Relays:          r.listRelays(),
 		History:         r.History,
 	}

@@ -27,7 +27,7 @@ const (
 	// RepairFixed adds 20% to every block, whatever the loss. It is a baseline.
 	RepairFixed RepairMode = "fixed"
 	// RepairFeedback sends no repair in advance. It has the least overhead, and is off because
-	// most lossy joins then take another round trip. Use it where bytes cost more than join time.
+	// most lossy joins then take another round trip. Use it where bytes cost more than join time: see journal/repair-share.md.
 	RepairFeedback RepairMode = "feedback"
 )
 

@@ -13,8 +13,8 @@ import (
 type TakeoverSettings struct {
 	// Interface is where viewers' packets arrive. By default it is the one whose subnet contains the service addresses.
 	Interface string `yaml:"interface"`
-	// IsRouted is for a network that ignores ARP, such as a cloud. It is off because the holder must then serve all of a dead
-	// node's viewers itself: see journal/service-addresses.md.
+	// IsRouted allows a takeover on a network that ignores ARP. Turn it on there, as in a cloud.
+	// It is off because the holder must then serve all of a dead node's viewers itself: see journal/service-addresses.md.
 	IsRouted bool `yaml:"routed"`
 	// Command runs with two more arguments: acquire or release, and the address.
 	Command []string `yaml:"command,flow"`

@@ -20,6 +20,16 @@ const (
 	restartMoveTimeout = 5 * time.Second
 )
 
+// inheritSessions must precede the engines' start, so that no native viewer takes the slot of a continued connection.
+func (s *httpsService) inheritSessions() {
+	for _, continuation := range s.inherited {
+		s.handler.InheritSession(continuation.Checkpoint.Session)
+	}
+	if len(s.inherited) > 0 {
+		s.shared.PrepareAdmission = s.handler.AdmitInherited
+	}
+}
+
 // newCheckpointOptions saves the connections in the supervisor, if there is one, and continues those of the previous process.
 func (s *httpsService) newCheckpointOptions(ctx context.Context) viewerhttp.CheckpointOptions {
 	options := viewerhttp.CheckpointOptions{
@@ -35,9 +45,6 @@ func (s *httpsService) newCheckpointOptions(ctx context.Context) viewerhttp.Chec
 	options.Stores, options.Continuations = []checkpoint.Store{s.connections}, s.continuations
 	if s.env.GetNode().HasServiceAddress() {
 		options.Stores = append(options.Stores, s.startResumer(ctx))
-	}
-	for _, continuation := range s.inherited {
-		s.handler.InheritSession(continuation.Checkpoint.Session)
 	}
 	go func(inherited []checkpoint.Continuation) {
 		for _, continuation := range inherited {

@@ -22,11 +22,18 @@
 // # Reasons to send viewers away
 //
 //   - draining: It drains.
-//   - isolated: Its timeline has had no heartbeat for 1.2 s. Exception: Steering answers that the stream is late everywhere.
-//     Viewers then stay, and are told that the stream is late.
+//   - isolated: Its timeline has had no heartbeat for 1.2 s. If steering answers that the stream is late everywhere, viewers stay
+//     and are told so.
 //   - slow: Recent live transfers from two different shields have both been slow, as on a link with heavy loss, or one has
 //     stalled for 1.3 s while every shield of the region was slow or had failed, and one still sent heartbeats. The time in which
 //     a shield waits for the origin does not count, nor does a transfer within about 3 s of its loss of the origin. Heartbeats
-//     that the edge's own link delays are no such loss. Exception: Steering does not answer that the edge is lagging. So
-//     overloaded shields, which slow every edge, move few viewers or none.
+//     that the edge's own link delays are no such loss. Steering must also answer that the edge is lagging, so overloaded
+//     shields, which slow every edge, move few viewers or none.
+//
+// # Send methods
+//
+//   - auto tries zerocopy, and changes to splice if the kernel reports that it copied.
+//   - zerocopy is sendmmsg with MSG_ZEROCOPY.
+//   - splice is vmsplice and splice. Before Linux 6.5, copy takes its place.
+//   - copy is sendmmsg.
 package edge

@@ -89,6 +89,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		IsHandingOver: s.isHandingOver.Load,
 		IsAdopted:     func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})
+	s.inheritSessions()
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status := s.handler.GetStatus()
 		status.HasInvalidCertificate = env.CheckViewerCertificate() != nil

@@ -9,7 +9,14 @@ import (
 )
 
 // SetWriteObserver makes each write to a TCP connection of HTTPClient or of the node's listener call observe, which must not block.
+// So does the supervisor's traffic for service addresses.
 func (e *Environment) SetWriteObserver(observe func(byteCount int)) { e.writeObserver.Store(&observe) }
+
+func (e *Environment) observeWrite(byteCount int) {
+	if observe := e.writeObserver.Load(); observe != nil {
+		(*observe)(byteCount)
+	}
+}
 
 // StopObservingWrites exempts an accepted connection from SetWriteObserver.
 func StopObservingWrites(connection net.Conn) {

@@ -77,7 +77,7 @@ func (e *Environment) registerAddressMetrics() {
 func (e *Environment) OnAddressChange(callback func()) { e.supervisor.addressCallback.Store(&callback) }
 
 // receiveNotices returns when the channel is closed.
-func (l *supervisorLink) receiveNotices() {
+func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 	for {
 		var notice supervision.Notice
 		socket, err := l.channel.ReceiveMessage(&notice)
@@ -89,6 +89,9 @@ func (l *supervisorLink) receiveNotices() {
 			if callback := l.addressCallback.Load(); callback != nil {
 				(*callback)()
 			}
+		}
+		if notice.SentLength > 0 {
+			observeWrite(notice.SentLength)
 		}
 		if notice.ReturnedClient.IsValid() {
 			l.returnedClients.SetValue(notice.ReturnedClient, struct{}{})

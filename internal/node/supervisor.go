@@ -53,7 +53,7 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 	}
 	context.AfterFunc(ctx, func() { _, _ = link.channel.Close(), timer.Close() })
 	go e.sendHeartbeats(timer)
-	go link.receiveNotices()
+	go link.receiveNotices(e.observeWrite)
 	return nil
 }
 

@@ -88,7 +88,7 @@ func newChurnPlan(round int) *synthetic.Plan {
 // startReadingRelay runs a shield's relay that fetches one rendition of each entry as live, and one as replay.
 func (c *testCluster) startReadingRelay() {
 	options := relay.Options{
-		StreamFromAll: true, Cache: c.deployment.Config.Shield.Cache, HTTPClient: c.deployment.NewClient(pki.RoleShield),
+		FollowsAll: true, Cache: c.deployment.Config.Shield.Cache, HTTPClient: c.deployment.NewClient(pki.RoleShield),
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	}
 	options.Cache.LiveLifetime, options.Cache.ReplayLifetime = churnLifetime, churnLifetime

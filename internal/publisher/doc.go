@@ -19,12 +19,13 @@
 // --events FILE appends a JSON line for each step of an upload, with the channel and times, and the length and digest of each
 // rendition and track. session and index identify an encoder's segment.
 //
-//   - upload: The upload begins. sequence: The expected number, or 0 for a standby.
+//   - upload: The upload begins. Its sequence is the expected number, or 0 for a standby.
 //   - held: Two replicas have the segment, and have not decided on it. One of the next three follows, unless the publisher stops.
-//     sequence: The same.
-//   - acknowledged: It is saved in the channel. sequence: Its number.
-//   - missed: It is saved in the channel's missed media. sequence: Its number there.
-//   - refused: It will not be in the channel, as is usual for a standby. reason says why. sequence: 0, unless it is synthetic.
+//     Its sequence is that of upload.
+//   - acknowledged: It is saved in the channel. Its sequence is final.
+//   - missed: It is saved in the channel's missed media. Its sequence is the number there.
+//   - refused: It will not be in the channel, as is usual for a standby. reason says why. Its sequence is 0, unless it is
+//     synthetic.
 //
 // A pipe that is not read delays nothing: up to 16 MiB of events wait, and a line with line_count and no type replaces the rest.
 // A publisher that has finished waits until all are read. After a signal or an error it waits for 3 s.

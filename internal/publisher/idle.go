@@ -17,7 +17,7 @@ const (
 func getIdleTimeout(targetDuration time.Duration) time.Duration { return targetDuration * 3 / 2 }
 
 // newIdleRecord returns the statement that source has been silent since its record index.
-func (q *channelQueue) newIdleRecord(source *session, index uint64) *record {
+func (q *channelQueue) newIdleRecord(source *encoderSession, index uint64) *record {
 	return &record{Session: source.ID, Index: index, SubmitTime: time.Now(), Entry: upload.Entry{Channel: q.name, PublisherID: q.publisherID}, session: source, isIdle: true}
 }
 
@@ -36,7 +36,7 @@ func (q *channelQueue) updateIdleTimer(stored *record) {
 }
 
 // startIdleTimer queues an idle record after delay, unless source has another timer by then. The caller holds the mutex.
-func (q *channelQueue) startIdleTimer(source *session, delay time.Duration) {
+func (q *channelQueue) startIdleTimer(source *encoderSession, delay time.Duration) {
 	var timer *time.Timer
 	dueTime := time.Now().Add(delay)
 	// A submission at the very end of delay is in time.

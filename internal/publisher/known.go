@@ -101,7 +101,7 @@ func (q *channelQueue) restoreKnownState() {
 	q.known, q.loadTime = q.loadKnownState(q.name), time.Now()
 	for _, state := range q.known.Sessions {
 		state.SubmitTime, state.SourceTime = restoreTime(state.SubmitTime), restoreTime(state.SourceTime)
-		source := &session{sessionState: state, lastOrdinal: state.RemovedOrdinal}
+		source := &encoderSession{sessionState: state, lastOrdinal: state.RemovedOrdinal}
 		if q.sessions = append(q.sessions, source); state.wasRunning() {
 			q.startIdleTimer(source, getIdleTimeout(state.TargetDuration))
 		}

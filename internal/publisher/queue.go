@@ -31,7 +31,7 @@ type channelQueue struct {
 	userCount   int
 	lastUseTime time.Time
 	// sessions is in the order of last use.
-	sessions []*session
+	sessions []*encoderSession
 	// known has the latest end of the channel that the origin has reported to this spool. Only uploadRecords changes it.
 	known    knownState
 	loadTime time.Time

@@ -26,8 +26,8 @@ type sessionState struct {
 	SourceState    json.RawMessage `json:"source_state,omitempty"`
 }
 
-// session is an encoder process of one channel.
-type session struct {
+// encoderSession is an encoder process of one channel.
+type encoderSession struct {
 	sessionState
 	// idleTimer is nil once the session is idle or has ended. The Publisher's mutex guards it.
 	idleTimer *time.Timer
@@ -45,25 +45,25 @@ type session struct {
 }
 
 // findSession returns the session id, or nil. The caller holds the mutex.
-func (q *channelQueue) findSession(id uint64) *session {
-	if index := slices.IndexFunc(q.sessions, func(known *session) bool { return known.ID == id }); index >= 0 {
+func (q *channelQueue) findSession(id uint64) *encoderSession {
+	if index := slices.IndexFunc(q.sessions, func(known *encoderSession) bool { return known.ID == id }); index >= 0 {
 		return q.sessions[index]
 	}
 	return nil
 }
 
 // getOrCreateSession also makes the session the most recently used.
-func (q *channelQueue) getOrCreateSession(id uint64) *session {
+func (q *channelQueue) getOrCreateSession(id uint64) *encoderSession {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	found := cmp.Or(q.findSession(id), &session{sessionState: sessionState{ID: id}})
-	others := slices.DeleteFunc(q.sessions, func(other *session) bool { return other == found })
+	found := cmp.Or(q.findSession(id), &encoderSession{sessionState: sessionState{ID: id}})
+	others := slices.DeleteFunc(q.sessions, func(other *encoderSession) bool { return other == found })
 	q.sessions = append(slices.Delete(others, 0, max(0, len(others)+1-maxSessionCount)), found)
 	return found
 }
 
 // getPredecessor returns what assignSourceTime needs of the record before next, or nil. An earlier process may have uploaded it.
-func (s *session) getPredecessor(next *record) *record {
+func (s *encoderSession) getPredecessor(next *record) *record {
 	switch {
 	case s.hasSubmitted, s.lastRecord != nil && next.resumesSource:
 		return s.lastRecord
@@ -74,7 +74,7 @@ func (s *session) getPredecessor(next *record) *record {
 }
 
 // assignTimes sets the source time of the session's next record.
-func (s *session) assignTimes(next *record) {
+func (s *encoderSession) assignTimes(next *record) {
 	switch {
 	case next.isRemainder() && !s.SourceTime.IsZero():
 		next.SourceTime = s.SourceTime.Add(next.Entry.Duration)
@@ -90,7 +90,7 @@ func (s *session) assignTimes(next *record) {
 }
 
 // assignIndex sets the position of the session's next record, after lostCount gaps. loadTime is when this process has opened the channel.
-func (s *session) assignIndex(next *record, lostCount uint64, loadTime time.Time) {
+func (s *encoderSession) assignIndex(next *record, lostCount uint64, loadTime time.Time) {
 	// The monotonic clock keeps a step of the wall clock out of the indexes.
 	indexTime := loadTime.Add(next.SubmitTime.Sub(loadTime))
 	// With an older copy of the spool, the source submits again what is saved. A lower index makes that a repeated upload.
@@ -104,7 +104,7 @@ func (s *session) assignIndex(next *record, lostCount uint64, loadTime time.Time
 }
 
 // recordEnqueue updates the session for a queued record. The caller holds both mutexes.
-func (s *session) recordEnqueue(stored *record) {
+func (s *encoderSession) recordEnqueue(stored *record) {
 	s.lastOrdinal, s.Index = max(s.lastOrdinal, stored.Ordinal), max(s.Index, stored.Index, stored.PreviousIndex)
 	if stored.SourceState != nil {
 		s.SourceState, stored.SourceState = stored.SourceState, nil

@@ -88,7 +88,7 @@ type record struct {
 	// mayBeStandby is not spooled, because the idle record that resolves it is not either.
 	mayBeStandby bool
 	// session is nil if the record is pinned.
-	session *session
+	session *encoderSession
 	// isIdle marks an upload.KindIdle, which has no file.
 	isIdle bool
 	// contents replaces a file that could not be written, until the record leaves the queue.

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/steering/player"
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tunnel"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -53,7 +54,7 @@ func (s *server) serveHTTPViewers(ctx context.Context, listener net.Listener) er
 	mux.Handle("GET "+player.PathPrefix, player.NewHandler(s.listPageSteering))
 	mux.Handle("GET /{$}", http.RedirectHandler(player.PathPrefix, http.StatusFound))
 	gates := newViewerGates(s.env)
-	return viewerhttp.Serve(ctx, overload.NewListener(listener, gates.selectGate), s.env.ReturnViewers(gates.recordProbes(mux), func() bool { return true }), viewerhttp.Options{
+	return viewerhttp.Serve(ctx, overload.NewListener(rawsocket.NewListener(listener), gates.selectGate), s.env.ReturnViewers(gates.recordProbes(mux), func() bool { return true }), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), GetMaxConnectionCount: func() int { return min(maxHTTPConnectionCount, s.env.FileBudget.ViewerConnections) }, Logger: s.env.Logger,
 		ReceivesJoins: true, Metrics: s.env.Metrics,
 	})

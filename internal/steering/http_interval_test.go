@@ -20,11 +20,12 @@ func TestJoinSelectsARewindWindowOrAClip(t *testing.T) {
 		}, []byte("video"))
 	}
 	fixture := startHLSFixtureWithSource(t, 1, source)
-	testutil.WaitUntil(t, "a join succeeds", func() bool {
-		status, _ := fixture.sendJoin(http.MethodGet, "index.m3u8")
-		return status == http.StatusOK
-	})
 	const from = "from=2027-01-07T20:00:11Z"
+	// A plain join succeeds before steering has the timeline.
+	testutil.WaitUntil(t, "steering has the last entry", func() bool {
+		_, body := fixture.sendJoin(http.MethodGet, "index.m3u8?"+from+"&to=2027-01-07T20:01:00Z")
+		return strings.Contains(body, "clip_end=1m0s")
+	})
 	for query, expected := range map[string]struct {
 		status int
 		text   string

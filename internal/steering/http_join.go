@@ -41,7 +41,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 		playlist.StartRenditionCount = 1
 		// Apple's rules allow neither a start position nor the redirect of a segment.
 		if !playlist.IsBlocking && !player.IsApple() {
-			playlist.StartRenditionCount = countStartRenditions(playlist.Renditions)
+			playlist.StartRenditionCount = countStartVariants(playlist, player, viewerhttp.GetMinRTT(request))
 			start.setStartPosition(request, playlist)
 			playlist.ListsStartFirst = start.shouldListFirst(request, playlist)
 		}

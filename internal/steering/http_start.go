@@ -28,6 +28,8 @@ const (
 	climbByteRate = 40_000_000
 	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
+	// From minColdStepUpRTT on, a player that steps up with one segment in its buffer can wait longer than that for its first playlist from an edge.
+	minColdStepUpRTT = 60 * time.Millisecond
 	// startFetchTimeout bounds the wait for a shield, after which the player is sent to its edge.
 	startFetchTimeout = 500 * time.Millisecond
 )
@@ -67,6 +69,9 @@ func (s *startServer) fixStart(ticket *auth.Ticket, player hlsformat.Player, pla
 	variantIndex := playlist.Track.RenditionIndex
 	for _, entry := range playlist.Entries {
 		maxIndex := presentation.ClampRenditionIndex(entry, variantIndex)
+		if start.limitedSequence > 0 {
+			maxIndex = min(maxIndex, countStartRenditions(entry.Renditions)-1)
+		}
 		if entry.Sequence+1 == start.limitedSequence { // hls.js starts above the lowest rendition if that is far under 500 kbit/s.
 			maxIndex = 0
 		}
@@ -104,6 +109,19 @@ func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multiva
 func countStartRenditions(renditions []media.Rendition) int {
 	count := 1
 	for count < len(renditions)-1 && renditions[count].Bitrate <= maxStartBitrate {
+		count++
+	}
+	return count
+}
+
+// countStartVariants returns how many variants of playlist have their playlists on steering. On a path of minColdStepUpRTT, that is all
+// if lower renditions can replace the segments of the higher ones (journal/hls-join-floor.md).
+func countStartVariants(playlist *hlsformat.Multivariant, player hlsformat.Player, roundTrip time.Duration) int {
+	count, newest := countStartRenditions(playlist.Renditions), playlist.Recent[len(playlist.Recent)-1]
+	if roundTrip < minColdStepUpRTT || !player.CanSubstitute(newest.Container) {
+		return count
+	}
+	for maxIndex := count - 1; count < len(playlist.Renditions) && hlsformat.ChooseSubstitute(newest, count, maxIndex) <= maxIndex; {
 		count++
 	}
 	return count

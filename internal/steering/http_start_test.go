@@ -104,8 +104,8 @@ func TestStartPathwayLimitsOnlyTheFirstTwoSegmentsOfALongPath(t *testing.T) {
 	for range 4 {
 		entries = append(entries, source.Append(media.Entry{
 			Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerSynthetic,
-			Renditions: []media.Rendition{{Bitrate: 400e3}, {Bitrate: 1e6}, {Bitrate: 2.5e6}},
-		}, []byte("low"), []byte("middle"), []byte("high")))
+			Renditions: []media.Rendition{{Bitrate: 400e3}, {Bitrate: 1e6}, {Bitrate: 2.5e6}, {Bitrate: 8e6}},
+		}, []byte("low"), []byte("middle"), []byte("high"), []byte("top")))
 	}
 	for roundTrip, expected := range map[time.Duration][]uint8{10 * time.Millisecond: {2, 2, 2, 2}, 60 * time.Millisecond: {2, 0, 1, 2}} {
 		ticket := &auth.Ticket{Session: wire.SessionID(roundTrip)}
@@ -116,5 +116,31 @@ func TestStartPathwayLimitsOnlyTheFirstTwoSegmentsOfALongPath(t *testing.T) {
 				t.Errorf("roundTrip %s, position %s: got the renditions %v, expected %v", roundTrip, position, playlist.Substitutes, expected)
 			}
 		}
+	}
+}
+
+func TestStepUpOnALongPathNeedsNoEdge(t *testing.T) {
+	source := feedtest.NewSource()
+	var entries []*media.Entry
+	for range 4 {
+		entries = append(entries, source.Append(media.Entry{
+			Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerFMP4,
+			Renditions: []media.Rendition{{Bitrate: 400e3}, {Bitrate: 2.5e6}, {Bitrate: 8e6}},
+		}, []byte("low"), []byte("middle"), []byte("top")))
+	}
+	multivariant := &hlsformat.Multivariant{Renditions: entries[3].Renditions, Recent: entries}
+	for _, test := range []struct {
+		player    hlsformat.Player
+		roundTrip time.Duration
+		expected  int
+	}{{hlsformat.PlayerScript, 80 * time.Millisecond, 3}, {hlsformat.PlayerScript, 40 * time.Millisecond, 2}, {hlsformat.PlayerUnknown, 80 * time.Millisecond, 2}} {
+		if actual := countStartVariants(multivariant, test.player, test.roundTrip); actual != test.expected {
+			t.Errorf("%+v: steering has %d variants", test, actual)
+		}
+	}
+	playlist := hlsformat.MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{RenditionIndex: 2}}
+	newStartServer(&server{}).fixStart(&auth.Ticket{}, hlsformat.PlayerScript, &playlist, entries[1].Start, 80*time.Millisecond)
+	if expected := []uint8{1, 0, 0, 1}; !slices.Equal(playlist.Substitutes, expected) {
+		t.Errorf("the top variant has the renditions %v, expected %v", playlist.Substitutes, expected)
 	}
 }

@@ -143,7 +143,11 @@ func (h *joinHandler) decideJoin(now time.Time, address netip.Addr, shouldShed b
 		tag := h.responder.GetTag()
 		h.retryAfter = h.placeViewer(now, binary.BigEndian.Uint64(tag[:]), request, h.responder.Grant.Subject, address)
 	}
-	h.ticket.SetGrant(h.responder.Grant)
+	if h.ticket.SetGrant(h.responder.Grant); h.ticket.MaxSessions > 0 && request.Reason != wire.ReasonJoin {
+		if previous, err := s.getKeys().ticketCipher.Open(request.AddressProof); err == nil {
+			h.ticket.ContinueTicket(&previous)
+		}
+	}
 	if len(h.candidates) == 0 && h.retryAfter > 0 && !h.placeOnYieldingEdge(now, h.ticket.Subject) {
 		h.status = wire.JoinNoCapacity
 		if !h.isRepeat {

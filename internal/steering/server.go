@@ -36,6 +36,8 @@ import (
 type server struct {
 	// probes keeps one readiness request per edge in flight.
 	probes singleflight.Group
+	// summaryRequests does the same for each steering node.
+	summaryRequests requestTable
 
 	env *node.Environment
 	// startTime is the origin of the placer's clock.

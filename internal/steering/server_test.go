@@ -45,9 +45,15 @@ func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCoun
 }
 
 // exchangeJoin retransmits request, with a token signed by key, until target answers.
-func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.JoinRequest) (result auth.JoinResult) {
+func exchangeJoin(t *testing.T, target *nodetest.Node, key []byte, request wire.JoinRequest) auth.JoinResult {
 	t.Helper()
-	token, err := auth.MintToken(key, auth.Claims{Audience: auth.AudienceUDP, Channels: []string{"final"}, ExpiresAt: time.Now().Add(time.Hour)})
+	return exchangeJoinWithClaims(t, target, key, auth.Claims{}, request)
+}
+
+func exchangeJoinWithClaims(t *testing.T, target *nodetest.Node, key []byte, claims auth.Claims, request wire.JoinRequest) (result auth.JoinResult) {
+	t.Helper()
+	claims.Audience, claims.Channels, claims.ExpiresAt = auth.AudienceUDP, []string{"final"}, time.Now().Add(time.Hour)
+	token, err := auth.MintToken(key, claims)
 	testutil.RequireSuccess(t, err)
 	credential, err := auth.ParseCredential(token)
 	testutil.RequireSuccess(t, err)
@@ -121,6 +127,23 @@ func TestJoinGetsATicketForTheLiveEdge(t *testing.T) {
 }
 
 // The kernel's own choice of source is 127.0.0.1, which the viewer's connected socket discards.
+func TestTicketOfAMoveKeepsTheJoinTimeOfItsSubject(t *testing.T) {
+	t.Parallel()
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})
+	target := deployment.Start("steering-1", steering.Run).WaitUntilReady()
+	ticketCipher := testutil.RequireValue(auth.NewTicketCipher(startReportingEdge(deployment, "edge-1", 0).GetTicketKeys()))
+	waitForStatus(t, deployment, target, "an active edge", func(status *steering.Status) bool { return status.Edges[0].MeanDemand > 0 })
+	limits := auth.Limits{MaxSessions: 1}
+	previous := auth.Ticket{Subject: "owner", Channel: "final", IssuedAt: time.Now().Add(-10 * time.Second), PriorPlayTime: 20 * time.Second, Limits: limits}
+	for subject, isContinued := range map[string]bool{"owner": true, "other": false} {
+		request := wire.JoinRequest{Reason: wire.ReasonFailover, AddressProof: ticketCipher.Seal(nil, &previous)}
+		result := exchangeJoinWithClaims(t, target, target.GetTokenKeys()[0], auth.Claims{Subject: subject, Limits: limits}, request)
+		if actual := testutil.RequireValue(ticketCipher.Open(result.Ticket)).PriorPlayTime; (actual >= 30*time.Second) != isContinued {
+			t.Errorf("the ticket of %s has the PriorPlayTime %v", subject, actual)
+		}
+	}
+}
+
 func TestWildcardListenerRepliesFromTheRequestedAddress(t *testing.T) {
 	t.Parallel()
 	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1})

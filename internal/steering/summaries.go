@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/distribution/tree"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -128,23 +130,49 @@ func (s *server) fetchSummary(ctx context.Context, request placement.SummaryRequ
 	if request.IsSpilling {
 		query.Set(spillingNodeParameter, s.env.Name)
 	}
-	var requestTime, responseTime atomic.Int64
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(httptrace.GotConnInfo) { requestTime.Store(int64(time.Since(s.startTime))) },
-		GotFirstResponseByte: func() { responseTime.Store(int64(time.Since(s.startTime))) },
-	})
-	err = s.askRegion(ctx, request.Region, func(ctx context.Context, address string) error {
-		body, err := s.fetchBody(ctx, address, summaryPath+"?"+query.Encode(), request.ClosesConnection)
+	err = s.askRegion(ctx, request.Region, func(attemptContext context.Context, address string) error {
+		var requestTime, responseTime atomic.Int64
+		tracedContext := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotConn:              func(httptrace.GotConnInfo) { requestTime.Store(int64(time.Since(s.startTime))) },
+			GotFirstResponseByte: func() { responseTime.Store(int64(time.Since(s.startTime))) },
+		})
+		body, err := s.summaryRequests.waitForOwnRequest(attemptContext, address, func() ([]byte, error) {
+			ctx, cancel := context.WithTimeout(tracedContext, probeRequestTimeout)
+			defer cancel()
+			return s.fetchBody(ctx, address, summaryPath+"?"+query.Encode(), request.ClosesConnection)
+		})
 		if err != nil {
 			return err
 		}
-		summary = &placement.Summary{}
+		summary, rtt = &placement.Summary{}, time.Duration(responseTime.Load()-requestTime.Load())
 		if err := json.Unmarshal(body, summary); err != nil {
 			return fmt.Errorf("summary from %s: %w", address, err)
 		}
 		return nil
 	})
-	return summary, time.Duration(responseTime.Load() - requestTime.Load()), err
+	return summary, rtt, err
+}
+
+// requestTable keeps one request in flight for each address, which outlives its caller. Cancelling it would
+// close its connection, and the handshakes after all overdue summaries would keep slow steering nodes slow.
+type requestTable struct{ requests singleflight.Group }
+
+// waitForOwnRequest calls fetchBody after any earlier request to address has ended, because that one's summary is outdated.
+func (t *requestTable) waitForOwnRequest(ctx context.Context, address string, fetchBody func() ([]byte, error)) ([]byte, error) {
+	var isOwn atomic.Bool
+	for {
+		select {
+		case result := <-t.requests.DoChan(address, func() (any, error) {
+			isOwn.Store(true)
+			return fetchBody()
+		}):
+			if isOwn.Load() {
+				return result.Val.([]byte), result.Err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // fetchBody GETs path from the mutual TLS listener at address.

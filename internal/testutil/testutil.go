@@ -4,6 +4,7 @@ package testutil
 import (
 	"math"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 )
@@ -56,6 +57,16 @@ func SkipOutsideCI(t testing.TB, reason string) {
 		t.Fatalf("a prerequisite is missing and CI=true: %s", reason)
 	}
 	t.Skip(reason)
+}
+
+// SkipWithoutPrograms calls SkipOutsideCI unless all of names are on PATH.
+func SkipWithoutPrograms(t testing.TB, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			SkipOutsideCI(t, name+" is not on PATH")
+		}
+	}
 }
 
 // SkipIfShort skips a test that takes more than a few seconds, so that `go test -short ./...` stays a quick check.

@@ -23,8 +23,8 @@ const (
 	immediateRetryCount = 2
 	// assumedLinkRate, in bit/s, starts a delayed replay, which leaves the edge time to lower the rendition on a slower link.
 	assumedLinkRate = 50_000_000
-	// streamTicketReuseDelay outlasts the second in which TCP repeats a lost connection request to steering.
-	streamTicketReuseDelay = 1400 * time.Millisecond
+	// reliableTicketReuseDelay outlasts the second in which TCP repeats a lost connection request to steering.
+	reliableTicketReuseDelay = 1400 * time.Millisecond
 	// maxCookieLength bounds the memory that a challenge can take.
 	maxCookieLength = 128
 )
@@ -209,7 +209,7 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 // no steering node answers. It reports whether there are any.
 func (v *Viewer) reuseTicket(now time.Duration) bool {
 	failed := v.session
-	if !v.hasEdgeFailed() || v.isStreamPath && now < v.attempt.startTime+streamTicketReuseDelay {
+	if !v.hasEdgeFailed() || v.isReliablePath && now < v.attempt.startTime+reliableTicketReuseDelay {
 		return false
 	}
 	spare := failed.ticket

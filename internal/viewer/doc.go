@@ -16,11 +16,11 @@
 //
 // # The first segment
 //
-//   - Live, plays parts: The newest that was due at least 0.85 segment durations ago, or 0.55 for a browser. Starts: At its
-//     beginning.
+//   - Live, plays parts: The newest that was due at least 0.85 segment durations ago, or 0.55 for a browser. Playback starts at
+//     its beginning.
 //   - Live, needs whole segments: The newest that is at least 1.7 segment durations old on arrival, or down to 1.2 on a network
-//     of slow links. Starts: Inside it, 1.95 segment durations after it was due.
-//   - Replay: The one at the requested offset or wall-clock time. Starts: At its beginning.
+//     of slow links. Playback starts inside it, 1.95 segment durations after it was due.
+//   - Replay: The one at the requested offset or wall-clock time. Playback starts at its beginning.
 //
 // It is in the lowest rendition. The edge sends it at the rate of the viewer's previous session, or else at that of its client
 // network. For an unknown network it assumes that the segment takes one round trip, within 8 to 50 Mbit/s. If a network's slow
@@ -47,12 +47,18 @@
 //
 //   - Joining: Repeats the request, with backoff. Once the answer is overdue, each copy goes to one other node and one other
 //     region. Next: Attaching with a ticket, or Holding if the old edge is still being probed. Waiting after a refusal.
-//   - Holding: None. Next: Attaching when the old edge has failed. Streaming if it answers.
+//   - Holding: Sends nothing. Next: Attaching when the old edge has failed. Streaming if it answers.
 //   - Attaching: Repeats the Attach likewise, and adds the next candidate when the answer is overdue, but not while symbols
 //     arrive. The wait after the last one doubles with each unanswered ticket, and so does the interval between copies, up to 1
 //     s. Next: Streaming on admission. Joining when no candidate is left, or Waiting after the third refused ticket.
-//   - Waiting: The server's retry time. Next: Joining.
-//   - Streaming: None. Next: Joining when the edge misses probes or asks for a move.
+//   - Waiting: Waits for the server's retry time. Next: Joining.
+//   - Streaming: Has no request pending. Next: Joining when the edge misses probes or asks for a move.
 //
 // Each join reply echoes the send time of its request, so the round-trip time is measured anew at every join and move.
+//
+// # Invariants
+//
+//   - A date or offset is resolved once, to a sequence number.
+//   - The viewer regains its buffer after a fault.
+//   - An unauthenticated datagram changes no state that an authenticated one cannot correct.
 package viewer

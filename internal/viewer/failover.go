@@ -25,8 +25,8 @@ const (
 	failedProbeInterval = 500 * time.Millisecond
 	// lateAnswerHold follows a move for late answers. If the new edge's are late too, the viewer's own link is at fault.
 	lateAnswerHold = 10 * time.Second
-	// minStreamSilence covers the backoff of TCP after an outage that has ended too early to delay steering's answer.
-	minStreamSilence = 1400 * time.Millisecond
+	// minReliablePathSilence covers the backoff of TCP after an outage that has ended too early to delay steering's answer.
+	minReliablePathSilence = 1400 * time.Millisecond
 	// maxRetransmissionWait covers the backoff of TCP after an outage of up to about 4 s.
 	maxRetransmissionWait = 2 * time.Second
 	// resumeTimeout is the time in which a viewer that loses its edge is promised its next segment.
@@ -84,7 +84,7 @@ func (v *Viewer) recordProgress(now time.Duration) {
 
 // endSilence precedes the end of the session's misses. TCP has its own backoff.
 func (v *Viewer) endSilence(now time.Duration) {
-	if !v.isStreamPath {
+	if !v.isReliablePath {
 		v.retries.recordSilence(now, v.session.missCount)
 	}
 }
@@ -98,9 +98,9 @@ func (v *Viewer) detectLinkOutage(now time.Duration) bool {
 		return false
 	}
 	switch {
-	case v.isStreamPath && s.retransmissionTime < v.edgeLossTime:
+	case v.isReliablePath && s.retransmissionTime < v.edgeLossTime:
 		s.retransmissionTime = now + min(now-v.edgeLossTime+2*silenceTimeout, maxRetransmissionWait)
-	case !v.isStreamPath && !v.isEdgeAnswering():
+	case !v.isReliablePath && !v.isEdgeAnswering():
 		s.linkRecoveryTime = now + confirmingMissCount*probeInterval + v.roundTrip
 	}
 	return true
@@ -111,15 +111,15 @@ func (v *Viewer) getProbeTime() time.Duration {
 	s, timeout, interval := v.session, silenceTimeout, probeInterval
 	if s.mayAnswerLate() {
 		timeout, interval = overloadFactor*timeout, overloadFactor*interval
-	} else if v.isStreamPath && !v.isEdgeAnswering() {
+	} else if v.isReliablePath && !v.isEdgeAnswering() {
 		interval *= 2 // TCP doubles its retransmission timeout.
 	}
 	interval = max(interval, v.getRepetitionTime(s.lastProbeTime)-s.lastProbeTime)
 	switch {
 	case v.hasEdgeFailed():
 		return s.lastProbeTime + max(interval, failedProbeInterval)
-	case v.isStreamPath && s.silentMissCount >= ticketMissCount && s.missCount == failedMissCount-1 && s.unansweredProbeTime != NoDeadline:
-		return max(s.unansweredProbeTime+minStreamSilence, max(s.lastProbeTime, s.retransmissionTime)+interval)
+	case v.isReliablePath && s.silentMissCount >= ticketMissCount && s.missCount == failedMissCount-1 && s.unansweredProbeTime != NoDeadline:
+		return max(s.unansweredProbeTime+minReliablePathSilence, max(s.lastProbeTime, s.retransmissionTime)+interval)
 	case s.unansweredProbeTime != NoDeadline:
 		return max(s.unansweredProbeTime+v.roundTrip, s.lastProbeTime, s.retransmissionTime) + interval
 	}

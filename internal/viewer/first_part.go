@@ -68,7 +68,7 @@ type addressProof struct {
 // a home region the request goes to every region, and each would send the part.
 func (v *Viewer) requestFirstPart(now time.Duration, request *wire.JoinRequest) {
 	request.NeedsFirstPart = (v.config.PlaysParts || v.config.ProvesAddress) && request.Reason == wire.ReasonJoin && v.playhead.nextSequence == 0 &&
-		!v.config.IsReplay() && v.homeRegion >= 0 && !v.isStreamPath && !v.search.wasRefused && v.search.unansweredCount == 0
+		!v.config.IsReplay() && v.homeRegion >= 0 && !v.isReliablePath && !v.search.wasRefused && v.search.unansweredCount == 0
 	if request.NeedsFirstPart {
 		request.Tracks = v.config.Tracks
 	}

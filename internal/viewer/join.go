@@ -124,6 +124,9 @@ func (v *Viewer) startJoin(now time.Duration) {
 	if reason != wire.ReasonJoin {
 		// A first join has no hint of its own, so that steering can place it by its address.
 		request.RegionHint = cmp.Or(request.RegionHint, v.chosenRegionName)
+		if limits, _ := v.token.credential.GetLimits(); limits.MaxSessions > 0 { // Steering reports a malformed claim.
+			request.AddressProof = v.proof.ticket
+		}
 	}
 	v.requestFirstPart(now, &request)
 	a := v.attempt
@@ -139,7 +142,7 @@ func (v *Viewer) startJoin(now time.Duration) {
 	}
 	a.timer = v.newRetransmitTimer(now)
 	a.hedgeTime = now + max(v.getJoinHedgeDelay(), a.timer.minInterval)
-	if v.isStreamPath || v.config.ProvesAddress {
+	if v.isReliablePath || v.config.ProvesAddress {
 		a.hedgeTime += v.getJoinHedgeDelay() // The request may wait for a handshake, and each other node costs one.
 	}
 	v.continueJoin(now)
@@ -215,7 +218,7 @@ func (v *Viewer) handleJoinReply(now time.Duration, from PeerID, datagram []byte
 		v.attempt.denialTime = min(v.attempt.denialTime, now+denialHoldDuration)
 		return
 	}
-	if v.isStreamPath && region != v.homeRegion || !v.detectLinkOutage(now) || !v.isStreamPath {
+	if v.isReliablePath && region != v.homeRegion || !v.detectLinkOutage(now) || !v.isReliablePath {
 		// The latest sample replaces the estimate, because the viewer's path can have changed since the one before.
 		v.roundTrip = min(time.Duration(wire.NewTimestamp(now)-result.EchoTime)*wire.TimestampUnit, now-v.attempt.startTime)
 	}

@@ -20,6 +20,22 @@ func TestViewerWhoseEdgesLackTheStreamStaysWithinLagLimit(t *testing.T) {
 	})
 }
 
+func TestViewerSkipsOnceAfterLongOutage(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, "second-skip-after-long-outage", `has 2 skips`, func() error {
+		for seed := range uint64(30) {
+			s := newSimulation(t, seed)
+			s.start()
+			s.runFor(5 * second)
+			s.resumeAfterOutage(15*second + s.drawDuration(segmentDuration))
+			if skipCount := len(s.listEvents(EventSkip)); skipCount != 1 {
+				return fmt.Errorf("seed %d has %d skips after an outage of 15 s, expected 1", seed, skipCount)
+			}
+		}
+		return nil
+	})
+}
+
 func TestNewViewerOfPartsPlaysThroughALateSave(t *testing.T) {
 	t.Parallel()
 	const lateSequence = 53

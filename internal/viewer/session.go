@@ -65,7 +65,7 @@ func (v *Viewer) openSession(now time.Duration, candidate int, noncePrefix uint6
 	if v.hasEdgeFailed() && v.session.silentMissCount < failedMissCount {
 		a.reason = wire.ReasonLeave // The edge was slow, not dead.
 	}
-	if v.session != nil && v.needsFailover() && (a.reason == wire.ReasonLeave || v.isStreamPath) {
+	if v.session != nil && v.needsFailover() && (a.reason == wire.ReasonLeave || v.isReliablePath) {
 		holdTime = now + lateAnswerHold
 	}
 	v.closeSession(now)

@@ -76,7 +76,7 @@ func (v *Viewer) handleSymbol(now time.Duration, from PeerID, datagram []byte, i
 		s.log.AddSymbol(now, &symbol, result.IsTail)
 		if result.IsNew {
 			s.lastReceiveTime, s.silentMissCount = now, 0
-			if !v.isStreamPath || s.mayAnswerLate() {
+			if !v.isReliablePath || s.mayAnswerLate() {
 				s.dueTime = max(s.dueTime, now)
 				v.recordProgress(now)
 			}

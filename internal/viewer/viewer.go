@@ -56,7 +56,7 @@ type connection struct {
 	homeRegion       int
 	chosenRegionName string
 	random           rand.PCG
-	isStreamPath     bool
+	isReliablePath   bool
 }
 
 // NewViewer validates config and returns a viewer that is idle until Start or Prepare.
@@ -81,10 +81,10 @@ func NewViewer(config Config, host Host) (*Viewer, error) {
 }
 
 // ChangePath tells the viewer that its network has changed, or that the host now carries its datagrams
-// another way, so that an unanswered request is repeated at once. isStream marks a reliable
+// another way, so that an unanswered request is repeated at once. isReliable marks a reliable
 // stream, on which one lost packet silences the edge for a retransmission timeout.
-func (v *Viewer) ChangePath(now time.Duration, isStream bool) {
-	v.isStreamPath, v.proof, v.link = isStream, addressProof{}, wire.Link{}
+func (v *Viewer) ChangePath(now time.Duration, isReliable bool) {
+	v.isReliablePath, v.proof.expiryTime, v.link = isReliable, 0, wire.Link{}
 	if v.attempt != nil {
 		v.attempt.timer, v.attempt.padding.remainingCount = retransmitTimer{dueTime: now}, 0
 	}

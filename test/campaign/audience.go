@@ -127,9 +127,10 @@ func (a *audience) watchWithOperations(ctx context.Context, viewer workload.View
 	random := rand.New(rand.NewPCG(uint64(viewer.Choice), 0))
 	viewer.Stream, viewer.MultiplexesAudio = new(workload.SharedStream), false
 	defer viewer.Stream.Close()
+	subject := a.newSubject()
 	for ctx.Err() == nil {
 		sessionContext, cancel := context.WithTimeout(ctx, drawDuration(random, 0, maxOperationInterval))
-		a.workload.Watch(sessionContext, viewer)
+		subject.Watch(sessionContext, viewer)
 		<-sessionContext.Done()
 		cancel()
 		switch draw, maxOffset := random.IntN(4), a.measureReplayWindow(viewer.Channel); {
@@ -197,7 +198,7 @@ func (a *audience) repeatSessions(ctx context.Context, random *rand.Rand, drawVi
 		if viewer := drawViewer(random); a.withAllHosts && viewer.Host == "" && viewer.Transport != record.TransportHLS && random.IntN(4) == 0 {
 			a.watchWithOperations(sessionContext, viewer)
 		} else {
-			a.workload.Watch(sessionContext, viewer)
+			a.newSubject().Watch(sessionContext, viewer)
 		}
 		<-sessionContext.Done()
 		cancel()
@@ -212,7 +213,7 @@ func (a *audience) runSurge(ctx context.Context, size surge, seed uint64) {
 	}
 	runViewers(surgeViewerCounts[size], seed, func(random *rand.Rand) {
 		if workload.Sleep(ctx, drawDuration(random, 0, surgeDuration)) {
-			a.workload.Watch(ctx, viewers.drawViewer(random))
+			a.newSubject().Watch(ctx, viewers.drawViewer(random))
 		}
 	})
 }

@@ -200,7 +200,8 @@ func listRequiredChecks() []string {
 		return names
 	}
 	if *faultCount >= fullFaultCount || *soakDuration > 0 {
-		names = append(names, check.Quorum, check.Absence, check.Capacity, check.Egress, check.Failover, check.Bystander, check.Rebalancing, check.Continuity)
+		names = append(names, check.Quorum, check.Absence, check.Capacity, check.Egress, check.Failover, check.Bystander, check.Rebalancing, check.Continuity,
+			check.Revocation, check.RevocationList, check.SessionLimit, check.SessionLines, check.Billing, check.DASH, check.Rewind)
 	}
 	if *soakDuration > 0 {
 		names = append(names, check.Resources)

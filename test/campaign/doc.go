@@ -11,7 +11,8 @@
 // 40 viewers join and leave all the time, and a surge adds up to 200, on 180 slots. They watch live and in replay, seek, change
 // channels and tracks, read slowly, go to the background, and renew tokens. A fifth have 5% loss each way. The long form has
 // every player of the promises, three of them in Chromium, and a model of an HLS player with Content Steering, placed by steering
-// or by a backend.
+// or by a backend. It adds models of a DASH player and of one with dvr, subjects that are revoked while they play, and subjects
+// that start a second session with a limit of one. The edges' session records are compared with what each subject received.
 //
 // A round injects up to five overlapping faults, mostly of 0.5 to 9 s, and waits for recovery. Rounds also strike all replicas or
 // a whole region, and one outage lasts 2 minutes. The seed determines faults and viewers, but not their timing.

@@ -104,7 +104,7 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		maxReplayAge: options.Retention / 2, lossyAddress: netip.MustParseAddr(sandbox.LossyViewerAddress),
 	}
 	stopAudience := startTasks(ctx, func(ctx context.Context) { r.audience.runSteady(ctx, options.Seed) },
-		func(ctx context.Context) { r.audience.runBrowsers(ctx, options) })
+		func(ctx context.Context) { r.audience.runBrowsers(ctx, options) }, func(ctx context.Context) { r.audience.runSubjects(ctx, options.Seed) })
 	defer stopAudience()
 	return run, r.runRounds(ctx, plan)
 }
@@ -155,9 +155,12 @@ func (r *runner) runRounds(ctx context.Context, plan *planner) error {
 	return nil
 }
 
-// auditContent reads back the replay window, and has ffmpeg decode the video channels.
+// auditContent reads back the replay window and the session records, and has ffmpeg decode the video channels.
 func (r *runner) auditContent(ctx context.Context) {
 	r.workload.ReadBack(ctx)
+	if err := r.sandbox.RecordSessionLines(); err != nil {
+		r.recorder.AddFailure("read the edges' logs: %v", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	var decoders sync.WaitGroup

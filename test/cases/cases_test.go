@@ -168,7 +168,10 @@ func TestControlsWithServiceAddresses(t *testing.T) {
 // These bugs are the players' own: they show without Spillway in the path.
 func TestControlsOnPlainServer(t *testing.T) {
 	environment, paths := buildEnvironment(t), listScripts(t)
-	for _, name := range []string{"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move", "shaka_replay_freezes_at_gaps_of_restore"} {
+	for _, name := range []string{
+		"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move", "shaka_replay_freezes_at_gaps_of_restore",
+		"video_js_resumes_early_before_discontinuity", "mpv_freezes_at_fmp4_takeover", "vlc_freezes_beyond_gap_with_separate_audio",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			expectSymptom(t, name, paths[name], environment, "--plain-server")

@@ -216,9 +216,7 @@ func (d *deployment) collectRecording() *recording {
 
 func TestEveryAcknowledgedFrameIsSaved(t *testing.T) {
 	testutil.SkipIfShort(t)
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "the test needs ffmpeg")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	executablePath := filepath.Join(t.TempDir(), "spillway")
 	if output, err := exec.Command("go", "build", "-o", executablePath, "../../cmd/spillway").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)

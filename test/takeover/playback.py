@@ -106,6 +106,7 @@ class Playback:
         intact = [frame.number for frame in frames if frame.number != DAMAGED_INDEX]
         defects = {
             "lost": sum(second - first - 1 for first, second in itertools.pairwise(intact) if second - first > max_step),
+            "failed-starts": sum(message.endswith(" failed start") for message in self.messages),
             "damaged": len(frames) - len(intact),
             "other-language": sum(frame.language != frames[0].language for frame in frames),
         }

@@ -111,6 +111,12 @@ func (c *matrixCase) waitForEntries(count int) {
 	})
 }
 
+func (c *matrixCase) waitForStreamEnd() {
+	testutil.WaitUntil(c.t, "the stream ends", func() bool {
+		return slices.ContainsFunc(c.listSavedEntries(), func(entry *media.Entry) bool { return entry.IsEnd })
+	})
+}
+
 func expectWithin(t *testing.T, name string, actual, expected, tolerance float64) {
 	t.Helper()
 	if math.Abs(actual-expected) > tolerance {
@@ -200,31 +206,19 @@ func TestPlayerMatrixOverDASHPlaysReplaysToTheirEnd(t *testing.T) {
 	_ = c.Encoder.Stop(time.Second) // ffmpeg ends its playlists, and exits with an error status.
 	time.Sleep(settlingTime)
 	c.expectPlayback(players, since, maxFreeze)
-	testutil.WaitUntil(t, "the stream ends", func() bool {
-		return slices.ContainsFunc(c.listSavedEntries(), func(entry *media.Entry) bool { return entry.IsEnd })
-	})
+	c.waitForStreamEnd()
 	static, joinTime := c.startDASHPlayers(c.getDASHURL()+"?replay=16s", ""), time.Now()
 	time.Sleep(settlingTime)
 	c.expectPlayback(static, joinTime.Add(settlingTime/2), maxFreeze)
 	for _, player := range slices.Concat(live, players, static) {
-		if player.page != nil && player != players[1] {
+		if player.page != nil {
 			t.Logf("waiting for the end in %s", player.name)
 			player.page.WaitUntil(hasEndedScript)
 		}
 	}
-	expectMissingEnd(t, "shaka-misses-end-of-dash-replay", players[1])
 }
 
 const hasEndedScript = "viewers[0].video.ended || viewers[0].hasEnded === true"
-
-func expectMissingEnd(t *testing.T, bugName string, player *runningPlayer) {
-	testutil.ExpectFailure(t, bugName, "has not ended", func() error {
-		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](player.page, hasEndedScript) {
-			return fmt.Errorf("%s has not ended %s after dash.js", player.name, settlingTime)
-		}
-		return nil
-	})
-}
 
 func TestPlayerMatrixOverDASHDecryptsWithClearKey(t *testing.T) {
 	skipWithoutMatrix(t)
@@ -271,7 +265,9 @@ func TestPlayerMatrixOverDASHOnTheCDN(t *testing.T) {
 	reserveCores(t)
 	d, cdn := startDeploymentWithCDN(t, 100)
 	c := &matrixCase{deployment: d, pushURL: d.GetIngestURL() + "/@separate_audio"}
-	c.Encoder.Kill()
+	// The second stream's period does not start at 0.
+	_ = c.Encoder.Stop(time.Second) // ffmpeg ends its playlists, and exits with an error status.
+	c.waitForStreamEnd()
 	c.startDASHEncoder(0)
 	c.waitForEntries(len(c.listSavedEntries()) + 2*vlcEntryCount + 4)
 	players := c.startDASHPlayers(c.getDASHURL()+"?start=cdn", "")
@@ -282,7 +278,38 @@ func TestPlayerMatrixOverDASHOnTheCDN(t *testing.T) {
 	if cdn.countRequests(`(?m)^HIT 200`) == requestCount {
 		t.Error("the CDN has answered no request from its cache")
 	}
+	replays := c.startDASHPlayers(c.getDASHURL()+"?start=cdn&replay=30s", "dash.js|Shaka")
+	time.Sleep(settlingTime / 2)
 	_ = c.Encoder.Stop(time.Second) // ffmpeg ends its playlists, and exits with an error status.
-	players[0].page.WaitUntil(hasEndedScript)
-	expectMissingEnd(t, "shaka-never-ends-dash-on-cdn", players[1])
+	for _, player := range []*runningPlayer{players[0], players[1], replays[0]} {
+		player.page.WaitUntil(hasEndedScript)
+	}
+	endPosition := getPosition(players[1])
+	expectWithin(t, "the end of the replay in dash.js", getPosition(replays[0]), endPosition, 1)
+	replays[1].page.WaitUntil(fmt.Sprintf("viewers[0].video.currentTime > %f", endPosition-1))
+	testutil.ExpectFailure(t, "shaka-misses-end-of-dash-replay-on-cdn", "has not ended", func() error {
+		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](replays[1].page, hasEndedScript) {
+			return fmt.Errorf("%s has not ended %s after its last picture", replays[1].name, settlingTime)
+		}
+		return nil
+	})
+}
+
+func TestPlayerMatrixOverDASHReplaysAStreamThatHadMultiplexedAudio(t *testing.T) {
+	skipWithoutMatrix(t)
+	reserveCores(t)
+	d, _ := startDeploymentWithCDN(t, 100)
+	c := &matrixCase{deployment: d, pushURL: d.GetIngestURL() + "/@separate_audio"}
+	c.Encoder.Kill()
+	c.startDASHEncoder(0)
+	c.waitForEntries(len(c.listSavedEntries()) + 2*vlcEntryCount)
+	const hasPlayedScript = "viewers[0].video.getVideoPlaybackQuality().totalVideoFrames > 50"
+	replay := c.startDASHPlayers(c.getDASHURL()+"?replay=16s", "Shaka")[0].page
+	c.startDASHPlayers(c.getDASHURL(), "Shaka")[0].page.WaitUntil(hasPlayedScript)
+	testutil.ExpectFailure(t, "shaka-fails-dash-replay-after-multiplexed-audio", "has not played", func() error {
+		if time.Sleep(settlingTime); !browsertest.Evaluate[bool](replay, hasPlayedScript) {
+			return fmt.Errorf("the replay has not played %s after a live player, errors: %s", settlingTime, browsertest.Evaluate[string](replay, "viewers[0].errors.join()"))
+		}
+		return nil
+	})
 }

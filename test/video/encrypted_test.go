@@ -28,6 +28,7 @@ func (b *broadcast) startEncryptedBroadcast(options broadcasttest.Options) (keyU
 	b.t.Cleanup(keyServer.Close)
 	options.IngestURL, options.KeyURL, options.RepositoryRoot, options.Directory = b.ingestURL, keyServer.URL, repositoryRoot, b.directory
 	options.Renditions, options.LogOutput = []media.Rendition{renditions[1], renditions[2]}, b.t.Output()
+	options.Niceness = encoderNiceness
 	var push sync.WaitGroup
 	push.Go(func() {
 		if err := broadcasttest.PushStream(b.t.Context(), options); err != nil {

@@ -27,6 +27,11 @@ type stockPlayer struct {
 func listStockPlayers() []stockPlayer {
 	manual := testutil.RequireValue(os.ReadFile(repositoryRoot + "/docs/guides/hls.md"))
 	blocks := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllSubmatch(manual, -1)
+	vlcCommand := "vlc --ignore-config --intf=dummy --play-and-exit --aout=dummy --vout=yuv --yuv-file=/dev/stdout --verbose=1"
+	if !*runsWholeMatrix {
+		// With direct rendering, the decoder can lose a race with this video output, which VLC replaces for a new size. Only -matrix risks that.
+		vlcCommand += " --no-avcodec-dr"
+	}
 	return []stockPlayer{
 		{name: "hls.js", script: defaultHLSScript},
 		{name: "hls.js, configured", script: string(blocks[0][1])},
@@ -34,8 +39,7 @@ func listStockPlayers() []stockPlayer {
 		{name: "Shaka Player, configured", script: string(blocks[1][1])},
 		{name: "video.js", script: `const player = videojs(video); player.src({src: url, type: "application/x-mpegURL"})`},
 		{name: "Chromium", script: "const player = video; video.src = url"},
-		// With direct rendering, the decoder logs a decoding error if it asks for a buffer while VLC replaces its output for a new size.
-		{name: "VLC", command: strings.Fields("vlc --ignore-config --intf=dummy --play-and-exit --no-avcodec-dr --aout=dummy --vout=yuv --yuv-file=/dev/stdout --verbose=1 URL")},
+		{name: "VLC", command: strings.Fields(vlcCommand + " URL")},
 		{name: "mpv", command: strings.Fields("mpv --no-config --ytdl=no --quiet --vo=null --ao=null --vf=lavfi=[showinfo] --msg-level=ffmpeg=v URL")},
 		{name: "ffmpeg", command: strings.Fields("ffmpeg -nostdin -nostats -re -i URL -vf showinfo -f null -")},
 		{name: "GStreamer", command: []string{
@@ -117,9 +121,7 @@ func (d *deployment) startPlayer(player stockPlayer, url string, browser *browse
 		p.page.RunScript(fmt.Sprintf("startViewer(%q, %q)", player.script, url))
 		return p
 	}
-	if _, err := exec.LookPath(player.command[0]); err != nil {
-		testutil.SkipOutsideCI(d.t, player.command[0]+" is not on PATH")
-	}
+	testutil.SkipWithoutPrograms(d.t, player.command[0])
 	if exec.Command("unshare", "--map-root-user", "--mount", "true").Run() != nil {
 		testutil.SkipOutsideCI(d.t, "unshare cannot create a user namespace")
 	}

@@ -93,8 +93,8 @@ var matrixFaults = []matrixFault{
 // matrixCase is one deployment, on which all players meet one fault.
 type matrixCase struct {
 	*deployment
-	isMixed  bool
-	controls []*plainServers
+	isMixed, mixesSampleRates bool
+	controls                  []*plainServers
 	// pushURL forwards the encoder's files to the publisher, except the segments with droppedNumber.
 	pushURL                     string
 	pushedNumber, droppedNumber atomic.Int64
@@ -122,6 +122,14 @@ func TestPlayerMatrix(t *testing.T) {
 }
 
 func startMatrixCase(t *testing.T, fault matrixFault, container media.Container, isMixed bool) *matrixCase {
+	c := newMatrixCase(t, fault, container, isMixed)
+	c.startEncoder()
+	c.waitForLiveWindow()
+	return c
+}
+
+// newMatrixCase starts the deployment without its encoder.
+func newMatrixCase(t *testing.T, fault matrixFault, container media.Container, isMixed bool) *matrixCase {
 	options := video.Options{
 		Cluster: cluster.Options{SharesEdgePort: true}, OmitsEncoder: true, Container: container,
 		EdgeCount: 2, RemoteEdgeCount: 2, EdgeCapacity: fullEdgeCapacity, MaxViewers: 200, FirstEdgeFactor: 1000,
@@ -129,13 +137,11 @@ func startMatrixCase(t *testing.T, fault matrixFault, container media.Container,
 	if fault.name == "full_edge" {
 		options.EdgeCount, options.RemoteEdgeCount, options.FirstEdgeFactor = 1, 0, 0
 	}
-	c := &matrixCase{deployment: startDeploymentWithOptions(t, options), isMixed: isMixed}
+	c := &matrixCase{deployment: startDeploymentWithOptions(t, options), isMixed: isMixed, mixesSampleRates: isMixed && container == media.ContainerMPEGTS}
 	proxy := httptest.NewServer(http.HandlerFunc(c.forwardPush))
 	t.Cleanup(func() { _ = proxy.Config.Close() })
 	c.pushURL = proxy.URL
 	c.droppedNumber.Store(-1)
-	c.startEncoder()
-	c.waitForLiveWindow()
 	return c
 }
 
@@ -161,7 +167,7 @@ func (c *matrixCase) forwardPush(_ http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// startEncoder pushes the test renditions. In the mixed ladder the second is HEVC, and the lowest two have mono audio, in MPEG-TS at half the sample rate.
+// startEncoder pushes the test renditions. In the mixed ladder the second is HEVC, and the lowest two have mono audio, with mixesSampleRates at half the sample rate.
 func (c *matrixCase) startEncoder() {
 	arguments := "-nostdin -loglevel error -re -f lavfi -i testsrc2=size=448x252:rate=25 -re -f lavfi -i sine=sample_rate=48000 " +
 		"-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p -g 50 -sc_threshold 0 -c:a aac -b:a 48k -ac 2 "
@@ -174,8 +180,7 @@ func (c *matrixCase) startEncoder() {
 	if c.isMixed {
 		arguments += "-c:v:1 libx265 -x265-params:v:1 log-level=error:pools=none:scenecut=0:open-gop=0 -tag:v:1 hvc1 -ac:a:0 1 -ac:a:1 1 "
 	}
-	// Audio frames of another duration leave a discontinuity at half of the segment boundaries. In multiplexed fMP4, a browser then drops video until the next key frame, with any server.
-	if c.isMixed && c.container == media.ContainerMPEGTS {
+	if c.mixesSampleRates {
 		arguments += "-ar:a:0 24000 -ar:a:1 24000 "
 	}
 	segmentType, extension := "mpegts", "ts"

@@ -43,11 +43,7 @@ const buildBinding = `
 	javac -d ../classes $(find ../java "$fixtures" -name '*.java')`
 
 func buildJVMApplication(t *testing.T) (directory string) {
-	for _, program := range []string{"javac", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			testutil.SkipOutsideCI(t, program+" is not on PATH")
-		}
-	}
+	testutil.SkipWithoutPrograms(t, "javac", "gcc")
 	directory = t.TempDir()
 	runProgram(t, "bash", "-euc", buildBinding, "bash", directory, testutil.RequireValue(filepath.Abs(repositoryRoot)))
 	testutil.RequireSuccess(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {

@@ -28,6 +28,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/system/process"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/browsertest"
 )
 
 // testCDN is nginx with the shipped configuration, in front of a deployment with one edge.
@@ -38,9 +39,7 @@ type testCDN struct {
 }
 
 func startDeploymentWithCDN(t *testing.T, slotCount int, settings ...string) (*deployment, *testCDN) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		testutil.SkipOutsideCI(t, "nginx is not on PATH")
-	}
+	testutil.SkipWithoutPrograms(t, "nginx")
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	cdn := &testCDN{CDN: overflow.CDN{Address: listener.Addr().String(), SigningKey: rand.Text(), PullKey: rand.Text()}, directory: t.TempDir()}
 	var writeKeys sync.Once
@@ -164,9 +163,16 @@ func TestExcessViewersOverflowToCDN(t *testing.T) {
 	viewers := d.openStockViewers()
 	page := d.openApplication(d.PageURL, "")
 	waitUntilAllPlay(viewers, 8)
-	// The CDN's playlists are up to 1 s old, so the page can find itself too far behind and jump.
 	page.WaitUntil(fmt.Sprintf("Array.from(video.played, (_, index) => video.played.end(index) - video.played.start(index)).some((seconds) => seconds > 8) && player.getStatus().edge === %q", cdn.Address))
 	page.expectTrue(`notices.filter(({kind}) => kind === "jump").length >= video.played.length - 1`)
+	firstRangeSeconds := browsertest.Evaluate[float64](page.Page, "video.played.end(0) - video.played.start(0)")
+	t.Run("page plays its first 8 s without a jump", func(t *testing.T) {
+		if firstRangeSeconds > 8 {
+			t.Skip("the intermittent bug did not show")
+		}
+		// The first playlist from the CDN has no age, so the page can start too far behind.
+		testutil.ExpectFailure(t, "page-jumps-after-start-on-cdn", `jumped after`, func() error { return fmt.Errorf("the page jumped after %.1f s", firstRangeSeconds) })
+	})
 	expectNoFreeze(t, viewers, "on the CDN")
 	for _, v := range viewers {
 		if host := v.getHost(); host != cdn.Address {

@@ -108,9 +108,7 @@ func startDeployment(t *testing.T, container media.Container, edgeCount int, cap
 func startDeploymentWithOptions(t *testing.T, options video.Options) *deployment {
 	t.Helper()
 	browsertest.FindChromium(t)
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not on PATH")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	requireLibrary(t)
 	if output, err := buildExecutable(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)

@@ -38,7 +38,7 @@ const viewers = [];
 function startViewer(code, url) {
   const video = Object.assign(document.body.appendChild(document.createElement("video")), {muted: true, autoplay: true, width: 448, height: 252});
   const player = new Function("video", "url", code + "; return player;")(video, url);
-  const viewer = {video, player, segments: [], errors: [], longestFreeze: 0, frameTimes: [], decodeErrorCount: 0};
+  const viewer = {video, player, segments: [], errors: [], longestFreeze: 0, freezeState: "", frameTimes: [], decodeErrorCount: 0};
   video.addEventListener("error", () => {
     viewer.errors.push(video.error?.message);
     viewer.decodeErrorCount += video.error?.code === MediaError.MEDIA_ERR_DECODE;
@@ -60,7 +60,11 @@ function startViewer(code, url) {
     if (video.currentTime !== position && totalVideoFrames > frameCount) viewer.frameTimes.push(Date.now());
     frameCount = totalVideoFrames;
     if (video.currentTime !== position || video.played.length === 0) [position, progressTime] = [video.currentTime, performance.now()];
-    viewer.longestFreeze = Math.max(viewer.longestFreeze, performance.now() - progressTime);
+    if (performance.now() - progressTime > viewer.longestFreeze) {
+      const bufferEnds = Array.from(video.buffered, (_, index) => (video.buffered.end(index) - position).toFixed(2));
+      viewer.longestFreeze = performance.now() - progressTime;
+      viewer.freezeState = "from " + (progressTime | 0) + " ms, readyState " + video.readyState + (video.seeking ? ", seeking" : "") + ", buffered ranges end in " + bufferEnds.join(" s, ") + " s";
+    }
   }, 100);
   viewers.push(viewer);
 }
@@ -158,9 +162,11 @@ func expectNoFreeze(t *testing.T, viewers []*stockViewer, situation string) {
 	t.Helper()
 	for _, v := range viewers {
 		freeze, errors := v.takeLongestFreeze(), v.getText("$.errors.join()")
-		t.Logf("%s, %s: longest freeze %s", v.name, situation, freeze)
+		t.Logf("%s, %s: longest freeze %s (%s)", v.name, situation, freeze, v.getText("$.freezeState"))
 		if freeze > maxFreeze || errors != "" {
 			t.Errorf("%s, %s: a freeze of %s and the errors %q, expected at most %s and none", v.name, situation, freeze, errors, maxFreeze)
+			t.Logf("the page's last requests, with their starts and durations in ms:\n%s", v.getText(`performance.getEntriesByType("resource").slice(-200).map((entry) =>
+				[entry.startTime | 0, entry.duration | 0, entry.responseStatus, entry.name.replace(/[\w-]{60,}/g, "")].join(" ")).join("\n")`))
 		}
 	}
 }

@@ -3,7 +3,7 @@ import { decodeText, Transfer } from "./loader.js";
 import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, isRenditionPlaylist, listTracks, listVariants, nameReplayPeriod, parseMediaPlaylist, readFirstPeriod, removeAudio } from "./playlist.js";
 import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isFiller, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -279,8 +279,9 @@ export class HLSSource {
     let start = { ...findPlayableStart(timeline, time), variantURL: firstURL };
     // Another rendition may have a segment that the lowest lacks.
     for (const variantURL of this.#isLive ? [] : otherURLs) {
-      const other = start.time > time ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, time) : start;
-      start = time <= other.time && other.time < start.time ? { ...other, variantURL } : start;
+      const other = start.time > time || isFiller(start.fragment) ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, time) : start;
+      const replacesFiller = other.time === start.time && isFiller(start.fragment) && !isFiller(other.fragment);
+      start = (time <= other.time && other.time < start.time) || replacesFiller ? { ...other, variantURL } : start;
     }
     const audioTime = audioTimeline ? convertTime(timeline, audioTimeline, start.time) : 0;
     const soundTime = start.time + (audioTimeline ? findGapEnd([audioTimeline], audioTime) - audioTime : 0);

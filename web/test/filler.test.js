@@ -24,3 +24,18 @@ test("silent filler interrupts a track only if there is another", () => {
   const [filler, media] = [parse("#EXT-X-SPILLWAY-FILLER\n"), parse("")];
   assert.deepEqual([isInterrupted(filler, media, true), isInterrupted(filler, media, false), isInterrupted(filler, filler, true)], [true, false, false]);
 });
+
+test("a replay starts in another rendition if only the lowest has filler at its position", async (t) => {
+  const { deployment, startPlayer, waitUntil, instances } = createLibraryEnvironment(t);
+  const fetchFile = deployment.fetch.bind(deployment);
+  deployment.fetch = async (url, init) => {
+    const response = await fetchFile(url, init);
+    const addVariant = (variant) => variant + variant.replace("BANDWIDTH=1", "BANDWIDTH=2").replace("/0/", "/1/");
+    return String(url).includes("index.m3u8") ? new Response((await response.text()).replace(/#EXT-X-STREAM-INF.*\n.*\n/g, addVariant)) : response;
+  };
+  deployment.getTags = (sequence, directory) => (directory === "0" && sequence >= 75 && sequence <= 85 ? "#EXT-X-SPILLWAY-FILLER\n" : "");
+  startPlayer({ replaySeconds: 40 });
+  await waitUntil(() => instances.length > 0);
+  const segmentPaths = deployment.requests.map(({ pathname }) => pathname.split("/").slice(-2).join("/")).filter((path) => path.endsWith(".ts"));
+  assert.deepEqual(segmentPaths, ["1/81.ts"]);
+});

@@ -49,6 +49,8 @@ type Viewer struct {
 	starvedSince   time.Duration
 	rebalance      rebalancingMove
 	lastNoticeTime time.Duration
+	// lastReportTime is like lastNoticeTime, but also counts the notices that no server has answered.
+	lastReportTime time.Duration
 	lag            lagMeter
 	// isUnanswered is Event.IsUnanswered of the notice at lastNoticeTime.
 	isUnanswered bool
@@ -69,7 +71,7 @@ func New(run *history.Run) *Checker {
 // Observe evaluates one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
-		*viewer = Viewer{lastNoticeTime: event.Time, starvedSince: event.Time}
+		*viewer = Viewer{lastNoticeTime: event.Time, lastReportTime: event.Time, starvedSince: event.Time}
 		c.result.markChecked(SilentStall)
 		return
 	}
@@ -78,6 +80,7 @@ func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	c.checkRebalancing(viewer, step)
 	c.checkLiveLag(viewer, step)
 	c.checkSilence(viewer, step)
+	c.checkNotices(viewer, step)
 	c.checkStarvation(viewer, step)
 	c.checkOrder(viewer, step)
 	c.countSegments(step)

@@ -174,15 +174,25 @@ func TestSilentStall(t *testing.T) {
 		}, counts{checker.SilentStall: 1}},
 		{"no steering node is alive", func(s *historytest.Script) {
 			s.AddFault(killAt(second), s.Scenario.ListNodes(scenario.RoleSteering, scenario.Any)...)
-			s.Join(0).Leave(20 * second)
+			waitWithNotices(s, history.KindUnreachable)
 		}, nil},
+		{"no steering node is alive, and the client is silent", func(s *historytest.Script) {
+			s.AddFault(killAt(second), s.Scenario.ListNodes(scenario.RoleSteering, scenario.Any)...)
+			s.Join(0).Leave(20 * second)
+		}, counts{checker.SilentStall: 1}},
+		{"no steering node is alive, and the segments of an HLS player's edge stop", func(s *historytest.Script) {
+			s.AddFault(killAt(second), s.Scenario.ListNodes(scenario.RoleSteering, scenario.Any)...)
+			viewer := s.Start(0, 3)
+			viewer.Events[0].Profile.IsHLS = true
+			viewer.Leave(5100 * millisecond)
+		}, counts{checker.SilentStall: 1}},
 		{"another region's steering is alive", func(s *historytest.Script) {
 			s.AddFault(killAt(second), s.Scenario.ListNodes(scenario.RoleSteering, 0)...)
 			s.Join(0).Leave(20 * second)
 		}, counts{checker.SilentStall: 1}},
 		{"link is down", func(s *historytest.Script) {
 			s.Scenario.Links[0].Changes = []scenario.LinkChange{{At: second, Loss: &scenario.Range[float64]{Min: 1, Max: 1}}}
-			s.Join(0).Leave(20 * second)
+			waitWithNotices(s, history.KindUnreachable)
 		}, nil},
 	})
 }

@@ -6,7 +6,8 @@
 //
 // The checker decides the conditions from the scenario, the injected faults and the publisher's record:
 //
-//   - Could reach a server: A steering node of any region is alive, and the link class's loss is below 100%.
+//   - Could reach a server: A steering node of any region is alive or the viewer's own edge is working, and the link class's loss is
+//     below 100%. Otherwise a native viewer still needs a notice every 5 s, which may say that no server answers.
 //   - Got a notice: The client reported that the next segment is late. A repeated notice that no edge answers does not count,
 //     unless the viewer's own link has dropped two packets since its last segment.
 //   - Could have been served: The channel's next save was at most 1 s overdue. The viewer's link had no burst of 1 s, and 85% of
@@ -38,10 +39,18 @@
 // --history writes one JSON object per line, about 300 bytes for each delivered segment. Times are nanoseconds from 0s, and
 // regions, links, channels and nodes are indexes into the header's scenario.
 //
-//   - header: First: format version (2) and the expanded scenario.
+//   - header, the first line: format version (2) and the expanded scenario.
 //   - event: One viewer's join, attached, part, segment, skip, jump, retry_after, stream_late, unreachable, failed or leave. Each
 //     viewer's events are in order; different viewers' are not.
 //   - upload: The start or acknowledgement of an upload, with its digests.
 //   - fault: A fault and its nodes.
-//   - trailer: Last: the bytes that each edge sent, the digests that were read back, and the copies that replicas lacked.
+//   - trailer, the last line: the bytes that each edge sent, the digests that were read back, and the copies that replicas
+//     lacked.
+//
+// # Moves that count as violations
+//
+// Besides a slow failover, these count: a move from a healthy edge that has neither a cause nor a gain, and a rebalancing move
+// that causes a stall, a skip or a lower rendition, that begins 3 to 10 s after an edge died in the region it leaves, or that
+// follows another of the same viewer within 30 s. The bytes that an edge sends are counted before the emulated egress queue drops
+// any.
 package checker

@@ -79,7 +79,7 @@ func (c *Checker) hadStream(channel int, nextSequence uint64, start time.Duratio
 
 // hadCapacity reports whether the viewer could be placed. A refusal is taken as
 // proof of the contrary only if the audience nearly fills the working edges.
-func (c *Checker) hadCapacity(failover *history.Failover, session *history.Session) bool {
+func (c *Checker) hadCapacity(failover *history.Failover, session *history.ViewerState) bool {
 	plan, start := c.run.Scenario, failover.Fault.At
 	end := start + history.FailoverLimit
 	if !c.canReachSteering(session, start) || !c.canReachSteering(session, end) {

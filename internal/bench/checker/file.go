@@ -18,7 +18,7 @@ func CheckHistory(input io.Reader) (*Result, error) {
 }
 
 type replayedViewer struct {
-	session history.Session
+	session history.ViewerState
 	state   Viewer
 }
 

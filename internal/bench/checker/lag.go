@@ -112,7 +112,7 @@ func (p *Playback) MeasureLagExcess(since, frozenSince time.Duration) (longest t
 // ListIntervals returns the playhead's path from the start of playback to End.
 func (p *Playback) ListIntervals() (intervals []history.Interval) {
 	run := history.NewRun(&scenario.Scenario{Channels: []scenario.Channel{{SegmentDuration: p.SegmentDuration}}})
-	var session history.Session
+	var session history.ViewerState
 	var step history.Step
 	applyEvent := func(event history.Event) {
 		event.Edge = history.NoEdge

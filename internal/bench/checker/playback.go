@@ -66,14 +66,37 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 		return
 	}
 	if findLongestTime(start, event.Time, func(now time.Duration) bool {
-		return c.canReachSteering(step.Session, now) && !c.waitsForRegion(viewer, step, start, now)
+		return c.canReachServer(step, now) && !c.waitsForRegion(viewer, step, start, now)
 	}) > silenceLimit {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
 	}
 }
 
-func (c *Checker) canReachSteering(session *history.Session, now time.Duration) bool {
+// checkNotices bounds the time between a native viewer's segments and notices of any kind, which its client owes under any fault.
+func (c *Checker) checkNotices(viewer *Viewer, step *history.Step) {
+	event, start := step.Event, viewer.lastReportTime
+	switch event.Kind {
+	case history.KindSegment, history.KindSkip, history.KindRetryAfter, history.KindStreamLate, history.KindUnreachable, history.KindLeave:
+		viewer.lastReportTime = event.Time
+		if event.Time-start > silenceLimit && !step.Session.IsHLS && !viewer.hasSilentStall {
+			viewer.hasSilentStall = true
+			c.addViolation(SilentStall, 1, step, "got no segment and no notice of any kind from %s until this %s", formatTime(start), event.Kind)
+		}
+	default:
+	}
+}
+
+// canReachServer reports whether the viewer's link is up, and a steering node is alive or the viewer's own edge is serving.
+func (c *Checker) canReachServer(step *history.Step, now time.Duration) bool {
+	return c.canReachSteering(step.Session, now) || c.isLinkUp(step.Session, now) && step.FormerEdge != history.NoEdge && c.isServing(step.FormerEdge, now)
+}
+
+func (c *Checker) canReachSteering(session *history.ViewerState, now time.Duration) bool {
+	return c.isLinkUp(session, now) && c.hasNodeWithout(scenario.RoleSteering, (*history.Fault).IsDeath, now, now)
+}
+
+func (c *Checker) isLinkUp(session *history.ViewerState, now time.Duration) bool {
 	link := &c.run.Scenario.Links[session.Link]
 	loss := link.Loss
 	for _, change := range link.Changes {
@@ -81,7 +104,7 @@ func (c *Checker) canReachSteering(session *history.Session, now time.Duration) 
 			loss = *change.Loss
 		}
 	}
-	return loss.Min < 1 && c.hasNodeWithout(scenario.RoleSteering, (*history.Fault).IsDeath, now, now)
+	return loss.Min < 1
 }
 
 // waitsForRegion reports whether a wait since start is excused at now. The part before the region's loss is not.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -185,5 +186,16 @@ func TestLayoutGivesAFailingRegionMoreViewerMachines(t *testing.T) {
 	}
 	if healthyCount, failingCount := len(layout.ViewerMachines[0]), len(layout.ViewerMachines[3]); failingCount < 4*healthyCount {
 		t.Errorf("regions of one size have %d and %d viewer machines, expected at least 4 times as many for the one that fails", healthyCount, failingCount)
+	}
+}
+
+func TestNodeWithAMachineOfItsOwnGetsAllCores(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	for _, role := range []scenario.Role{scenario.RoleEdge, scenario.RoleSteering} {
+		c := &Cluster{scenario: &scenario.Scenario{Nodes: []scenario.Node{{Role: role}}}, options: Options{ViewerMachineCount: 1}}
+		c.members = []*member{{cluster: c, Node: c.scenario.Nodes[0]}}
+		if threadCount, _ := c.members[0].chooseScheduling(); threadCount != 8 {
+			t.Errorf("role %s has %d threads on 8 cores, expected 8", role, threadCount)
+		}
 	}
 }

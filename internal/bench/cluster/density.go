@@ -98,6 +98,9 @@ func (m *member) chooseScheduling() (threadCount int, timerSlack time.Duration) 
 	case len(c.listMembers(m.Role)) > 2*coreCount:
 		// A second thread could only spin: it cost 60 edges on 8 cores a third more CPU time.
 		return 1, c.options.TimerSlack
+	case c.options.ViewerMachineCount > 0:
+		// This machine has no generator.
+		return max(2, coreCount/max(1, len(c.listMembers(scenario.RoleEdge, scenario.RoleSteering)))), c.options.TimerSlack
 	case m.Role == scenario.RoleEdge:
 		// Half of the cores are left to the generator.
 		return max(2, coreCount/2/len(c.listMembers(m.Role))), c.options.TimerSlack

@@ -12,7 +12,7 @@
 //  4. It ends the remaining faults, stops the publisher, reads every acknowledged segment back from the origin, and counts its
 //     copies again.
 //
-// By impairment:
+// Each impairment is applied in one place:
 //
 //   - Access links, an edge's egress queue, everything else between viewers and servers: In the generator.
 //   - region_rtt and partition between servers: Around each TCP connection, in the process that dials. A partition holds data
@@ -31,11 +31,17 @@
 //   - No machine sends another a command. Over mutual TLS they exchange the publisher's acknowledgements, viewer counts for
 //     select: busiest (taken 500 ms before the fault), and viewers.
 //
-// By placement:
+// The nodes and viewers are distributed in one of two ways:
 //
-//   - Default: A region stays on one machine, or gets several in proportion to its share. Viewers: A viewer asks any of its
-//     region's steering nodes, then continues on the machine of the edge that it was given. Its address changes, so the edge's
-//     challenge adds one round trip before the edge's first media. After a failover it stays where it is.
-//   - --viewer-machines N: The same, on all but the last N machines. Viewers: On the last N machines. All their traffic crosses
-//     the network. The viewers of a region that fails as a whole get five times as many machines, for their failover.
+//   - Default: A region stays on one machine, or gets several in proportion to its share. A viewer asks any of its region's
+//     steering nodes, then continues on the machine of the edge that it was given. Its address changes, so the edge's challenge
+//     adds one round trip before the edge's first media. After a failover it stays where it is.
+//   - --viewer-machines N: The same, on all but the last N machines. Viewers run on those, and all their traffic crosses the
+//     network. The viewers of a region that fails as a whole get five times as many machines, for their failover.
+//
+// # Many edges on few cores
+//
+// From 10 edges per core, wake-ups cost more than viewers do. Each node then gets one thread, and a higher edge.wake_interval and
+// timer slack, which lengthens a join by about one interval. From 20 processes per core, only the slack is raised. The flags
+// --set edge.wake_interval=0s and --timer-slack 50us turn both off.
 package cluster

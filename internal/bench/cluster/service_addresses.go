@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -122,6 +123,8 @@ func (c *Cluster) createMachines() (err error) {
 	if err == nil && c.hasNAT() {
 		return c.configureNAT()
 	}
+	// A real switch passes no frame through the router's IP hooks. The setting is missing unless br_netfilter is loaded.
+	_ = c.router.WriteSettings(map[string]string{"bridge/bridge-nf-call-iptables": "0"})
 	return err
 }
 
@@ -152,8 +155,14 @@ func (c *Cluster) createLink(region int, gateway netip.Prefix) error {
 	return preventSecondDuplication(bridgeName)
 }
 
+// deleteBridge also deletes the bridge's ports, because a closed socket with unsent data keeps a port's namespace alive for minutes.
 func deleteBridge(name string) {
-	_ = netlink.LinkDel(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: name}}) // It may not exist.
+	links, _ := netlink.LinkList() // A remaining device fails the next run with its name.
+	for _, link := range links {
+		if linkName := link.Attrs().Name; linkName == name || strings.HasPrefix(linkName, name+"p") {
+			_ = netlink.LinkDel(link) // It may have ended with its namespace.
+		}
+	}
 }
 
 // closeMachines removes what would outlive this process in a run on several machines.

@@ -12,7 +12,7 @@ const overdueMargin = time.Second
 
 // isRebalancing classifies the move of step. A viewer's reason can only make its move a rebalancing one, which has
 // the stricter rules. Any other move needs an observation that the former edge was dead, draining, cut off or overloaded.
-func (s *Session) isRebalancing(run *Run, step *Step) bool {
+func (s *ViewerState) isRebalancing(run *Run, step *Step) bool {
 	event, edge := step.Event, step.MovedFrom
 	since := min(s.lastSegmentTime, event.Time-FailoverLimit)
 	if run.HasFault(edge, (*Fault).IsOutage, since, event.Time) {

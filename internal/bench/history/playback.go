@@ -5,7 +5,7 @@ import "time"
 // startFractionDivisor gives the part of a segment that a viewer must hold beyond its start position: a quarter.
 const startFractionDivisor = 4
 
-func (s *Session) updatePlayer(segmentDuration time.Duration, step *Step) {
+func (s *ViewerState) updatePlayer(segmentDuration time.Duration, step *Step) {
 	event := step.Event
 	if s.IsPlaying {
 		step.Intervals = s.player.advancePlayhead(event.Time, step.Intervals)
@@ -36,7 +36,7 @@ func (s *Session) updatePlayer(segmentDuration time.Duration, step *Step) {
 }
 
 // bufferMedia adds the media of a part or segment, after which the viewer holds heldLength bytes of that segment.
-func (s *Session) bufferMedia(step *Step, segmentStart, segmentDuration time.Duration, heldLength int) {
+func (s *ViewerState) bufferMedia(step *Step, segmentStart, segmentDuration time.Duration, heldLength int) {
 	event := step.Event
 	added := span{
 		start: segmentStart + event.StartOffset, end: segmentStart + segmentDuration, notBefore: event.PlayAt,
@@ -68,7 +68,7 @@ func (s *Session) bufferMedia(step *Step, segmentStart, segmentDuration time.Dur
 
 // startPlayback takes a viewer's wait before its first part as a later start. A viewer
 // of whole segments starts with its first one, so its wait counts as frozen time.
-func (s *Session) startPlayback(step *Step, first *span) {
+func (s *ViewerState) startPlayback(step *Step, first *span) {
 	s.IsPlaying, step.IsStart, s.PlayingSince = true, true, step.Event.Time
 	if step.Event.Kind == KindPart {
 		s.PlayingSince = max(s.PlayingSince, first.notBefore)

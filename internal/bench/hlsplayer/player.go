@@ -93,7 +93,7 @@ type player struct {
 	manifest  *multivariantPlaylist
 	steering  steeringState
 	levels    levelState
-	stream    streamState
+	stream    downloadState
 	audio     audioState
 	selection selectionState
 }

@@ -329,7 +329,7 @@ func TestWholeSegmentContinuesOnlyItsOwnHead(t *testing.T) {
 		"head and rest":     {Kind: EventSegment, HeadLength: 4, Duration: 1500 * time.Millisecond},
 		"another rendition": {Kind: EventSkip},
 	} {
-		p := &player{stream: streamState{head: []byte("head"), headDuration: time.Second / 2, segment: segment{duration: testSegmentDuration}}}
+		p := &player{stream: downloadState{head: []byte("head"), headDuration: time.Second / 2, segment: segment{duration: testSegmentDuration}}}
 		p.handleSegment(&level{}, &response{request: &request{startTime: time.Now()}, url: &url.URL{}, body: bytes.NewBufferString(body)})
 		if actual := p.stream.pending[0]; actual.Kind != expected.Kind || actual.HeadLength != expected.HeadLength || actual.Duration != expected.Duration {
 			t.Errorf("%q: got %+v, expected %+v", body, actual.Event, expected)

@@ -23,9 +23,9 @@ const (
 
 var errBrowserAddress = errors.New("webtransport_share needs an address for each viewer, which a run on several machines does not have")
 
-// browserSession is the WebTransport session of an emulated browser with one server. It is also the net.PacketConn of
+// browserConnection is the WebTransport session of an emulated browser with one server. It is also the net.PacketConn of
 // that session's QUIC connection, whose packets cross the viewer's link. The connection runs in real time.
-type browserSession struct {
+type browserConnection struct {
 	net.PacketConn // nil; QUIC calls only the methods below
 	viewer         *emulatedViewer
 	server         *server
@@ -41,7 +41,7 @@ type browserSession struct {
 
 // browserOutput is a QUIC packet for the link, or a datagram for the viewer that arrived at arrival.
 type browserOutput struct {
-	session  *browserSession
+	session  *browserConnection
 	data     []byte
 	arrival  time.Duration
 	isPacket bool
@@ -49,13 +49,13 @@ type browserOutput struct {
 
 // sendOverSession opens a session with server unless the viewer has one, and queues a copy of datagram.
 func (v *emulatedViewer) sendOverSession(server *server, datagram []byte) {
-	session := v.browserSessions[server]
+	session := v.browserConnections[server]
 	if session == nil || session.ctx.Err() != nil {
-		session = &browserSession{
+		session = &browserConnection{
 			viewer: v, server: server, batches: make(chan [][]byte, browserPacketQueueLength), datagrams: make(chan []byte, browserDatagramQueueLength),
 		}
 		session.ctx, session.cancel = context.WithCancel(v.shard.browserContext)
-		v.browserSessions[server] = session
+		v.browserConnections[server] = session
 		go session.forwardDatagrams()
 	}
 	select {
@@ -66,7 +66,7 @@ func (v *emulatedViewer) sendOverSession(server *server, datagram []byte) {
 
 // flushBrowserPackets passes the packets that have arrived to the viewer's connections.
 func (v *emulatedViewer) flushBrowserPackets() {
-	for _, session := range v.browserSessions {
+	for _, session := range v.browserConnections {
 		if len(session.batch) > 0 && len(session.batches) < cap(session.batches) {
 			session.batches <- session.batch
 		}
@@ -89,7 +89,7 @@ func (s *shard) handleBrowserOutputs() {
 }
 
 // forwardDatagrams runs the session until it fails, the server closes it, or the shard stops.
-func (b *browserSession) forwardDatagrams() {
+func (b *browserConnection) forwardDatagrams() {
 	defer b.cancel()
 	stream, err := webtransporttest.Dial(b.ctx, b, net.UDPAddrFromAddrPort(b.server.address))
 	if err != nil {
@@ -109,14 +109,14 @@ func (b *browserSession) forwardDatagrams() {
 	}
 }
 
-func (b *browserSession) postOutput(data []byte, isPacket bool) {
+func (b *browserConnection) postOutput(data []byte, isPacket bool) {
 	select {
 	case b.viewer.shard.browserOutputs <- browserOutput{session: b, data: data, arrival: b.viewer.shard.getTime(), isPacket: isPacket}:
 	case <-b.ctx.Done():
 	}
 }
 
-func (b *browserSession) ReadFrom(buffer []byte) (int, net.Addr, error) {
+func (b *browserConnection) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	if len(b.unreadPackets) == 0 {
 		select {
 		case b.unreadPackets = <-b.batches:
@@ -129,17 +129,17 @@ func (b *browserSession) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	return length, net.UDPAddrFromAddrPort(b.server.address), nil
 }
 
-func (b *browserSession) WriteTo(packet []byte, _ net.Addr) (int, error) {
+func (b *browserConnection) WriteTo(packet []byte, _ net.Addr) (int, error) {
 	b.postOutput(slices.Clone(packet), true)
 	return len(packet), nil
 }
 
-func (b *browserSession) LocalAddr() net.Addr {
+func (b *browserConnection) LocalAddr() net.Addr {
 	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(b.viewer.address, 0))
 }
 
 // SetReadDeadline ends the session, because QUIC calls it only to interrupt ReadFrom once its connection is closed.
-func (b *browserSession) SetReadDeadline(time.Time) error {
+func (b *browserConnection) SetReadDeadline(time.Time) error {
 	b.cancel()
 	return nil
 }

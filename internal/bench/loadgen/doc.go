@@ -9,7 +9,8 @@
 //
 // generator.delivery_lag_ms shows how far the generator was behind. That lag is included in join_ms and failover_ms, and delays
 // the viewers' feedback, but it does not change the spacing of the packets that they see. generator.hls_packet_lag_ms is the same
-// for the packets of HLS viewers, whose TCP sees it as additional delay. The summary warns above 10 ms at p99.
+// for the packets of HLS viewers, whose TCP sees it as additional delay. The summary warns if the p99 of the first exceeds 50 ms,
+// or that of the second 10 ms.
 //
 // Each native viewer is the client's real state machine. Its datagrams pass, in the generator:
 //

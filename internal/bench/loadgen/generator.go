@@ -27,13 +27,17 @@ import (
 
 // Playback changes how viewers join and play, to measure what each gains.
 type Playback struct {
-	// WholeSegments and FixedSpeed clear viewer.Config.PlaysParts and AdjustsSpeed.
+	// WholeSegments and FixedSpeed clear viewer.Config.PlaysParts and AdjustsSpeed. They are off because
+	// both features shorten starts or prevent stalls. Turn one on to measure that gain: see journal/parts.md and journal/playhead.md.
 	WholeSegments, FixedSpeed bool
-	// DefaultTCP leaves the nodes without the kernel settings of `spillway tune`.
+	// DefaultTCP leaves the nodes without the kernel settings of `spillway tune`. It is off because the package
+	// applies them. Turn it on to measure their gain: see journal/hls-join.md.
 	DefaultTCP bool
-	// BackendPlacement gives HLS viewers a URL on an edge, from the placement API.
+	// BackendPlacement gives HLS viewers a URL on an edge, from the placement API, which spares steering their media.
+	// It is off because it adds a round trip. Turn it on for a deployment that joins so: see journal/hls-join.md.
 	BackendPlacement bool
-	// LimitsSessions lets each viewer's token open one session.
+	// LimitsSessions lets each viewer's token open one session. It is off because the scenarios define no limit.
+	// Turn it on to measure the cost of counting, and to check for false denials: see journal/session-limit.md.
 	LimitsSessions bool
 }
 
@@ -69,6 +73,8 @@ type Config struct {
 	ShardCount int
 	// TimerSlack lengthens the sleeps of the event loops, so that each system call moves more datagrams.
 	TimerSlack time.Duration
+	// SlotDuration is tcppath.Config.SlotDuration.
+	SlotDuration time.Duration
 	// Router, if not nil, moves each joining viewer to the generator on its edge's machine.
 	Router Router
 	// TrustedAuthorities verifies the servers of HLS viewers.

@@ -63,7 +63,7 @@ func (g *Generator) createHLSShards(visits []visit) error {
 		}
 		if s.forwarder, err = tcppath.NewForwarder(tcppath.Config{
 			MachineIndex: g.config.MachineIndex, Index: index, Start: g.config.Start, Relays: g.config.Relays, TunesServers: !g.config.DefaultTCP,
-			ScheduleTrain: s.scheduleTrain, RecordLag: s.observer.recorder.GetResult().Health.PacketLag.AddDuration,
+			SlotDuration: g.config.SlotDuration, ScheduleTrain: s.scheduleTrain, RecordLag: s.observer.recorder.GetResult().Health.PacketLag.AddDuration,
 		}); err != nil {
 			return fmt.Errorf("HLS viewers need root or a user namespace, and /dev/net/tun: %w", err)
 		}

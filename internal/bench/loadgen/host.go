@@ -49,7 +49,7 @@ func (v *emulatedViewer) SendDatagram(to viewer.PeerID, datagram []byte) {
 	}
 	switch {
 	case server == nil || v.discardsOutput || !server.isEdge && v.clock <= v.repeatEndTime:
-	case v.browserSessions != nil:
+	case v.browserConnections != nil:
 		v.sendOverSession(server, datagram)
 	default:
 		v.passUpstream(v.clock, server, datagram)
@@ -98,7 +98,7 @@ func (v *emulatedViewer) HandleEvent(source viewer.Event) {
 		v.shard.observer.observeSegmentDuration(int(v.visit.channel), source.Duration)
 		v.followsLinkLoss, v.dropCountSinceSegment = false, 0
 		v.delayTolerance = max(0, v.link.GetRTT()/2-maxLoopDelay-v.shard.config.TimerSlack)
-		if v.browserSessions != nil {
+		if v.browserConnections != nil {
 			v.delayTolerance = browserBatchInterval
 		}
 	}

@@ -29,7 +29,7 @@ type observer struct {
 
 // observedViewer is the observer's state for one viewer.
 type observedViewer struct {
-	session history.Session
+	session history.ViewerState
 	checks  checker.Viewer
 	metrics report.Viewer
 }

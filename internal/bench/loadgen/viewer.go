@@ -73,8 +73,8 @@ type emulatedViewer struct {
 
 	prefix bundlePrefix
 
-	// browserSessions is nil unless the viewer is a browser.
-	browserSessions map[*server]*browserSession
+	// browserConnections is nil unless the viewer is a browser.
+	browserConnections map[*server]*browserConnection
 
 	visit    *visit
 	observed observedViewer
@@ -116,7 +116,7 @@ func (s *shard) createViewer(visit *visit) (*emulatedViewer, error) {
 			if config.SharesAddress {
 				return nil, errBrowserAddress
 			}
-			v.browserSessions = map[*server]*browserSession{}
+			v.browserConnections = map[*server]*browserConnection{}
 			config.Player, config.ProvesAddress, config.PlaysParts = wire.PlayerBrowser, true, false
 		}
 		v.machine, err = viewer.NewViewer(config, v)
@@ -170,7 +170,7 @@ func (v *emulatedViewer) deliverPacket(packet packet) {
 	v.sendLag = 0
 	if datagram := packet.getDatagram(); !udp.IsQUICPacket(datagram) {
 		v.machine.HandleDatagram(v.clock, server.getPeerID(), datagram)
-	} else if session := v.browserSessions[server]; session != nil {
+	} else if session := v.browserConnections[server]; session != nil {
 		session.batch = append(session.batch, slices.Clone(datagram))
 	}
 	v.shard.releaseMessage(packet.message)

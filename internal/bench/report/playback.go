@@ -74,7 +74,7 @@ func (r *Recorder) addStallTime(viewer *Viewer, start, end time.Duration, add fu
 	}
 }
 
-func (r *Recorder) countStalledViewer(viewer *Viewer, session *history.Session, first, last time.Duration) {
+func (r *Recorder) countStalledViewer(viewer *Viewer, session *history.ViewerState, first, last time.Duration) {
 	if viewer.lastStallTime == minTime && first < session.PlayingSince+earlyStallPeriod {
 		for totals := range r.findTotals(viewer, session.JoinTime) {
 			totals.EarlyStalledViewerCount++

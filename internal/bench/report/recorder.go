@@ -152,7 +152,7 @@ func (r *Recorder) recordLeave(viewer *Viewer, step *history.Step) {
 	}
 }
 
-func (r *Recorder) addJoinSample(viewer *Viewer, session *history.Session, joinTime, overFloor float64) {
+func (r *Recorder) addJoinSample(viewer *Viewer, session *history.ViewerState, joinTime, overFloor float64) {
 	r.getSecond(session.JoinTime).Join.addValue(coarseMapping, joinTime)
 	for totals := range r.findTotals(viewer, session.JoinTime) {
 		totals.Join.addValue(fineMapping, joinTime)

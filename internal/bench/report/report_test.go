@@ -35,7 +35,7 @@ func recordViewers(script *historytest.Script, viewers []*historytest.Viewer) *r
 		run.AddUpload(upload)
 	}
 	for _, viewer := range viewers {
-		var session history.Session
+		var session history.ViewerState
 		var state report.Viewer
 		var step history.Step
 		for _, event := range viewer.Events {

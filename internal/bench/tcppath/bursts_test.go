@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"flag"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -21,6 +23,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
+
+var isMachineIdle = flag.Bool("idle-machine", false, "run the tests that no other test may run beside")
 
 // measureBursts downloads from a viewer port over a link of 16 Mbit/s and 20 ms, and returns the packets in the burst of the median packet.
 func measureBursts(t *testing.T, index int, meter *viewerhttp.Meter, loss float64) int {
@@ -70,9 +74,11 @@ func measureBursts(t *testing.T, index int, meter *viewerhttp.Meter, loss float6
 	return burstSizes[len(burstSizes)/2]
 }
 
+// A burst is a time at the pacing rate, and depends on the round trip. A descheduled forwarder changes both.
 func TestOnlyCleanPathsOfAnEdgeGetLongBursts(t *testing.T) {
-	testutil.SkipIfShort(t)
-	t.Parallel()
+	if !*isMachineIdle && os.Getenv(isolatedVariable) == "" {
+		t.Skip("the test needs -idle-machine")
+	}
 	if !isolateTest(t) {
 		return
 	}

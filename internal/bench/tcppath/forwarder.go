@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -18,9 +19,9 @@ import (
 const Dropped = time.Duration(math.MaxInt64)
 
 const (
-	// slotShift makes a slot 524 µs long. Consecutive packets that arrive in one slot reach
-	// the receiver as one frame, as a network card's interrupt moderation would make them.
-	slotShift = 19
+	// These shifts make a slot 524 µs to 2.1 ms long. Consecutive packets that arrive in one slot
+	// reach the receiver as one frame, as a network card's interrupt moderation would make them.
+	minSlotShift, maxSlotShift = 19, 21
 	// maxReadCount bounds the frames that are read from a device between two deliveries.
 	maxReadCount = 256
 	slabLength   = 1 << 20
@@ -55,6 +56,8 @@ type Config struct {
 	Relays map[netip.Addr]netip.AddrPort
 	// TunesServers gives the servers' device the settings of `spillway tune`.
 	TunesServers bool
+	// SlotDuration is rounded up to a power of two from 524 µs to 2.1 ms. A longer slot saves CPU time, and adds half of its length to each delay.
+	SlotDuration time.Duration
 }
 
 // Stats counts packets, and the frames that the emulation itself dropped.
@@ -73,6 +76,7 @@ type Forwarder struct {
 	// deliveries is keyed by slot. nextSlot is the first that has not been delivered.
 	deliveries map[int64][]delivery
 	nextSlot   int64
+	slotShift  int
 	spareLists [][]delivery
 	// slab receives the next frames. One in freeSlabs holds none that is in flight.
 	slab      *slab
@@ -107,6 +111,7 @@ func NewForwarder(config Config) (*Forwarder, error) {
 		config: config, prefix: getPrefix(config.MachineIndex, config.Index), slab: &slab{data: make([]byte, 0, slabLength)},
 		streams: make(map[netip.Addr]*stream), remoteFrames: make(chan frame, deviceQueueLength),
 		deliveries: make(map[int64][]delivery), scratch: make([]byte, maxFrameLength),
+		slotShift: min(max(bits.Len64(uint64(config.SlotDuration)), minSlotShift), maxSlotShift),
 	}
 	var err error
 	if f.viewers, err = openNamespace(f.prefix); err != nil {
@@ -133,7 +138,7 @@ func (f *Forwarder) CallInNamespace(function func() error) error {
 
 // Run forwards packets until ctx is done. It sleeps in the kernel, because Go's timers have steps of 1 ms.
 func (f *Forwarder) Run(ctx context.Context) {
-	f.nextSlot = int64(f.getTime() >> slotShift)
+	f.nextSlot = int64(f.getTime() >> f.slotShift)
 	for ctx.Err() == nil {
 		f.deliverDuePackets(ctx)
 		isDrained := f.readFrames(f.viewers.device, false)
@@ -141,7 +146,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 		for range len(f.remoteFrames) {
 			f.scheduleFrame(<-f.remoteFrames, nil, true)
 		}
-		if delay := time.Duration(f.nextSlot<<slotShift) - f.getTime(); isDrained && delay > 0 {
+		if delay := time.Duration(f.nextSlot<<f.slotShift) - f.getTime(); isDrained && delay > 0 {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // An interrupted sleep is only shorter.
 		}
 	}
@@ -206,8 +211,8 @@ func (f *Forwarder) scheduleFrame(received frame, owner *slab, isDownstream bool
 	f.packetCount += int64(len(train.Lengths))
 	f.config.ScheduleTrain(train)
 	for first, end := 0, 0; first < len(train.Arrivals); first = end {
-		slot := getSlot(train.Arrivals[first])
-		for end < len(train.Arrivals) && getSlot(train.Arrivals[end]) == slot {
+		slot := f.getSlot(train.Arrivals[first])
+		for end < len(train.Arrivals) && f.getSlot(train.Arrivals[end]) == slot {
 			end++
 		}
 		if train.Arrivals[first] != Dropped {
@@ -217,7 +222,9 @@ func (f *Forwarder) scheduleFrame(received frame, owner *slab, isDownstream bool
 }
 
 // getSlot rounds to the nearest slot, because a packet has already waited half of one to be read.
-func getSlot(arrival time.Duration) int64 { return (int64(arrival>>(slotShift-1)) + 1) >> 1 }
+func (f *Forwarder) getSlot(arrival time.Duration) int64 {
+	return (int64(arrival>>(f.slotShift-1)) + 1) >> 1
+}
 
 func (f *Forwarder) addDelivery(slot int64, added delivery) {
 	list := f.deliveries[slot]
@@ -230,7 +237,7 @@ func (f *Forwarder) addDelivery(slot int64, added delivery) {
 }
 
 func (f *Forwarder) deliverDuePackets(ctx context.Context) {
-	for lastSlot := int64(f.getTime() >> slotShift); f.nextSlot <= lastSlot; f.nextSlot++ {
+	for lastSlot := int64(f.getTime() >> f.slotShift); f.nextSlot <= lastSlot; f.nextSlot++ {
 		list := f.deliveries[f.nextSlot]
 		if list == nil {
 			continue
@@ -243,7 +250,7 @@ func (f *Forwarder) deliverDuePackets(ctx context.Context) {
 				}
 			}
 		}
-		f.config.RecordLag(f.getTime() - time.Duration(f.nextSlot<<slotShift))
+		f.config.RecordLag(f.getTime() - time.Duration(f.nextSlot<<f.slotShift))
 		delete(f.deliveries, f.nextSlot)
 		clear(list)
 		f.spareLists = append(f.spareLists, list[:0])

@@ -47,7 +47,7 @@ func listen(t *testing.T, address string) (net.Listener, netip.AddrPort) {
 }
 
 // checkDownload fetches 1 MB from server through a link with a round-trip time of 40 ms, loss and reordering.
-func checkDownload(t *testing.T, server net.Listener, relays map[netip.Addr]netip.AddrPort) {
+func checkDownload(t *testing.T, server net.Listener, config Config) {
 	content := make([]byte, 1e6)
 	rand.Read(content)
 	go func() {
@@ -61,7 +61,8 @@ func checkDownload(t *testing.T, server net.Listener, relays map[netip.Addr]neti
 		Loss: netem.NewConstant(0.01), QueueDepth: 100 * time.Millisecond,
 	}, 1, 0)
 	var dropCount, downstreamBytes int
-	forwarder, err := NewForwarder(Config{Start: time.Now(), Relays: relays, RecordLag: func(time.Duration) {}, ScheduleTrain: func(train *Train) {
+	config.Start, config.RecordLag = time.Now(), func(time.Duration) {}
+	config.ScheduleTrain = func(train *Train) {
 		for index, length := range train.Lengths {
 			if train.ViewerIndex != 300 || length > netem.MaxPacketLength {
 				t.Errorf("viewer index = %d and packet length = %d, expected 300 and at most %d", train.ViewerIndex, length, netem.MaxPacketLength)
@@ -76,7 +77,8 @@ func checkDownload(t *testing.T, server net.Listener, relays map[netip.Addr]neti
 				dropCount++
 			}
 		}
-	}})
+	}
+	forwarder, err := NewForwarder(config)
 	testutil.RequireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -92,7 +94,7 @@ func checkDownload(t *testing.T, server net.Listener, relays map[netip.Addr]neti
 	if err != nil || closeErr != nil || !bytes.Equal(received, content) {
 		t.Fatalf("received %d bytes, expected the %d that were sent; errors: %v, %v", len(received), len(content), err, closeErr)
 	}
-	if elapsed := time.Since(start); connectDuration < 39*time.Millisecond || elapsed < 200*time.Millisecond {
+	if elapsed := time.Since(start); connectDuration < 39*time.Millisecond-config.SlotDuration || elapsed < 200*time.Millisecond {
 		t.Errorf("connected in %s and finished in %s, which is faster than the link", connectDuration, elapsed)
 	}
 	if dropCount == 0 || downstreamBytes < len(content) || stats.DropCount != 0 {
@@ -103,7 +105,14 @@ func checkDownload(t *testing.T, server net.Listener, relays map[netip.Addr]neti
 func TestDownloadFromThisMachine(t *testing.T) {
 	if isolateTest(t) {
 		server, _ := listen(t, "127.1.2.3:0")
-		checkDownload(t, server, nil)
+		checkDownload(t, server, Config{})
+	}
+}
+
+func TestDownloadWithTheLongestSlots(t *testing.T) {
+	if isolateTest(t) {
+		server, _ := listen(t, "127.1.2.3:0")
+		checkDownload(t, server, Config{SlotDuration: 2 * time.Millisecond})
 	}
 }
 
@@ -127,5 +136,5 @@ func TestDownloadThroughARelay(t *testing.T) {
 			_ = machine.callInside(func() error { return relayFrames(t.Context(), connection, []netip.AddrPort{serverAddress}, true) })
 		}
 	}()
-	checkDownload(t, server, map[netip.Addr]netip.AddrPort{serverAddress.Addr(): relayAddress})
+	checkDownload(t, server, Config{Relays: map[netip.Addr]netip.AddrPort{serverAddress.Addr(): relayAddress}})
 }

@@ -33,17 +33,17 @@ func (c *Client) CheckHealth(ctx context.Context) (prefersRanges bool, err error
 	return response.Header.Get(rangesHeader) != "", response.Body.Close()
 }
 
-// StreamTimeline passes to apply what a Window with the status known lacks, and
+// FollowTimeline passes to apply what a Window with the status known lacks, and
 // then every change and heartbeat, with times on the local clock. All updates of
-// one stream have the same TimelineID. sendTime is when an update would
+// one feed have the same TimelineID. sendTime is when an update would
 // have arrived without queueing. It returns the first error.
-func (c *Client) StreamTimeline(ctx context.Context, known Status, apply func(update Update, sendTime time.Time) error) error {
+func (c *Client) FollowTimeline(ctx context.Context, known Status, apply func(update Update, sendTime time.Time) error) error {
 	body, err := c.openBody(ctx, fmt.Sprintf("%s?timeline_id=%d&position=%d", timelinePath, known.TimelineID, known.Position))
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	var clock streamClock
+	var clock feedClock
 	getSendTime := func(sendOffset time.Duration) time.Time { return clock.estimateSendTime(time.Now(), sendOffset) }
 	for {
 		payload, err := readFrame(body)

@@ -6,17 +6,17 @@ import "time"
 // 1,000, twice the most that NTP slews.
 const maxDriftDivisor = 1000
 
-// streamClock maps the send offsets of one stream to the local clock. The frame
+// feedClock maps the send offsets of one feed to the local clock. The frame
 // with the least delay defines the mapping, so a frame that waited in a buffer
 // while this process was paused does not look new.
-type streamClock struct {
+type feedClock struct {
 	lastSendTime time.Time
 	lastOffset   time.Duration
 }
 
 // estimateSendTime returns the local time at which a frame that was read at now
 // would have arrived without queueing.
-func (c *streamClock) estimateSendTime(now time.Time, sendOffset time.Duration) time.Time {
+func (c *feedClock) estimateSendTime(now time.Time, sendOffset time.Duration) time.Time {
 	interval := sendOffset - c.lastOffset
 	sendTime := c.lastSendTime.Add(interval + interval/maxDriftDivisor)
 	if c.lastSendTime.IsZero() || now.Before(sendTime) {

@@ -5,16 +5,16 @@
 //
 // HTTP/1.1 over mutual TLS, with GET under /feed/v3/. Replicas and shields serve the same paths.
 //
-//   - timeline: timeline_id, position. Answer: A stream of frames: what the caller lacks, then each change, and a heartbeat after
-//     250 ms of silence.
-//   - entries: channel, from, count (at most 4,096). Answer: One frame with the retained entries in that range.
-//   - find: channel, offset_ns. Answer: One frame with the entry that far behind the live point.
-//   - segments/DIGEST: channel, sequence, length, priority (live or replay); optionally index, bitrate, hedge (true if the client
-//     preferred another node), and a byte range from start to before end; from an edge, its name as edge, or the edge that failed
-//     it as abandoned. Answer: The bytes, after any number of 102 Processing. If they are still arriving the body can end early,
-//     and the client continues with start. A referral is an error with the header Spillway-Referral.
-//   - upcoming: channel, sequence, index (among the entry's renditions, then tracks). Answer: The bytes, once the entry exists.
-//     unavailable after 10 s, or for a gap.
+//   - timeline takes timeline_id, position. It returns a stream of frames: what the caller lacks, then each change, and a
+//     heartbeat after 250 ms of silence.
+//   - entries takes channel, from, count (at most 4,096). It returns one frame with the retained entries in that range.
+//   - find takes channel, offset_ns. It returns one frame with the entry that far behind the live point.
+//   - segments/DIGEST takes channel, sequence, length, priority (live or replay); optionally index, bitrate, hedge (true if the
+//     client preferred another node), and a byte range from start to before end; from an edge, its name as edge, or the edge that
+//     failed it as abandoned. It returns the bytes, after any number of 102 Processing. If they are still arriving the body can
+//     end early, and the client continues with start. A referral is an error with the header Spillway-Referral.
+//   - upcoming takes channel, sequence, index (among the entry's renditions, then tracks). It returns the bytes, once the entry
+//     exists. unavailable after 10 s, or for a gap.
 //   - health: 200 if the node's confirmation is at most 500 ms old. A replica without BBR adds the header Spillway-Prefer-Ranges.
 //
 // A frame is a 32-bit big-endian length and a payload, which internal/distribution/feed/encoding.go defines. The position grows
@@ -28,9 +28,9 @@
 // 8 saves, and never after the save. A save that follows the previous one within a quarter of its duration is part of a backlog,
 // and does not count. Three things make the due time follow a delay sooner:
 //
-//   - The entry follows an end, or is the first of an encoder that the publisher saw restart or take over: All of the delay.
-//   - Two saves share a delay of over 0.9 target durations, within 0.12: All of the delay.
-//   - Three saves share such a delay: The part above 0.9 target durations.
+//   - An entry that follows an end, or the first of an encoder that has restarted or taken over, adopts all of the delay.
+//   - Two saves share a delay of over 0.9 target durations, within 0.12. All of it is adopted.
+//   - Three saves share such a delay. The part above 0.9 target durations is adopted.
 //
 // A save never precedes the due times that viewers know by more than 400 ms. A replica holds an earlier upload, with its segments
 // on disk, until every viewer expects it or has played all that it had. The entry's due time counts from its arrival, so viewers

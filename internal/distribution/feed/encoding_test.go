@@ -82,7 +82,7 @@ func TestOversizedFrameIsRefused(t *testing.T) {
 }
 
 func TestStreamClockRemovesQueueingDelay(t *testing.T) {
-	var clock streamClock
+	var clock feedClock
 	startTime := time.Unix(1000, 0)
 	for _, frame := range []struct{ sendOffset, readOffset, expected time.Duration }{
 		{0, 80 * time.Millisecond, 80 * time.Millisecond},

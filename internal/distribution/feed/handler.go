@@ -39,7 +39,7 @@ type handler struct {
 	replayLimiter *ReplayLimiter
 	segmentCount  *prometheus.CounterVec
 	segmentBytes  *prometheus.CounterVec
-	streamCount   prometheus.Gauge
+	feedCount     prometheus.Gauge
 }
 
 // NewHandler serves source under PathPrefix. A timeline stream lasts until its request's context is done.
@@ -54,7 +54,7 @@ func NewHandler(source Source, registerer prometheus.Registerer) http.Handler {
 		segmentBytes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "spillway_feed_segment_bytes_served_total", Help: "Segment bytes sent to downstream nodes.",
 		}, []string{"priority"}),
-		streamCount: factory.NewGauge(prometheus.GaugeOpts{
+		feedCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "spillway_feed_timeline_streams", Help: "Open timeline streams to downstream nodes.",
 		}),
 	}
@@ -86,8 +86,8 @@ func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, query.err.Error(), http.StatusBadRequest)
 		return
 	}
-	h.streamCount.Inc()
-	defer h.streamCount.Dec()
+	h.feedCount.Inc()
+	defer h.feedCount.Dec()
 	window, startTime := h.source.GetWindow(), time.Now()
 	heartbeat := time.NewTimer(HeartbeatInterval)
 	defer heartbeat.Stop()

@@ -3,22 +3,21 @@
 //
 // # The mirror
 //
-// Entries are pushed; nothing polls. A shield streams from all three replicas and takes the earliest copy. An edge does so from
-// two shields, so one hung shield delays no entry and moves no viewer. It takes a shield of another region only if its own has
-// fewer than two that work.
+// Entries are pushed; nothing polls. A shield follows all three replicas and takes the earliest copy. An edge does so from two
+// shields, so one hung shield delays no entry and moves no viewer. It takes a shield of another region only if its own has fewer
+// than two that work.
 //
-// Every 100 ms each replica confirms with a quorum that it lacks no saved entry, and the streams carry the age of that
-// confirmation at least every 250 ms. A node whose confirmation is older than 750 ms is stale. It then checks its upstreams and
-// moves to one that is current. If none is, the origin has no quorum: the node stays where it is and keeps serving saved
-// segments. A shield then checks each replica every 100 ms, because a power loss leaves a stream open but silent. All times
-// travel as ages, so the nodes' clocks need not agree. Only a replica that catches up takes an entry's age from another's wall
-// clock, and it discards an age that reaches back beyond its last confirmation. Before its first confirmation it has no such
-// bound.
+// Every 100 ms each replica confirms with a quorum that it lacks no saved entry, and the feeds carry the age of that confirmation
+// at least every 250 ms. A node whose confirmation is older than 750 ms is stale. It then checks its upstreams and moves to one
+// that is current. If none is, the origin has no quorum: the node stays where it is and keeps serving saved segments. A shield
+// then checks each replica every 100 ms, because a power loss leaves a feed open but silent. All times travel as ages, so the
+// nodes' clocks need not agree. Only a replica that catches up takes an entry's age from another's wall clock, and it discards an
+// age that reaches back beyond its last confirmation. Before its first confirmation it has no such bound.
 //
-// A late segment or a loss revises an entry of any age. The stream therefore also carries each channel's latest 64 revisions of
+// A late segment or a loss revises an entry of any age. The feed therefore also carries each channel's latest 64 revisions of
 // older entries, and a node applies them to every entry that it has cached. It drops those caches after 32 revisions, after a
 // loss, and when it has missed entries. A replica needs a quorum to report a gap, unless the asking shield is stale itself. The
-// stream also carries the latest 64 older entries with an EXT-X-DATERANGE, for live playlists.
+// feed also carries the latest 64 older entries with an EXT-X-DATERANGE, for live playlists.
 //
 // A relay may always be behind, so it never denies anything by itself. "Unknown channel" and "expired" come from the origin;
 // every other failure is one to retry.
@@ -34,12 +33,12 @@
 // connection that has carried small ones. If its replica is in another region and at least 10 ms away, a shield also does one of
 // the following for live segments:
 //
-//   - Has BBR: Requests the next segment of each rendition that it has just fetched, except for a hedge. The replica sends it as
-//     soon as it is saved, which saves a round trip. Cost and limit: One unused segment when a rendition loses its last viewer.
-//     At most 64 such requests per replica.
-//   - Lacks BBR: Fetches a segment as up to 48 concurrent ranges of at least 24 KiB, because CUBIC and Reno slow a connection at
-//     every loss. Cost and limit: Up to 64 connections per replica. Further segments use one connection each, so many channels on
-//     a lossy path need BBR.
+//   - With BBR, it requests the next segment of each rendition that it has just fetched, except for a hedge. The replica sends it
+//     as soon as it is saved, which saves a round trip. That costs one unused segment when a rendition loses its last viewer. A
+//     replica gets at most 64 such requests.
+//   - Without BBR, it fetches a segment as up to 48 concurrent ranges of at least 24 KiB, because CUBIC and Reno slow a
+//     connection at every loss. It opens up to 64 connections per replica. Further segments use one connection each, so many
+//     channels on a lossy path need BBR.
 //
 // # Failover
 //

@@ -105,7 +105,7 @@ func (f *fixture) startEdge(name string) *relay.Relay {
 
 func (f *fixture) startRelay(name string, isShield bool, upstreams []relay.Upstream) *relay.Relay {
 	started := relay.New(relay.Options{
-		Name: name, Upstreams: upstreams, StreamFromAll: isShield, FetchUpcoming: isShield, Cache: f.cache, FindPeerURL: f.findPeerURL,
+		Name: name, Upstreams: upstreams, FollowsAll: isShield, FetchUpcoming: isShield, Cache: f.cache, FindPeerURL: f.findPeerURL,
 		HTTPClient: f.network.NewClient(name), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	f.relays[name] = started

@@ -24,45 +24,45 @@ var (
 
 const (
 	// maxSearchInterval ends the doubling of the time between searches for a better upstream.
-	// maxMoveInterval does so after a search that moved the stream, which costs a handshake.
+	// maxMoveInterval does so after a search that moved the feed, which costs a handshake.
 	maxSearchInterval = 4 * time.Second
 	maxMoveInterval   = 8 * time.Second
 	// maxOutageSearchInterval applies if every upstream has promptly refused, so none is overloaded and the origin is down.
 	maxOutageSearchInterval = 1250 * time.Millisecond
-	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the stream
+	// replicaSearchInterval separates a shield's checks of a replica that has no quorum. A power loss leaves the feed
 	// open but silent, and a publisher saves its backlog 100 ms after the quorum returns, so these checks do not back off.
 	replicaSearchInterval = 100 * time.Millisecond
 	// searchDelay lets upstreams that had the same last heartbeat become stale too, so that a search does not move to one of them and back off.
 	searchDelay = 10 * time.Millisecond
 	// searchResetTimeout is the time without a search after which the next fault is a new one.
 	searchResetTimeout = 2 * maxSearchInterval
-	// minStreamLifetime keeps a working stream from following every change of suspicion.
-	minStreamLifetime = 4 * time.Second
-	// standbyHoldTime keeps a second stream, stale or not, from adding handshakes to an overloaded region.
+	// minFeedLifetime keeps a working feed from following every change of suspicion.
+	minFeedLifetime = 4 * time.Second
+	// standbyHoldTime keeps a second feed, stale or not, from adding handshakes to an overloaded region.
 	standbyHoldTime = 30 * time.Second
 )
 
-// searchPolicy visits each upstream once. A hung one delays the next by one progress interval, unless its stream is silent too.
+// searchPolicy visits each upstream once. A hung one delays the next by one progress interval, unless its feed is silent too.
 var searchPolicy = hedgePolicy{feed.ProgressInterval, 2 * time.Second, 0, 2 * time.Second, false}
 
-// follower keeps one timeline stream open to the best of its candidates.
+// follower keeps one timeline feed open to the best of its candidates.
 type follower struct {
 	relay *Relay
 	// listCandidates returns upstreams in the order of preference.
 	listCandidates func() []*upstream
-	// holdTime is how long after its start only an error ends a stream.
+	// holdTime is how long after its start only an error ends a feed.
 	holdTime time.Duration
-	// The backoff of searches lasts across streams, because each move costs a connection.
+	// The backoff of searches lasts across feeds, because each move costs a connection.
 	searchInterval time.Duration
 	nextSearchTime time.Time
 	// failedSearchTime is the start of the last search if it found no upstream, or else zero.
 	failedSearchTime time.Time
-	// hasSearchedEarly limits a fault to one search before nextSearchTime, because an overloaded stream falls silent again and again.
+	// hasSearchedEarly limits a fault to one search before nextSearchTime, because an overloaded feed falls silent again and again.
 	hasSearchedEarly bool
 }
 
-// streamWatch tells when a stream is stale. Each update postpones its timer, so a healthy stream causes no extra wake-up.
-type streamWatch struct {
+// feedWatch tells when a feed is stale. Each update postpones its timer, so a healthy feed causes no extra wake-up.
+type feedWatch struct {
 	staleTime atomic.Pointer[time.Time]
 	// timer fills expiries. Receiving from an expired timer's own channel can crash the race detector inside testing/synctest.
 	timer    *time.Timer
@@ -71,18 +71,18 @@ type streamWatch struct {
 	updateTime atomic.Pointer[time.Time]
 }
 
-func (w *streamWatch) setStaleTime(staleTime time.Time) {
+func (w *feedWatch) setStaleTime(staleTime time.Time) {
 	w.staleTime.Store(&staleTime)
 	// An already expired timer can crash the race detector inside testing/synctest.
 	w.timer.Reset(max(time.Until(staleTime), time.Nanosecond))
 }
 
-func (w *streamWatch) isStale() bool { return !time.Now().Before(*w.staleTime.Load()) }
+func (w *feedWatch) isStale() bool { return !time.Now().Before(*w.staleTime.Load()) }
 
 func (r *Relay) createFollowers() []*follower {
-	if !r.options.StreamFromAll {
+	if !r.options.FollowsAll {
 		return []*follower{
-			{relay: r, listCandidates: r.listStreamCandidates},
+			{relay: r, listCandidates: r.listFeedCandidates},
 			{relay: r, listCandidates: r.listStandbyCandidates, holdTime: standbyHoldTime},
 		}
 	}
@@ -96,25 +96,25 @@ func (r *Relay) createFollowers() []*follower {
 	return followers
 }
 
-func (r *Relay) listStreamCandidates() []*upstream {
+func (r *Relay) listFeedCandidates() []*upstream {
 	return r.orderUpstreams(r.computeNodeKey())
 }
 
-// listStandbyCandidates returns the upstreams for a second stream, which hides the time that the first
+// listStandbyCandidates returns the upstreams for a second feed, which hides the time that the first
 // needs to leave a hung upstream. It uses no suspect, and another region only if this
 // one has no second working shield, since the candidates are in order of tier. See journal/early-saves.md.
 func (r *Relay) listStandbyCandidates() []*upstream {
-	candidates := r.listStreamCandidates()
+	candidates := r.listFeedCandidates()
 	return slices.DeleteFunc(candidates[min(1, len(candidates)):], (*upstream).isSuspect)
 }
 
-// followTimeline reconnects at once after a stream ends, and backs off while streams keep failing.
+// followTimeline reconnects at once after a feed ends, and backs off while feeds keep failing.
 func (f *follower) followTimeline(ctx context.Context) {
 	var retryDelay time.Duration
 	for wait.Sleep(ctx, retryDelay) == nil {
 		startTime := time.Now()
 		if candidates := f.listCandidates(); len(candidates) > 0 {
-			f.runStream(ctx, candidates[0])
+			f.runFeed(ctx, candidates[0])
 		}
 		retryDelay = min(max(2*retryDelay, firstRetryDelay), maxRetryDelay)
 		if time.Since(startTime) > maxRetryDelay {
@@ -123,10 +123,10 @@ func (f *follower) followTimeline(ctx context.Context) {
 	}
 }
 
-// runStream returns when the stream fails or another upstream is better.
-func (f *follower) runStream(ctx context.Context, current *upstream) {
-	f.relay.metrics.streamCount.Inc()
-	watch := &streamWatch{expiries: make(chan struct{}, 1)}
+// runFeed returns when the feed fails or another upstream is better.
+func (f *follower) runFeed(ctx context.Context, current *upstream) {
+	f.relay.metrics.feedCount.Inc()
+	watch := &feedWatch{expiries: make(chan struct{}, 1)}
 	watch.timer = time.AfterFunc(feed.StaleAge, func() {
 		select {
 		case watch.expiries <- struct{}{}:
@@ -135,7 +135,7 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 	})
 	defer watch.timer.Stop()
 	watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip()))
-	streamContext, cancel := context.WithCancel(ctx)
+	feedContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel()
@@ -145,18 +145,18 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 			select {
 			case <-abandoned:
 				cancel()
-			case <-streamContext.Done():
+			case <-feedContext.Done():
 			}
 		})
 	}
 	watcher.Go(func() {
-		if wait.Sleep(streamContext, f.holdTime) == nil {
-			f.waitForBetterUpstream(streamContext, watch)
+		if wait.Sleep(feedContext, f.holdTime) == nil {
+			f.waitForBetterUpstream(feedContext, watch)
 		}
 		cancel()
 	})
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
-	err := current.client.StreamTimeline(streamContext, known, func(update feed.Update, sendTime time.Time) error {
+	err := current.client.FollowTimeline(feedContext, known, func(update feed.Update, sendTime time.Time) error {
 		now := time.Now()
 		previousTime := current.updateTime.Swap(&now)
 		current.wasPunctual.Store(previousTime != nil && now.Sub(*previousTime) < feed.HeartbeatInterval+feed.ProgressInterval)
@@ -168,26 +168,26 @@ func (f *follower) runStream(ctx context.Context, current *upstream) {
 		f.relay.resolvePendingTransfers(update.Status, sendTime)
 		watch.setStaleTime(update.ConfirmedTime.Add(feed.StaleAge + searchDelay))
 		isRemoved := !slices.Contains(f.relay.getUpstreams(), current)
-		if isRemoved || time.Since(openTime) > max(minStreamLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
+		if isRemoved || time.Since(openTime) > max(minFeedLifetime, f.holdTime) && !watch.isStale() && f.hasPreferredUpstream(current) {
 			return errPreferredUpstream
 		}
 		return nil
 	})
-	if streamContext.Err() == nil && !errors.Is(err, errPreferredUpstream) {
+	if feedContext.Err() == nil && !errors.Is(err, errPreferredUpstream) {
 		current.markSuspect(err)
 	}
 }
 
-// hasPreferredUpstream reports whether the stream should move, as when a failed shield has recovered.
+// hasPreferredUpstream reports whether the feed should move, as when a failed shield has recovered.
 func (f *follower) hasPreferredUpstream(current *upstream) bool {
 	candidates := f.listCandidates()
-	return len(candidates) > 0 && candidates[0] != current && (f.relay.options.StreamFromAll || !candidates[0].isSuspect())
+	return len(candidates) > 0 && candidates[0] != current && (f.relay.options.FollowsAll || !candidates[0].isSuspect())
 }
 
-// waitForBetterUpstream returns when the stream is stale and some upstream is
+// waitForBetterUpstream returns when the feed is stale and some upstream is
 // not, having made that upstream the first candidate. While the origin has no
-// quorum every upstream is stale, and the stream stays where it is.
-func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch) {
+// quorum every upstream is stale, and the feed stays where it is.
+func (f *follower) waitForBetterUpstream(ctx context.Context, watch *feedWatch) {
 	for {
 		select {
 		case <-watch.expiries:
@@ -202,8 +202,8 @@ func (f *follower) waitForBetterUpstream(ctx context.Context, watch *streamWatch
 	}
 }
 
-// waitForSearch ends the backoff early if the stream has fallen silent since a search failed, which is a new fault.
-func (f *follower) waitForSearch(ctx context.Context, watch *streamWatch) (err error) {
+// waitForSearch ends the backoff early if the feed has fallen silent since a search failed, which is a new fault.
+func (f *follower) waitForSearch(ctx context.Context, watch *feedWatch) (err error) {
 	for err == nil && time.Now().Before(f.nextSearchTime) {
 		updateTime := watch.updateTime.Load()
 		if updateTime != nil && !f.hasSearchedEarly && !f.failedSearchTime.IsZero() && f.failedSearchTime.Sub(*updateTime) < feed.StaleAge && time.Since(*updateTime) > feed.StaleAge {
@@ -215,8 +215,8 @@ func (f *follower) waitForSearch(ctx context.Context, watch *streamWatch) (err e
 	return ctx.Err()
 }
 
-// searchUpstreams reports whether it found a healthy upstream while the stream stayed stale.
-func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool {
+// searchUpstreams reports whether it found a healthy upstream while the feed stayed stale.
+func (f *follower) searchUpstreams(ctx context.Context, watch *feedWatch) bool {
 	if time.Since(f.nextSearchTime) > searchResetTimeout {
 		f.searchInterval, f.hasSearchedEarly = 0, false
 	}
@@ -232,7 +232,7 @@ func (f *follower) searchUpstreams(ctx context.Context, watch *streamWatch) bool
 		}
 	})
 	isFound := err == nil && watch.isStale()
-	if !isFound && f.relay.options.StreamFromAll && getLevel(f.relay.getUpstreams()) == 0 {
+	if !isFound && f.relay.options.FollowsAll && getLevel(f.relay.getUpstreams()) == 0 {
 		f.nextSearchTime = time.Now().Add(replicaSearchInterval)
 		return false
 	}

@@ -21,7 +21,7 @@ type metrics struct {
 	attemptCount *prometheus.CounterVec
 	fetchedBytes prometheus.Counter
 	shedCount    prometheus.Counter
-	streamCount  prometheus.Counter
+	feedCount    prometheus.Counter
 	readySeconds prometheus.Histogram
 }
 
@@ -44,7 +44,7 @@ func newMetrics(r *Relay) *metrics {
 		}, []string{"result"}),
 		fetchedBytes: newCounter("fetched_bytes_total", "Verified segment bytes received from upstream."),
 		shedCount:    newCounter("replay_shed_total", "Replay fetches refused to protect live fetches."),
-		streamCount:  newCounter("timeline_connections_total", "Attempts to open a timeline stream."),
+		feedCount:    newCounter("timeline_connections_total", "Attempts to open a timeline stream."),
 		readySeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    metricPrefix + "segment_ready_seconds",
 			Help:    "Delay of a live segment's entry from the origin, without propagation delay, plus the duration of its fetch.",

@@ -32,9 +32,9 @@ type Options struct {
 	// Name is this node's name. It spreads the nodes of one tier over their upstreams.
 	Name      string
 	Upstreams []Upstream
-	// StreamFromAll opens a timeline stream to every replica or parent region instead of two upstreams.
+	// FollowsAll opens a feed from every replica or parent region instead of two upstreams.
 	// The earliest copy of each entry wins, and a failure delays nothing.
-	StreamFromAll bool
+	FollowsAll bool
 	// FetchUpcoming requests the next segment of each fetched rendition from a distant upstream before it is saved.
 	FetchUpcoming bool
 	// FindPeerURL, if not nil, lets shields refer this node and the other edges of its region
@@ -112,7 +112,7 @@ func (r *Relay) Run(ctx context.Context) {
 	for _, follower := range r.createFollowers() {
 		group.Go(func() { follower.followTimeline(ctx) })
 	}
-	if r.options.StreamFromAll {
+	if r.options.FollowsAll {
 		group.Go(func() { r.watchParents(ctx) })
 	}
 	ticker := time.NewTicker(maintenanceInterval)

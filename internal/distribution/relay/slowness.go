@@ -104,7 +104,7 @@ func (u *upstream) markSlow(transfer *slowTransfer) {
 
 // probeSlowUpstreams repeats each slow transfer before it is forgotten. An edge whose viewers have left fetches only small segments, which pass a slow link.
 func (r *Relay) probeSlowUpstreams(ctx context.Context, group *sync.WaitGroup) {
-	if r.options.StreamFromAll || r.overdueLiveCount.Load() > 0 || !r.HasSlowFetches(time.Now()) {
+	if r.options.FollowsAll || r.overdueLiveCount.Load() > 0 || !r.HasSlowFetches(time.Now()) {
 		return
 	}
 	for _, upstream := range r.getUpstreams() {

@@ -41,7 +41,7 @@ func newOverShields(env *node.Environment, findPeerURL func(name string) string)
 // NewForShield returns a Relay over the origin replicas, or over the shields of its region's parents. It follows reloads of the configuration.
 func NewForShield(env *node.Environment) *Relay {
 	listUpstreams := func(deployment *config.Config) []Upstream { return ListShieldUpstreams(deployment, env.Region) }
-	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, StreamFromAll: true, FetchUpcoming: true}, listUpstreams)
+	return newForNode(env, Options{Cache: env.GetConfig().Shield.Cache, FollowsAll: true, FetchUpcoming: true}, listUpstreams)
 }
 
 func newForNode(env *node.Environment, options Options, listUpstreams func(*config.Config) []Upstream) *Relay {

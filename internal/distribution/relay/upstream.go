@@ -131,7 +131,7 @@ func (r *Relay) newUpstream(description Upstream) *upstream {
 		Upstream:  description,
 		client:    feed.NewClient(r.options.HTTPClient, description.URL),
 		lifetime:  r.lifetime,
-		isReplica: r.options.StreamFromAll,
+		isReplica: r.options.FollowsAll,
 		upcoming:  upcomingFetches{fetches: make(map[feed.SegmentID]*upcomingFetch)},
 		logger:    r.options.Logger.With("upstream", description.Name),
 	}

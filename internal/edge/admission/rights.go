@@ -87,14 +87,16 @@ func (l *Ledger) RecordActivity(now time.Duration, s *Session, segmentDuration t
 	a.latestTime = now
 }
 
-// AppendSessionRecords appends a record, without its Edge, of each session that can count at now.
-func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, includesUnlimited bool) []sessioncount.Record {
+// AppendSessionRecords appends a record, without its Edge, of each session that can count at now, which is wallTime on the wall clock.
+func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, wallTime time.Time, includesUnlimited bool) []sessioncount.Record {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
 		if a := s.activity; (s.maxSessions > 0 || includesUnlimited) && a.endTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
+			seniority := wallTime.Add(a.startTime - now + s.priorPlayTime).Sub(s.ticketTime)
 			records = append(records, sessioncount.Record{
 				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.endTime,
+				Seniority: min(max(seniority, 0), sessioncount.MaxSeniority),
 			})
 		}
 	}

@@ -56,6 +56,8 @@ type Viewer struct {
 	// endTime is when the session ends.
 	endTime     time.Time
 	maxSessions int32
+	// priorPlayTime is that of the ticket.
+	priorPlayTime time.Duration
 	// renewalSubject is that of the latest token if it differs from Subject, as it does without a "sub" claim.
 	renewalSubject string
 	// pathways holds the edges to which an HLS player with maxSessions can take its ticket.
@@ -71,7 +73,7 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	viewer := Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
 		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
-		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions),
+		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions), priorPlayTime: ticket.PriorPlayTime,
 	}
 	if transport == TransportHLS && ticket.MaxSessions > 0 {
 		viewer.pathways = ticket.Candidates

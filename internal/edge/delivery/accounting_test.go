@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -100,4 +101,19 @@ func TestRebalancingTicketAdmitsByTheViewersOwnDemandOrForAFailover(t *testing.T
 			t.Errorf("%s: admitted %d viewers, expected %d", name, count, test.expectedCount)
 		}
 	}
+}
+
+func TestNativeViewerDoesNotTakeTheSlotOfAnInheritedSession(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 10e6, 1, smallLadder...)
+	var inherited *admission.Session
+	s.shared.PrepareAdmission = func() {
+		if inherited == nil {
+			inherited = s.shared.Ledger.Open(admission.Request{Viewer: admission.Viewer{Transport: admission.TransportHLS}, Floor: 100e3})
+		}
+	}
+	viewer := s.addViewers(1, time.Second, newFixedLink(20e6, 0))[0]
+	s.runUntil(5 * time.Second)
+	requireAtLeast(t, "HLS viewers", s.shared.Ledger.GetLoad().TransportViewerCounts[admission.TransportHLS], 1)
+	requireAtMost(t, "segments of the native viewer", len(viewer.listEvents(playout.EventSegment)), 0)
 }

@@ -141,7 +141,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 	if request.IsRebalanced { // The ticket has only the region's mean.
 		request.Demand = e.computeWireRate(newest, findHighestRendition(newest, e.attach.MaxBitrate), prior.Loss)
 	}
-	admitted := e.shared.Ledger.Open(request)
+	admitted := e.shared.openAdmission(request)
 	if admitted == nil {
 		return wire.RefusalFull
 	}
@@ -151,7 +151,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		admission: admitted, controller: congestion.NewController(now, prior), spreadPosition: e.takeSpreadPosition(),
 		isMove: e.attach.IsMove, playsParts: e.attach.PlaysParts, sharesAddress: e.attach.SharesAddress, playingRendition: getPlayingRendition(&e.attach.Position),
 		isReplay: e.attach.Replay, maxBitrate: e.attach.MaxBitrate, segmentDuration: newest.TargetDuration,
-		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastHeardTime: now,
+		deadline: now + min(max(e.attach.Deadline, -maxReportedDeadline), maxReportedDeadline) - prior.RTT, attachTime: now, lastReceiveTime: now,
 		allowanceTime: minTime, startAllowanceTime: minTime, isDownload: e.attach.Replay && e.attach.IsDownload, downloadTime: minTime,
 	}
 	for slot := range s.transfers {

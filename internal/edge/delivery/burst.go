@@ -64,7 +64,7 @@ func (e *Engine) sendBurst(now time.Duration, s *session, t *transfer) {
 	}
 	e.chargePacers(now, s, byteCount)
 	s.chargeAllowance(now, byteCount, t.wireRate)
-	s.lastBurstTime, s.reminderTime = now, now+s.controller.GetReportTimeout()+e.getInputDelay(now)
+	s.lastBurstTime, s.announcementRetryTime = now, now+s.controller.GetReportTimeout()+e.getInputDelay(now)
 	if s.controller.IsQueueShallow() {
 		e.shortTickEnd = max(e.shortTickEnd, s.controller.GetSendTime()+shortTick)
 	}

@@ -137,7 +137,7 @@ func (e *Engine) repeatAnnouncements(now time.Duration, s *session) {
 			e.sendControl(now, s, e.sealAnnouncement(now, s, t))
 		}
 	}
-	s.reminderTime = now + s.controller.GetReportTimeout()<<s.reminderCount + e.getInputDelay(now)
+	s.announcementRetryTime = now + s.controller.GetReportTimeout()<<s.reminderCount + e.getInputDelay(now)
 	s.reminderCount = min(s.reminderCount+1, maxReminderShift)
 }
 

@@ -35,7 +35,7 @@ func (e *Engine) handleFeedback(now time.Duration, s *session, from netip.AddrPo
 	if nonce.Counter <= s.viewerCounter {
 		return nil
 	}
-	s.viewerCounter, s.lastHeardTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
+	s.viewerCounter, s.lastReceiveTime, s.isConfirmed, s.reminderCount = nonce.Counter, now, true, 0
 	newest := getNewest(s.channel.ListRecent())
 	s.playback.RecordContact(now)
 	s.playback.AddReport(now, &feedback.Playback, newest.Renditions[len(newest.Renditions)-1].Bitrate)

@@ -53,7 +53,7 @@ func TestRenewalReplacesTheClientPrefixes(t *testing.T) {
 func TestViewerThatLosesItsDenialDoesNotJoinAgain(t *testing.T) {
 	s, viewer := startLimitedSession(t)
 	viewer.filterDownstream = func([]byte) bool { return false }
-	s.shared.Ledger.ApplyVerdicts(s.shared.Ledger.AppendSessionRecords(nil, s.now, false))
+	s.shared.Ledger.ApplyVerdicts(s.shared.Ledger.AppendSessionRecords(nil, s.now, time.Time{}, false))
 	s.engine.EndEvictedSessions(s.now)
 	s.runUntil(10*time.Second + 100*time.Millisecond)
 	viewer.filterDownstream = nil

@@ -66,7 +66,7 @@ func (e *Engine) serveSession(now time.Duration, s *session) {
 			e.sendBurst(now, s, t)
 			s.queueTrailingRepair(t)
 		}
-	} else if s.hasOpenTransfer() && s.reminderTime <= now {
+	} else if s.hasOpenTransfer() && s.announcementRetryTime <= now {
 		// A few fast flows can fill a narrowed link, so that the others have nothing to report.
 		if s.reminderCount > 0 && s.phase == phasePlaying {
 			e.shared.Ledger.RecordPath(now, s.admission, admission.PathSample{HasTimeout: true})
@@ -87,7 +87,7 @@ func (e *Engine) scheduleSession(now time.Duration, s *session) {
 		wakeTime, s.priority = min(wakeTime, s.getSendTime()), t.priority
 	} else {
 		if s.hasOpenTransfer() {
-			wakeTime = min(wakeTime, s.reminderTime)
+			wakeTime = min(wakeTime, s.announcementRetryTime)
 		}
 		if t == nil {
 			wakeTime = min(wakeTime, e.getStartTime(s))

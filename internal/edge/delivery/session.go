@@ -67,15 +67,15 @@ type session struct {
 	startOffset, expectedSendDuration time.Duration
 	maxBitrate                        int64
 
-	attachTime, lastHeardTime, lastBurstTime time.Duration
+	attachTime, lastReceiveTime, lastBurstTime time.Duration
 	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.
 	allowanceTime, startAllowanceTime time.Duration
 	// downloadTime is when a download may next ask for spare capacity.
 	downloadTime time.Duration
 	// lastDeliveryTime is when the viewer last reported the arrival of symbols.
 	lastDeliveryTime time.Duration
-	// reminderTime is when open transfers are announced again, for lack of feedback.
-	reminderTime time.Duration
+	// announcementRetryTime is when open transfers are announced again, for lack of feedback.
+	announcementRetryTime time.Duration
 	// probeAnswerTime is when a probe was last answered.
 	probeAnswerTime time.Duration
 	// pushTime is when the next of pendingPushCount statuses about an early save is due.
@@ -131,9 +131,9 @@ type channelState struct {
 
 func (s *session) getExpiryTime() time.Duration {
 	if s.isConfirmed {
-		return max(s.lastHeardTime+silenceTimeout+s.segmentDuration, s.lastBurstTime+burstAnswerTimeout)
+		return max(s.lastReceiveTime+silenceTimeout+s.segmentDuration, s.lastBurstTime+burstAnswerTimeout)
 	}
-	return s.lastHeardTime + silenceTimeout
+	return s.lastReceiveTime + silenceTimeout
 }
 
 // findSendable returns the open transfer with the lowest sequence number that has symbols to send, or nil.

@@ -28,6 +28,8 @@ type Shared struct {
 	SetOwner func(address netip.AddrPort, subject string)
 	// CheckAddress, if not nil, returns why the edge must not send channel to address, or 0.
 	CheckAddress func(channel string, address netip.Addr) wire.RefusalReason
+	// PrepareAdmission, if not nil, is called before a viewer enters Ledger, once its channel has a timeline.
+	PrepareAdmission func()
 
 	Tickets  atomic.Pointer[auth.TicketCipher]
 	Settings atomic.Pointer[config.EdgeSettings]
@@ -46,6 +48,13 @@ type Shared struct {
 	Networks congestion.NetworkTable
 	Counters Counters
 	Audience audience.Collector
+}
+
+func (s *Shared) openAdmission(request admission.Request) *admission.Session {
+	if s.PrepareAdmission != nil {
+		s.PrepareAdmission()
+	}
+	return s.Ledger.Open(request)
 }
 
 // Counters are cumulative since the edge started.

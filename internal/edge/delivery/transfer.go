@@ -54,7 +54,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 		segment: segment, encoding: encoding, blocks: t.blocks[:0], sequence: sequence, priority: t.priority, grantEndTime: t.grantEndTime,
 		id: t.id + wire.TransferSlotCount, announceTime: minTime, isOpen: true, firstRendition: t.firstRendition,
 	}
-	s.reminderTime, s.reminderCount = now, 0
+	s.announcementRetryTime, s.reminderCount = now, 0
 	if encoding == nil {
 		return t
 	}

@@ -327,11 +327,22 @@ func TestSubtitlesBeginAtAStepInTheDatesOnceItIsListed(t *testing.T) {
 			appendEntry(0, time.Duration(index)*2*time.Second)
 		}
 		appendEntry(1, 30*time.Second)
-		edge := startTestEdge(t, source, ampleCapacity)
+		edge := startEdgeWithCDN(t, source)
 		ticket := edge.issueTicket()
 		for _, expected := range []int{1, 6} {
 			if actual := parsePlaylist(edge.getText(ticket, presentation.FormatTrackID(&track)+"/live.m3u8")).firstNumber; actual != expected {
 				t.Errorf("the playlist begins at %d, expected %d", actual, expected)
+			}
+		}
+		// The CDN's playlists of all tracks begin there two entries later.
+		videoPath := edge.findLivePullPath()
+		for index, expected := range []int{2, 6} {
+			appendEntry(1, time.Duration(32+2*index)*time.Second)
+			synctest.Wait()
+			for _, pullPath := range []string{videoPath, strings.Replace(videoPath, "/0/", "/"+presentation.FormatTrackID(&track)+"/", 1)} {
+				if actual := parsePlaylist(edge.sendPull(pullPath).Body.String()).firstNumber; actual != expected {
+					t.Errorf("%s begins at %d, expected %d", pullPath, actual, expected)
+				}
 			}
 		}
 	})

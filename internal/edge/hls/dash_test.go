@@ -217,11 +217,12 @@ func TestRewindReplayAndClipListTheirIntervals(t *testing.T) {
 		end.Duration, end.IsEnd = time.Millisecond, true
 		encoder.source.Append(end, make([][]byte, end.CountSegments())...)
 		synctest.Wait()
-		expectInterval(dashformat.Replay, 11*time.Second, 0, `dynamic 0s-1m22s from 0s, duration "PT82S", update "PT2S"`)
-		expectInterval(dashformat.Replay, 77*time.Second, 0, `dynamic 1m16s-1m22s from 1m16s, duration "PT82S", update ""`, libavformatFields...)
+		expectInterval(dashformat.Replay, 11*time.Second, 0, `dynamic 0s-1m22s from 0s, duration "", update "PT2S"`)
+		expectInterval(dashformat.Replay, 77*time.Second, 0, `dynamic 1m16s-1m22s from 1m16s, duration "", update ""`, libavformatFields...)
 		ticket := edge.issueTicket()
 		ended, text := edge.getMPD(ticket, edge.formatMPDName(dashformat.Live, 0, 0))
 		expectContains(t, text, `<Event id="3" presentationTime="81000" duration="3600000">`)
+		expectContains(t, text, `start="PT0S" duration="PT82S">`)
 		if behind, _ := edge.getMPD(ticket, path.Base(ended.Locations[0])); behind.Type != "dynamic" {
 			t.Errorf("the MPD is %s before the viewer has requested the last segment, expected dynamic", behind.Type)
 		}
@@ -229,6 +230,8 @@ func TestRewindReplayAndClipListTheirIntervals(t *testing.T) {
 		ended, _ = edge.getMPD(ticket, path.Base(ended.Locations[0]))
 		if final, _ := edge.getMPD(ticket, path.Base(ended.Locations[0])); ended.Type != "dynamic" || final.Type != "static" || final.Update != "" || !slices.Equal(final.listSegments("0"), ended.listSegments("0")) {
 			t.Errorf("the ended MPD is %s, and that at its Location %s, expected a dynamic and a static one with the same segments", ended.Type, final.Type)
+		} else if ended.Duration != "PT82S" || final.Duration != "PT82S" {
+			t.Errorf("expected mediaPresentationDuration in the last dynamic and the static MPD, got %q and %q", ended.Duration, final.Duration)
 		}
 	})
 }

@@ -81,7 +81,10 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 		// Only the lag limit applies, because the link may be far faster.
 		plan.expectedRate, plan.lowestRate = math.MaxInt32, stepUpRateFactor*float64(newest.Renditions[presentation.ClampRenditionIndex(newest, s.playlistIndex)].Bitrate)
 	case path.hasLoss() && !s.hasOnlyStartLoss(now, newest):
-		plan.lowestRate = s.getLowestRate()
+		if plan.lowestRate = s.getLowestRate(); s.path.isRadioLink() && s.requestedSequence+2 == newest.Sequence {
+			// The player is an entry behind, as after the first hold of a reload. It has no time to abandon a download and connect again.
+			plan.lowestRate = min(plan.lowestRate, path.goodput.assumedRate)
+		}
 	default:
 		return downloadPlan{}
 	}

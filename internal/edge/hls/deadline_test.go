@@ -152,6 +152,23 @@ func TestRadioLinkGetsWhatTheSlowRadioLinksDeliverWithinTheLagLimit(t *testing.T
 	}
 }
 
+func TestRadioLinkThatIsAnEntryBehindGetsItAtTheAssumedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := joinBroadcast(t, 80*time.Millisecond)
+		for id := range wire.SessionID(20) {
+			v.options.RadioLinks.RecordRate(id, 30e6)
+		}
+		v.playEntry4(30e6, 0.04)
+		for _, delay := range []time.Duration{time.Second, feedtest.SegmentDuration} {
+			time.Sleep(delay)
+			v.saveEntry()
+		}
+		if text := v.getText(v.ticket, "3/live.m3u8"); !strings.Contains(text, "\n../2/5.ts\n") {
+			t.Errorf("expected entry 5 in rendition 2, got\n%s", text)
+		}
+	})
+}
+
 func TestOverflowInASlowStartIsForgottenAfterASegmentWithoutLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := joinBroadcast(t, 150*time.Millisecond)

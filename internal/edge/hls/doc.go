@@ -92,5 +92,9 @@
 //   - 30 ms or more, with random loss: Also what the edge's slow radio links deliver within the lag limit. A reload waits up to
 //     1.1 s for the next entry.
 //
-// # Connections
+// # Limits of requests
+//
+// A session may fetch 2 playlists and initialization sections per variant, and at least 16, in a target duration, after a burst
+// of twice that. Further requests are delayed, and then refused. A connection whose response takes over 6 target durations is
+// closed.
 package hls

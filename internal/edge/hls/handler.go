@@ -359,7 +359,7 @@ func (h *Handler) openSession(ticket *auth.Ticket, isReplay, mustStay bool) (*se
 		return s, nil
 	}
 	h.waitForTimeline(ticket.Channel)
-	h.admitInherited()
+	h.AdmitInherited()
 	if h.options.Edge.ShouldViewersMove() && !mustStay {
 		return nil, errLeaving
 	}

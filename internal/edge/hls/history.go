@@ -64,8 +64,8 @@ func (s *store) listHistory(ctx context.Context, channel string) ([]*media.Entry
 		h.known.Store(nil)
 		return nil, media.ErrExpired
 	}
-	if known := h.known.Load(); known == nil || len(known.entries) != len(h.entries) || &known.entries[0] != &h.entries[0] {
-		h.known.Store(&knownHistory{h.entries, epoch})
+	if known := h.known.Load(); known == nil || !known.lookupTime.Equal(h.lookupTime) || len(known.entries) != len(h.entries) || &known.entries[0] != &h.entries[0] {
+		h.known.Store(&knownHistory{h.entries, epoch, h.lookupTime})
 	}
 	return h.entries, nil
 }

@@ -44,6 +44,8 @@ type manifestRequest struct {
 	moveReason wire.JoinReason
 	// cdnPathways is the result of rankCDNPathways.
 	cdnPathways []string
+	// isRedirect excludes the edges without room. Steering still names a dead edge, which counts as full once its address is taken over.
+	isRedirect bool
 }
 
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
@@ -298,7 +300,8 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		// first request, so a move back to the edge that has refused it would repeat with every manifest.
 		status := h.peers.waitForCurrentStatus(r.Context(), candidate.ID)
 		hasRefused := status.Moves[r.ticket.Session].Reason == wire.ReasonLeave
-		if status.Reason == wire.ReasonJoin && (!hasRefused || primaryStatus.Reason != wire.ReasonJoin) {
+		if status.Reason == wire.ReasonJoin && (!hasRefused || primaryStatus.Reason != wire.ReasonJoin) &&
+			(!r.isRedirect || h.pendingMoves.reserveRoom(candidate.ID, &status.Status, r.newPendingMove(), 1)) {
 			return candidate, true
 		}
 	}

@@ -465,6 +465,25 @@ func TestManifestMovesAPlayerBeforeItsLastPathwayRefusesIt(t *testing.T) {
 	})
 }
 
+func TestSuccessorDoesNotHoldTheRefusalOnAnotherEdgesPathway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerMPEGTS)
+		primary, backup := startTestEdge(t, source, ampleCapacity), startEdgeWithID(t, source, ampleCapacity, backupID)
+		backup.peer, backup.otherEdges = primary, nil
+		for _, edge := range []*testEdge{primary, backup} {
+			edge.options.Ledger.SetLimits(ampleCapacity, 1)
+			edge.options.Ledger.Open(admission.Request{})
+		}
+		backup.options.IsAdopted = func(*http.Request) bool { return true }
+		ticket := backup.issueTicket()
+		time.Sleep(2 * maxJoinTicketAge)
+		startTime := time.Now()
+		if backup.expectStatus(ticket, "0/live.m3u8", http.StatusTooManyRequests); time.Since(startTime) > redirectTimeout {
+			t.Errorf("refused after %s, expected at most %s", time.Since(startTime), redirectTimeout)
+		}
+	})
+}
+
 func TestReturningViewerIsNotSentBackToTheEdgeThatRefusedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(2, media.ContainerMPEGTS)

@@ -124,6 +124,9 @@ func (h *Handler) listGapSubstitutes(ctx context.Context, window []*media.Entry,
 	return substitutes
 }
 
+// dateStepReloadCount entries after a step in the dates, a shared playlist can begin there and still have three entries.
+const dateStepReloadCount = 2
+
 func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text viewerhttp.Text, err error) {
 	var playlist hlsformat.MediaPlaylist
 	if r.file.Playlist == hlsformat.ReplayPlaylist {
@@ -137,7 +140,11 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text 
 		playlist.Reload, playlist.HasSegmentVersions = hlsformat.NewReload(r.URL.Query(), false), true
 		return h.getRewindPlaylist(ctx, r, &playlist)
 	} else if r.file.Profile == hlsformat.ProfileScript {
-		if playlist.KeepBacklog(); r.file.TrackID == "" {
+		if playlist.KeepBacklog(); slices.ContainsFunc(r.getNewestEntry().Tracks, func(track media.Track) bool { return track.Kind == media.TrackSubtitles }) {
+			// See keepOverlap. Every player has had two reloads to learn of the step. All tracks omit it, or a new player would find it only in some.
+			playlist.ClipDateStep(max(playlist.GetLastEntry().Sequence, dateStepReloadCount) - dateStepReloadCount)
+		}
+		if r.file.TrackID == "" {
 			playlist.Substitutes = h.listGapSubstitutes(ctx, playlist.Entries, r.file.RenditionIndex)
 		}
 	}

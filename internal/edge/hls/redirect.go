@@ -137,7 +137,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 
 // chooseRedirectEdge gives target another edge, and stores it. Without one that has room, it reports whether the previous edge of target still answers.
 func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool {
-	r.route.Primary = r.self
+	r.route.Primary, r.isRedirect = r.self, true
 	if edge, isFound := h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{}); isFound && edge.HTTPSHost != "" {
 		status, next := h.peers.waitForCurrentStatus(r.Context(), edge.ID), *target
 		next.edge, next.moveTime = edge, time.Now()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
 var ffmpegFields = []string{"User-Agent", "Lavf/59", "Origin", ""}
@@ -93,6 +94,22 @@ func TestSuccessorRedirectsAnAdoptedViewerThatItCannotAdmit(t *testing.T) {
 			edge.expectStatus(edge.issueTicket(), "0/replay.m3u8?replay=24s&live_end=24s", expectedStatus, ffmpegFields...)
 		})
 	}
+}
+
+func TestRedirectSkipsAPlacedEdgeWithoutRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		for _, full := range []*testEdge{edge, edge.peer} {
+			full.options.Ledger.SetLimits(ampleCapacity, 1)
+			full.getNewViewerText("0/live.m3u8")
+		}
+		edge.placement = []wire.Candidate{{ID: backupID, HTTPSHost: "full.test:443"}, {ID: 8, HTTPSHost: "free.test:443"}}
+		edge.options.IsAdopted = func(*http.Request) bool { return true }
+		response := edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+		if location := response.Header().Get("Location"); !strings.HasPrefix(location, "https://free.test:443/") {
+			t.Errorf("redirected to %q, expected the edge with room", location)
+		}
+	})
 }
 
 // After a redirect, libavformat opens a connection for each reload, and stops if the takeover resets one.

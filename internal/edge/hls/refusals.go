@@ -38,7 +38,9 @@ func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedi
 	if time.Since(ticket.IssuedAt) > maxFirstCandidateTicketAge {
 		h.options.Edge.GetAudience().CountDetachedPlayer(h.options.Edge.GetTime(), ticket)
 	}
-	h.holdRefusal(r.Context(), ticket)
+	if !h.isAdopted(r.Request) { // That request is on the pathway of the failed edge, and has waited for the takeover.
+		h.holdRefusal(r.Context(), ticket)
+	}
 	return errFull
 }
 

@@ -67,19 +67,27 @@ func (h *Handler) findEarlierEnd(r *mediaRequest) *media.Entry {
 
 // knownHistory is a result of listHistory.
 type knownHistory struct {
-	entries []*media.Entry
-	epoch   uint64
+	entries    []*media.Entry
+	epoch      uint64
+	lookupTime time.Time
 }
 
 // listLiveHistory is listHistory up to the last of recent. It waits for the origin only if the
-// previous result does not reach recent. Otherwise an entry that has expired stays until the next call.
+// previous result does not reach recent, or briefly if no viewer has kept it current. Otherwise an entry that has expired stays until the next call.
 func (s *store) listLiveHistory(ctx context.Context, recent []*media.Entry) (entries []*media.Entry, err error) {
 	channel := recent[0].Channel
 	h := s.getHistory(channel)
 	if known := h.known.Load(); known != nil && known.epoch == s.timeline.GetRevisions(channel).Epoch && known.entries[len(known.entries)-1].Sequence >= recent[0].Sequence {
-		if entries = known.entries; h.isRefreshing.CompareAndSwap(false, true) {
-			go s.refreshHistory(context.WithoutCancel(ctx), h, channel)
+		if refreshed := s.refreshHistory(ctx, h, channel); refreshed != nil && time.Since(known.lookupTime) > 2*recent[len(recent)-1].TargetDuration {
+			select {
+			case <-refreshed:
+			case <-time.After(expiryLookupTimeout):
+			}
+			if known = h.known.Load(); known == nil {
+				return nil, media.ErrExpired
+			}
 		}
+		entries = known.entries
 	} else if entries, err = s.listHistory(ctx, channel); err != nil {
 		return nil, err
 	}
@@ -89,11 +97,18 @@ func (s *store) listLiveHistory(ctx context.Context, recent []*media.Entry) (ent
 	return slices.Concat(feed.ClipEntries(entries, 0, int(recent[0].Sequence)), recent), nil
 }
 
-func (s *store) refreshHistory(ctx context.Context, h *history, channel string) {
-	defer h.isRefreshing.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, historyRefreshTimeout)
-	defer cancel()
-	_, _ = s.listHistory(ctx, channel) // After an error, the next call repeats it.
+// refreshHistory starts listHistory, and returns a channel that is closed at its end. It returns nil if a refresh is in progress.
+func (s *store) refreshHistory(ctx context.Context, h *history, channel string) <-chan struct{} {
+	if !h.isRefreshing.CompareAndSwap(false, true) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), historyRefreshTimeout)
+	go func() {
+		defer cancel()
+		defer h.isRefreshing.Store(false)
+		_, _ = s.listHistory(ctx, channel) // After an error, the next call repeats it.
+	}()
+	return ctx.Done()
 }
 
 // followRewind gives a viewer of a rewind playlist the priority of a replay while its segments precede the pushed entries. The caller holds s.mutex.

@@ -192,6 +192,19 @@ func TestRewindPlaylistDropsExpiredEntriesWhileTheStreamHasStopped(t *testing.T)
 	})
 }
 
+func TestFirstRewindPlaylistAfterAnIdlePeriodListsNoExpiredEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newLongSource(time.Minute)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.getText(edge.issueTicket(), "0/dvr-1.m3u8")
+		source.ExpireBefore(testChannel, 5)
+		time.Sleep(time.Minute)
+		if playlist := parsePlaylist(edge.getText(edge.issueTicket(), "0/dvr-1.m3u8")); playlist.firstNumber != 5 {
+			t.Errorf("the playlist begins with %d, expected 5", playlist.firstNumber)
+		}
+	})
+}
+
 func TestRewindDurationReachesEveryPathway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newLongSource(time.Minute))

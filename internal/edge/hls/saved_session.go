@@ -83,7 +83,7 @@ func (h *Handler) decodeSession(state []byte) *inheritedSession {
 	return &inherited
 }
 
-// InheritSession lets a session of the edge's former process precede new HLS viewers, which would otherwise race it for the last slots.
+// InheritSession lets a session of the edge's former process precede new viewers, which would otherwise race it for the last slots.
 func (h *Handler) InheritSession(state []byte) {
 	if inherited := h.decodeSession(state); inherited != nil {
 		h.inherited.mutex.Lock()
@@ -92,8 +92,8 @@ func (h *Handler) InheritSession(state []byte) {
 	}
 }
 
-// admitInherited admits the sessions from InheritSession whose channels have a timeline.
-func (h *Handler) admitInherited() {
+// AdmitInherited admits the sessions from InheritSession whose channels have a timeline. It must precede every other admission.
+func (h *Handler) AdmitInherited() {
 	h.inherited.mutex.Lock()
 	defer h.inherited.mutex.Unlock()
 	h.inherited.pending = slices.DeleteFunc(h.inherited.pending, func(inherited *inheritedSession) bool {
@@ -111,7 +111,7 @@ func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 	}
 	viewerhttp.SetOwner(request, inherited.ticket.Subject)
 	h.waitForTimeline(inherited.ticket.Channel)
-	h.admitInherited()
+	h.AdmitInherited()
 	if s, _ := h.admitSaved(inherited); s != nil {
 		h.bindConnection(&mediaRequest{Request: request, session: s})
 	}

@@ -29,7 +29,7 @@ func BenchmarkCopyDelay(b *testing.B) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}})}
 	owner.SetReplicas(supervision.Replicas{serviceAddress.Addr(): addresses})
-	for _, replica := range owner.streams {
+	for _, replica := range owner.links {
 		testutil.WaitUntil(b, "the replica accepts frames", func() bool { return replica.addFrame(nil, false) })
 	}
 	var delays []time.Duration

@@ -76,7 +76,7 @@ func (r *Resumer) collectOrphans() {
 // resolveOrphans answers each orphan as soon as this edge or a replica knows its response.
 func (r *Resumer) resolveOrphans(orphans []*supervision.Orphan) {
 	replicaAddresses := orphans[len(orphans)-1].Replicas
-	r.table.drainStreams(r.lifetime)
+	r.table.drainLinks(r.lifetime)
 	if orphans = slices.DeleteFunc(orphans, r.answerIfKnown); len(orphans) == 0 {
 		return
 	}

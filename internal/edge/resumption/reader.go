@@ -1,6 +1,7 @@
 package resumption
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
@@ -25,8 +27,8 @@ const (
 	drainPollInterval, drainTimeout = time.Millisecond, 100 * time.Millisecond
 )
 
-// streamReader is the replica's end of a stream. It has no deadline between drains, because TCP's keep-alive detects a dead sender.
-type streamReader struct {
+// linkReader is the replica's end of a link. It has no deadline between drains, because TCP's keep-alive detects a dead sender.
+type linkReader struct {
 	net.Conn
 	// socket is nil if Conn is not above one.
 	socket syscall.RawConn
@@ -36,20 +38,14 @@ type streamReader struct {
 	drained chan struct{}
 }
 
-func (t table) serveStream(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Connection", "Upgrade")
-	if writer.Header().Set("Upgrade", streamProtocol); request.Header.Get("Upgrade") != streamProtocol {
-		http.Error(writer, "the Upgrade header must be "+streamProtocol, http.StatusUpgradeRequired)
-		return
-	}
-	writer.WriteHeader(http.StatusSwitchingProtocols)
-	connection, buffers, err := http.NewResponseController(writer).Hijack()
-	if err != nil {
-		return
-	}
-	defer connection.Close()
-	defer context.AfterFunc(request.Context(), func() { connection.Close() })()
-	reader := &streamReader{Conn: connection}
+func (t table) serveLink(writer http.ResponseWriter, request *http.Request) {
+	httpcall.ServeUpgrade(writer, request, linkProtocol, func(connection net.Conn, input *bufio.Reader) {
+		t.readLink(request, connection, input)
+	})
+}
+
+func (t table) readLink(request *http.Request, connection net.Conn, input *bufio.Reader) {
+	reader := &linkReader{Conn: connection}
 	if transport, isLimited := httpsconn.GetConnection(request).(*connlimit.Conn); isLimited {
 		reader.socket = transport.GetSocket()
 	}
@@ -60,17 +56,17 @@ func (t table) serveStream(writer http.ResponseWriter, request *http.Request) {
 	t.readers.Store(reader, nil)
 	defer t.readers.Delete(reader)
 	defer reader.endDrain()
-	buffered, _ := buffers.Peek(buffers.Reader.Buffered())             // It cannot fail for that length.
+	buffered, _ := input.Peek(input.Buffered())                        // It cannot fail for that length.
 	_ = t.addFrames(io.MultiReader(bytes.NewReader(buffered), reader)) // The sender connects again after any error.
 }
 
-// drainStreams adds the frames that have arrived to the table.
-func (t table) drainStreams(ctx context.Context) {
+// drainLinks adds the frames that have arrived to the table.
+func (t table) drainLinks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	var drains []<-chan struct{}
 	for reader := range t.readers.Range {
-		drains = append(drains, reader.(*streamReader).beginDrain())
+		drains = append(drains, reader.(*linkReader).beginDrain())
 	}
 	for _, drained := range drains {
 		select {
@@ -82,13 +78,13 @@ func (t table) drainStreams(ctx context.Context) {
 
 // The remaining methods ignore the errors of a closed connection, which Read reports.
 
-func (r *streamReader) controlSocket(control func(descriptor int)) {
+func (r *linkReader) controlSocket(control func(descriptor int)) {
 	if r.socket != nil {
 		_ = r.socket.Control(func(descriptor uintptr) { control(int(descriptor)) })
 	}
 }
 
-func (r *streamReader) beginDrain() <-chan struct{} {
+func (r *linkReader) beginDrain() <-chan struct{} {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.drained == nil {
@@ -98,7 +94,7 @@ func (r *streamReader) beginDrain() <-chan struct{} {
 	return r.drained
 }
 
-func (r *streamReader) endDrain() {
+func (r *linkReader) endDrain() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _ = r.SetReadDeadline(time.Time{}); r.drained != nil {
@@ -108,7 +104,7 @@ func (r *streamReader) endDrain() {
 }
 
 // Read takes a timeout as a request to read below the low-water mark. TLS returns what it has buffered before it times out.
-func (r *streamReader) Read(buffer []byte) (int, error) {
+func (r *linkReader) Read(buffer []byte) (int, error) {
 	for {
 		length, err := r.Conn.Read(buffer)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -47,6 +47,15 @@ type responseHeader struct {
 	Parameters tcprepair.Parameters
 }
 
+// appendFields equals binary.Append, whose reflection would take a tenth of the time of a copy.
+func (h *responseHeader) appendFields(data []byte) []byte {
+	key, order := &h.Start.Connection, binary.BigEndian
+	data = append(append(data, key.Server[:]...), key.Client[:]...)
+	data = order.AppendUint16(order.AppendUint16(data, key.ServerPort), key.ClientPort)
+	data = order.AppendUint32(order.AppendUint32(data, h.Start.Sequence), h.WireLength)
+	return append(order.AppendUint16(data, h.Parameters.MSS), h.Parameters.Options, h.Parameters.WindowScales)
+}
+
 // response is the copy of a connection's latest response.
 type response struct {
 	responseHeader
@@ -63,8 +72,7 @@ func (r *response) findOffset(sequence uint32) (offset uint32, isWithin bool) {
 // appendFrame appends a 16-bit length, header, and the result of appendCheckpoint. It returns nil beyond maxFrameLength.
 func appendFrame(data []byte, header *responseHeader, appendCheckpoint func([]byte) []byte) []byte {
 	start := len(data) + 2
-	data, _ = binary.Append(append(data, 0, 0), binary.BigEndian, header) // The type has a fixed size.
-	if data = appendCheckpoint(data); len(data)-start > maxFrameLength {
+	if data = appendCheckpoint(header.appendFields(append(data, 0, 0))); len(data)-start > maxFrameLength {
 		return nil
 	}
 	binary.BigEndian.PutUint16(data[start-2:], uint16(len(data)-start))

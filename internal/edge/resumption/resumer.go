@@ -45,14 +45,14 @@ type Resumer struct {
 	lifetime context.Context
 	table    table
 	orphans  chan *supervision.Orphan
-	routes   atomic.Pointer[map[netip.Addr][]*stream]
+	routes   atomic.Pointer[map[netip.Addr][]*replicaLink]
 	errorLog rate.Sometimes
 
 	copiedResponses, uncopiedResponses     prometheus.Counter
 	continuedConnections, resetConnections prometheus.Counter
 
-	mutex   sync.Mutex
-	streams map[string]*stream
+	mutex sync.Mutex
+	links map[string]*replicaLink
 }
 
 // StartResumer returns a Resumer that works until ctx ends.
@@ -78,34 +78,34 @@ func (r *Resumer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodPost {
 		r.table.serveLookup(writer, request)
 	} else {
-		r.table.serveStream(writer, request)
+		r.table.serveLink(writer, request)
 	}
 }
 
-// SetReplicas opens and closes streams.
+// SetReplicas opens and closes links.
 func (r *Resumer) SetReplicas(replicas supervision.Replicas) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	routes, streams := map[netip.Addr][]*stream{}, map[string]*stream{}
+	routes, links := map[netip.Addr][]*replicaLink{}, map[string]*replicaLink{}
 	for serviceAddress, addresses := range replicas {
 		for _, address := range addresses {
-			if streams[address] = cmp.Or(streams[address], r.streams[address]); streams[address] == nil {
-				streams[address] = r.startStream(address)
+			if links[address] = cmp.Or(links[address], r.links[address]); links[address] == nil {
+				links[address] = r.startLink(address)
 			}
-			routes[serviceAddress] = append(routes[serviceAddress], streams[address])
+			routes[serviceAddress] = append(routes[serviceAddress], links[address])
 		}
 	}
 	r.routes.Store(&routes)
-	for address, obsolete := range r.streams {
-		if streams[address] == nil {
+	for address, obsolete := range r.links {
+		if links[address] == nil {
 			obsolete.cancel()
 		}
 	}
-	r.streams = streams
+	r.links = links
 }
 
-func (r *Resumer) startStream(address string) *stream {
-	return startStream(r.lifetime, func(ctx context.Context) (net.Conn, error) { return r.options.DialEdge(ctx, address) }, func(err error) {
+func (r *Resumer) startLink(address string) *replicaLink {
+	return startLink(r.lifetime, func(ctx context.Context) (net.Conn, error) { return r.options.DialEdge(ctx, address) }, func(err error) {
 		r.options.Logger.Debug("cannot copy responses to another edge", "address", address, "error", err)
 	})
 }

@@ -252,7 +252,7 @@ func TestPausedReplicaDelaysOneResponseAndHoldsBoundedMemory(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		blocked := owner.streams["first"]
+		blocked := owner.links["first"]
 		blocked.mutex.Lock()
 		pendingLength := len(blocked.pending)
 		blocked.mutex.Unlock()

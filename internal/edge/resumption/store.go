@@ -72,7 +72,7 @@ func (l *connectionLog) copyResponse(saved *checkpoint.Checkpoint) (wireLength u
 		return 0
 	}
 	if saved.Offsets.Sent < l.inheritedOffset {
-		return wireLength // The former process has sent the copies, and a new one has no stream yet.
+		return wireLength // The former process has sent the copies, and a new one has no link yet.
 	}
 	header := responseHeader{position{l.origin.Connection, l.origin.Sequence + uint32(saved.Offsets.Sent)}, wireLength, l.parameters}
 	if !l.isReadable || !sendFrame(encodeResponse(&header, saved), (*l.resumer.routes.Load())[l.server]) {
@@ -95,9 +95,9 @@ func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte
 	return appendFrame(make([]byte, 0, maxFrameLength/4), header, stripped.Encode)
 }
 
-// sendFrame writes frame to the first stream that works, so that it leaves the machine before the response does.
-func sendFrame(frame []byte, streams []*stream) (hasCopy bool) {
-	for _, replica := range streams {
+// sendFrame writes frame to the first link that works, so that it leaves the machine before the response does.
+func sendFrame(frame []byte, links []*replicaLink) (hasCopy bool) {
+	for _, replica := range links {
 		hasCopy = frame != nil && replica.addFrame(frame, !hasCopy) || hasCopy
 	}
 	return hasCopy

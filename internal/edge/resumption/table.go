@@ -14,7 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
-// Path is where edges reach each other's Resumer. GET opens a stream of frames, and POST looks up positions.
+// Path is where edges reach each other's Resumer. GET opens a link of frames, and POST looks up positions.
 const Path = "/v1/responses"
 
 const (
@@ -27,7 +27,7 @@ const (
 // table holds the latest response of each connection that this edge has a copy of.
 type table struct {
 	responses *expiring.Map[connectionKey, *response]
-	// readers has the keys of type *streamReader.
+	// readers has the keys of type *linkReader.
 	readers *sync.Map
 }
 
@@ -66,7 +66,7 @@ func (t table) serveLookup(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "the body must be a bounded list of positions", http.StatusBadRequest)
 		return
 	}
-	t.drainStreams(request.Context())
+	t.drainLinks(request.Context())
 	var frames []byte
 	for _, missing := range positions {
 		if found, _ := t.findResponse(missing); found != nil {

@@ -23,7 +23,7 @@ const (
 
 // Ledger is the part of an admission.Ledger that a Reporter uses.
 type Ledger interface {
-	AppendSessionRecords(records []sessioncount.Record, now time.Duration, includesUnlimited bool) []sessioncount.Record
+	AppendSessionRecords(records []sessioncount.Record, now time.Duration, wallTime time.Time, includesUnlimited bool) []sessioncount.Record
 	ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sessioncount.Record)
 }
 
@@ -70,7 +70,7 @@ func (r *Reporter) Run(ctx context.Context) {
 
 // collectRecords ends the excess among this edge's own sessions, which needs no other node, and adds the records to r.outgoing.
 func (r *Reporter) collectRecords(now time.Duration, includesUnlimited bool) {
-	r.scratch = r.Ledger.AppendSessionRecords(r.scratch[:0], now, includesUnlimited)
+	r.scratch = r.Ledger.AppendSessionRecords(r.scratch[:0], now, time.Now(), includesUnlimited)
 	slices.SortFunc(r.scratch, func(a, b sessioncount.Record) int { return strings.Compare(a.Subject, b.Subject) })
 	var verdicts []sessioncount.Record
 	for records := r.scratch; len(records) > 0; {

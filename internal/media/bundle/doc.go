@@ -13,9 +13,9 @@
 //
 // The viewer protocol moves one run of bytes per entry. With tracks, tags or keys, that is a bundle:
 //
-//   - 8: 00 00 00 01, SWB and a version digit.
-//   - 4: The length of the header, big-endian.
-//   - Header: JSON: bundle.Header.
-//   - Rest: The selected tracks' segments and the rendition's. Version 2 interleaves audio and video in 512 stripes, and ends in
+//   - 8 bytes: 00 00 00 01, SWB and a version digit.
+//   - 4 bytes: the length of the header, big-endian.
+//   - Header, as JSON.
+//   - The selected tracks' segments and the rendition's. Version 2 interleaves audio and video in 512 stripes, and ends in
 //     padding.
 package bundle

@@ -12,9 +12,7 @@ import (
 )
 
 func TestRemainderContinuesTheMultiplexedAudio(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	encodeSource := func(arguments string) []byte {
 		return testutil.RequireValue(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-f lavfi -i "+arguments+" -t 1 -f mpegts -")...).Output())
 	}

@@ -24,9 +24,7 @@ const (
 // runTool fails the test if ffmpeg or ffprobe reports an error.
 func runTool(t *testing.T, name, arguments string, input []byte) []byte {
 	t.Helper()
-	if _, err := exec.LookPath(name); err != nil {
-		testutil.SkipOutsideCI(t, name+" is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, name)
 	var messages bytes.Buffer
 	command := exec.CommandContext(t.Context(), name, strings.Fields("-v error "+arguments)...)
 	command.Stdin, command.Stderr = bytes.NewReader(input), &messages

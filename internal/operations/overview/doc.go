@@ -12,4 +12,14 @@
 // works, or while the edge itself tells the dashboard that it serves them. Prometheus has no such figure.
 //
 // An edge is stopped if its reports end during a drain. One that the configuration does not list is then no longer shown.
+//
+// # Lower bounds
+//
+// The dashboard's view.json marks them with these fields:
+//
+//   - incomplete: an edge's report is missing.
+//   - demand_is_bound: the demand exceeds 85% of the capacity, and there are stock players or refusals.
+//   - start_is_bound: a start time includes a stock player that did not state its own, or steering is refusing viewers.
+//   - stall_is_bound: the time stalled includes stock players, which it does from 1% on.
+//   - stall_coverage, start_coverage: below 1 if the figure omits stock players, as start times do once one was refused.
 package overview

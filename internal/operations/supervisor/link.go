@@ -61,6 +61,7 @@ func (l *nodeLink) attachProcess(command *exec.Cmd) (childFiles []*os.File, err 
 
 func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
 	var sentNotice supervision.Notice
+	var trafficTime time.Time
 	for {
 		var heartbeat supervision.Heartbeat
 		listener, err := channel.ReceiveMessage(&heartbeat)
@@ -75,6 +76,10 @@ func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
 			notice := supervision.Notice{Addresses: agent.GetStatus(), Replicas: agent.ListReplicas()}
 			if !reflect.DeepEqual(notice, sentNotice) && channel.SendMessage(notice, nil) == nil {
 				sentNotice = notice
+			}
+			if time.Since(trafficTime) >= supervision.TrafficInterval {
+				trafficTime = time.Now()
+				_ = channel.SendMessage(supervision.Notice{SentLength: agent.TakeSentLength()}, nil) // A process that hangs sends nothing either.
 			}
 		}
 	}

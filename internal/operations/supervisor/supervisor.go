@@ -186,7 +186,7 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 // computeRestartDelay doubles previousDelay while a node keeps exiting soon after its start.
 func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration {
 	if runDuration >= stableRunDuration {
-		return minRestartDelay
+		return 0
 	}
 	return min(max(2*previousDelay, minRestartDelay), maxRestartDelay)
 }

@@ -108,8 +108,8 @@ func TestRestartDelayDoublesInACrashLoopAndResetsAfterAStableRun(t *testing.T) {
 			t.Fatalf("expected %d ms, got %v", expected, delay)
 		}
 	}
-	if delay = computeRestartDelay(delay, stableRunDuration); delay != minRestartDelay {
-		t.Errorf("expected %v, got %v", minRestartDelay, delay)
+	if delay = computeRestartDelay(delay, stableRunDuration); delay != 0 {
+		t.Errorf("expected no delay, got %v", delay)
 	}
 }
 

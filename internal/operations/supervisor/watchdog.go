@@ -11,8 +11,8 @@ import (
 
 const (
 	checkInterval = supervision.HeartbeatInterval
-	// busyTimeoutFactor extends the timeout of a process that is saturated or starved, which a restart would not cure.
-	busyTimeoutFactor = 30
+	// busyTimeout is the least timeout of a process that is saturated or starved, which a restart would not cure.
+	busyTimeout = 30 * time.Second
 	// A thread in busyStates runs, or waits for a core or a disk. SIGSTOP and debuggers cause stoppedStates.
 	busyStates, stoppedStates = "RD", "Tt"
 )
@@ -39,7 +39,7 @@ func (w *watchdog) checkProcess(heartbeatCount int, readStates func() string) (i
 	} else if strings.ContainsAny(states, busyStates) {
 		w.idleTime = 0
 	}
-	return w.idleTime >= w.timeout || w.silentTime >= busyTimeoutFactor*w.timeout
+	return w.idleTime >= w.timeout || w.silentTime >= max(busyTimeout, w.timeout)
 }
 
 // readThreadStates returns the state letter of each thread of a process.

@@ -54,6 +54,7 @@ type Agent struct {
 	commands  *commandRunner
 	// requests and handshakes hold the connections of the machines whose addresses this one may take.
 	requests, handshakes connectionTable
+	openings             *openingTable
 
 	cancel             context.CancelFunc
 	members, receivers sync.WaitGroup
@@ -71,7 +72,8 @@ func StartAgent(deployment *config.Config, entry config.Node, node Node, logger 
 	ctx, cancel := context.WithCancel(context.Background())
 	a := &Agent{
 		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel, store: store,
-		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), membersByAddress: map[netip.Addr]*member{},
+		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), openings: newOpeningTable(),
+		membersByAddress: map[netip.Addr]*member{},
 	}
 	a.commands = newCommandRunner(func() []string { return a.plan.Load().command }, logger)
 	err = a.Reload(deployment)
@@ -117,7 +119,7 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 			return err
 		}
 		context.AfterFunc(ctx, func() { mirrors.Close() })
-		a.receivers.Go(func() { mirrors.ReadConnections(a.handleHandshake) })
+		a.receivers.Go(func() { mirrors.ReadPackets(a.handleMirroredPacket) })
 	}
 	for _, address := range a.entry.ServiceAddresses.List() {
 		own := a.findMember(ctx, address)
@@ -189,8 +191,15 @@ func (a *Agent) GetStatus() *loadreport.AddressStatus {
 	return status
 }
 
-// handleHandshake takes a connection that another machine has accepted.
-func (a *Agent) handleHandshake(connection dataplane.Connection) {
+// TakeSentLength returns the IP bytes of the datagrams, and of the kernel's copies of packets, since the previous call.
+func (a *Agent) TakeSentLength() int { return int(a.transport.sentLength.Swap(0)) }
+
+// handleMirroredPacket takes one of the first packets of a connection on another machine.
+func (a *Agent) handleMirroredPacket(packet *dataplane.Packet) {
+	if a.openings.addPacket(packet); !packet.IsFromServer() {
+		return
+	}
+	connection := packet.GetConnection()
 	a.handshakes.addConnection(connection)
 	a.mutex.Lock()
 	members := slices.Collect(maps.Values(a.membersByAddress))
@@ -208,6 +217,8 @@ func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload [
 		for ; len(payload) >= recordLength; payload = payload[recordLength:] {
 			a.requests.addConnection(parseRecord([recordLength]byte(payload)))
 		}
+	case datagramOpening:
+		a.openings.addDatagram(payload)
 	case datagramLease:
 		message, err := lease.ParseMessage(payload)
 		if err != nil {

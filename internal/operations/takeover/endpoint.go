@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -39,10 +39,10 @@ type endpoint struct {
 	address netip.AddrPort
 	binding *dataplane.Binding
 	applied order
-	// orphanDeadline ends the orphanPeriod of the latest takeover.
-	orphanDeadline           time.Time
-	cancel, cancelRepetition context.CancelFunc
-	tasks                    sync.WaitGroup
+	// orphanDeadline ends the orphanPeriod of the latest takeover. counterTime is that of the latest TakeCopiedLength.
+	orphanDeadline, counterTime time.Time
+	cancel, cancelRepetition    context.CancelFunc
+	tasks                       sync.WaitGroup
 }
 
 func (e *endpoint) open() (err error) {
@@ -71,7 +71,8 @@ func (e *endpoint) open() (err error) {
 	}
 	records := make(chan dataplane.Connection, maxPendingRecordCount)
 	m.receivers.Go(func() {
-		capture.ReadConnections(func(connection dataplane.Connection) {
+		capture.ReadPackets(func(packet *dataplane.Packet) {
+			connection := packet.GetConnection()
 			if !m.isOwn {
 				m.clients.SetValue(connection.Client.Addr(), struct{}{})
 			}
@@ -107,12 +108,17 @@ func (e *endpoint) applyOrder(next *order) error {
 	}
 	previous := e.applied
 	isTakeover := (next.Holder != previous.Holder || next.Assignment != previous.Assignment) && next.Holder != 0 && next.IsServing
-	if isTakeover && e.member.entry.Role == pki.RoleEdge { // A steering node speaks HTTP/2, and has no checkpoints.
+	if isTakeover {
 		e.orphanDeadline = time.Now().Add(orphanPeriod)
 	}
 	state := e.buildState(next)
 	if err := e.binding.SetState(state); err != nil {
 		return err
+	}
+	if time.Since(e.counterTime) >= supervision.TrafficInterval {
+		copiedLength, _ := e.binding.TakeCopiedLength() // The next SetState reports a missing table.
+		e.member.transport.sentLength.Add(copiedLength)
+		e.counterTime = time.Now()
 	}
 	if e.applied = *next; state.IsHolder != (previous.Holder == e.member.id) {
 		e.member.commands.setHolding(e.address.Addr(), state.IsHolder)
@@ -127,11 +133,11 @@ func (e *endpoint) applyOrder(next *order) error {
 		// A virtual machine whose clock stood still in a pause can answer one more request, so a successor never stops.
 		e.repeatAction(ctx, !e.member.isOwn, func() error { return e.member.link.Announce(e.address.Addr()) })
 	}
-	return e.probeConnections(ctx, state.HoldsOrphans)
+	return e.probeConnections(ctx)
 }
 
 // probeConnections makes the clients of the former machine send a packet, which ends or continues their connections.
-func (e *endpoint) probeConnections(ctx context.Context, holdsOrphans bool) error {
+func (e *endpoint) probeConnections(ctx context.Context) error {
 	m := e.member
 	sender, err := dataplane.OpenSender(e.address)
 	if err != nil {
@@ -142,26 +148,44 @@ func (e *endpoint) probeConnections(ctx context.Context, holdsOrphans bool) erro
 		cancel()
 		sender.Close()
 	})
-	if holdsOrphans {
-		capture, err := e.binding.CaptureOrphans()
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(ctx, func() { capture.Close() })
-		resolver := &orphanResolver{member: m, sender: sender, address: e.address}
-		m.receivers.Go(func() { resolver.reportOrphans(capture) })
-		m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
+	capture, err := e.binding.CaptureOrphans()
+	if err != nil {
+		return err
 	}
+	context.AfterFunc(ctx, func() { capture.Close() })
+	resolver := &orphanResolver{member: m, sender: sender, address: e.address}
+	m.receivers.Go(func() { resolver.reportOrphans(ctx, capture) })
+	m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
 	var connections []dataplane.Connection
 	listingCount := 0
 	e.repeatAction(ctx, false, func() error {
 		if listingCount++; listingCount <= maxListingCount {
 			connections = m.listConnections(e.address.Addr())
+			e.shareOpenings(ctx, connections)
 		}
 		sender.ProbeConnections(ctx, connections)
 		return nil
 	})
 	return nil
+}
+
+// shareOpenings sends the unanswered ones among connections to every other server, because only the kernel knows a client's bucket.
+func (e *endpoint) shareOpenings(ctx context.Context, connections []dataplane.Connection) {
+	m := e.member
+	var serverIDs []lease.ID
+	for _, server := range m.latestOrder.Load().Assignment.Servers {
+		if server.ID != m.id {
+			serverIDs = append(serverIDs, server.ID)
+		}
+	}
+	destinations := m.findPeerAddresses(ctx, serverIDs)
+	for _, connection := range connections {
+		if found, isUnanswered := m.openings.findOpening(connection); isUnanswered {
+			for _, payload := range found.encodeDatagrams() {
+				m.transport.sendDatagram(datagramOpening, payload, destinations...)
+			}
+		}
+	}
 }
 
 func (e *endpoint) buildState(next *order) (state dataplane.State) {
@@ -177,7 +201,7 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 	}
 	replicas := next.replicas
 	if state.IsReturning {
-		replicas = slices.Concat(replicas, next.Assignment.Servers[:]) // See handleHandshake.
+		replicas = slices.Concat(replicas, next.Assignment.Servers[:]) // See handleMirroredPacket.
 	}
 	for _, replica := range replicas {
 		if replica.HardwareAddress != (dataplane.HardwareAddress{}) && !slices.Contains(state.Replicas, replica.HardwareAddress) {

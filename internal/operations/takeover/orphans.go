@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
@@ -126,17 +127,37 @@ type orphanResolver struct {
 }
 
 // reportOrphans returns when capture is closed.
-func (o *orphanResolver) reportOrphans(capture *dataplane.Capture) {
+func (o *orphanResolver) reportOrphans(ctx context.Context, capture *dataplane.Capture) {
 	filter := newOrphanFilter()
-	capture.ReadSegments(func(segment tcprepair.Segment) {
-		switch filter.selectAction(time.Now(), &segment) {
-		case orphanProbe:
+	capture.ReadPackets(func(packet *dataplane.Packet) {
+		segment := packet.Segment
+		switch action := filter.selectAction(time.Now(), &segment); {
+		case action == orphanProbe:
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildProbe())
-		case orphanReport:
+		case action == orphanIgnore || o.continueOpening(ctx, &segment):
+		case o.member.entry.Role == pki.RoleEdge:
 			o.member.node.ReportOrphan(&supervision.Orphan{Segment: segment, Replicas: o.member.listReplicaAddresses()}, nil)
-		case orphanIgnore:
+		default: // A steering node speaks HTTP/2, and has no checkpoints.
+			o.sender.SendSegment(segment.Client.Addr(), segment.BuildReset())
 		}
 	})
+}
+
+// continueOpening passes the node a connection whose client has received nothing, like a new one. It returns false for any other.
+func (o *orphanResolver) continueOpening(ctx context.Context, orphan *tcprepair.Segment) bool {
+	found, isUnanswered := o.member.openings.findOpening(dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client, ServerSequence: orphan.Acknowledgment})
+	if !isUnanswered || !found.hasInputBefore(orphan.Sequence) || orphan.HoleLength > 0 || orphan.Flags&tcprepair.FlagFIN != 0 {
+		return false
+	}
+	start := *orphan
+	start.Sequence = found.ClientSequence
+	if connection := o.restoreConnection(&start, found.parameters, found.assembleInput()); connection != nil {
+		o.member.receivers.Go(func() {
+			defer connection.Close()
+			_ = o.member.node.PassConnection(ctx, connection) // It fails only when ctx ends.
+		})
+	}
+	return true
 }
 
 func (o *orphanResolver) applyVerdicts(ctx context.Context) {
@@ -144,7 +165,7 @@ func (o *orphanResolver) applyVerdicts(ctx context.Context) {
 		select {
 		case verdict := <-o.member.verdicts:
 			if verdict.Orphan.Server == o.address { // The node is not privileged to use another port.
-				o.applyVerdict(verdict)
+				o.applyVerdict(ctx, verdict)
 			}
 		case <-ctx.Done():
 			return
@@ -153,9 +174,10 @@ func (o *orphanResolver) applyVerdicts(ctx context.Context) {
 }
 
 // applyVerdict fills a hole with raw segments, because tcprepair.RestoreConnection needs a client without one.
-func (o *orphanResolver) applyVerdict(verdict *supervision.Verdict) {
+func (o *orphanResolver) applyVerdict(ctx context.Context, verdict *supervision.Verdict) {
 	orphan, client := &verdict.Orphan, verdict.Orphan.Client.Addr()
 	switch {
+	case o.continueOpening(ctx, orphan): // Another machine has sent it during the node's lookup.
 	case verdict.Parameters == nil || verdict.Parameters.MSS == 0 || orphan.Flags&tcprepair.FlagFIN != 0:
 		o.sender.SendSegment(client, orphan.BuildReset())
 	case len(verdict.Data) > 0:
@@ -164,21 +186,23 @@ func (o *orphanResolver) applyVerdict(verdict *supervision.Verdict) {
 		}
 		o.sender.SendSegment(client, orphan.BuildProbe())
 	default:
-		if o.restoreConnection(orphan, *verdict.Parameters); verdict.IsComplete {
+		if connection := o.restoreConnection(orphan, *verdict.Parameters, nil); connection != nil {
+			o.member.node.ReportOrphan(&supervision.Orphan{Segment: *orphan}, connection)
+			connection.Close()
+		}
+		if verdict.IsComplete {
 			// The socket has no sample of the round trip, so it would repeat a lost FIN only after 1 s.
 			o.sender.SendSegment(client, orphan.BuildFIN())
 		}
 	}
 }
 
-func (o *orphanResolver) restoreConnection(orphan *tcprepair.Segment, parameters tcprepair.Parameters) {
-	connection, err := tcprepair.RestoreConnection(context.Background(), orphan, parameters, newListenConfig().Control)
-	switch {
-	case err == nil:
-		o.member.node.ReportOrphan(&supervision.Orphan{Segment: *orphan}, connection)
-		connection.Close()
-	case !errors.Is(err, syscall.EADDRNOTAVAIL): // An earlier verdict has restored it.
+// restoreConnection returns nil if the connection exists already, or after it has reset it.
+func (o *orphanResolver) restoreConnection(orphan *tcprepair.Segment, parameters tcprepair.Parameters, input []byte) *net.TCPConn {
+	connection, err := tcprepair.RestoreConnection(context.Background(), orphan, parameters, input, newListenConfig().Control)
+	if err != nil && !errors.Is(err, syscall.EADDRNOTAVAIL) {
 		o.failureLog.Do(func() { o.member.logger.Warn("cannot restore a connection", "address", orphan.Server, "error", err) })
 		o.sender.SendSegment(orphan.Client.Addr(), orphan.BuildReset())
 	}
+	return connection
 }

@@ -93,6 +93,7 @@ func TestConnectionTableKeepsTheNewestNumbersForALimitedTime(t *testing.T) {
 }
 
 func TestCommandIsRepeatedAfterAFailureAndEndsWithTheLatestState(t *testing.T) {
+	testutil.SkipWithoutPrograms(t, "sh")
 	logPath, address := filepath.Join(t.TempDir(), "log"), netip.MustParseAddr("192.0.2.101")
 	runner := newCommandRunner(func() []string {
 		return []string{"sh", "-c", `test -e "$0"; status=$?; echo "$@" >>"$0"; exit $status`, logPath}
@@ -109,6 +110,7 @@ func TestCommandIsRepeatedAfterAFailureAndEndsWithTheLatestState(t *testing.T) {
 }
 
 func TestReleaseKillsAnAcquisitionInProgressWithItsChildren(t *testing.T) {
+	testutil.SkipWithoutPrograms(t, "sh", "sleep")
 	pipePath, address := filepath.Join(t.TempDir(), "pipe"), netip.MustParseAddr("192.0.2.101")
 	testutil.RequireSuccess(t, syscall.Mkfifo(pipePath, 0o600))
 	runner := newCommandRunner(func() []string {

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -26,11 +27,14 @@ import (
 const (
 	datagramLease       byte = 1
 	datagramConnections byte = 2
+	datagramOpening     byte = 3
 
 	tagLength = 16
 	// tagLabel separates this use of a ticket key from the others.
 	tagLabel          = "spillway takeover\x00"
 	maxDatagramLength = 1232
+	// datagramOverhead is the headers of IPv6 and UDP.
+	datagramOverhead = 48
 	// networkControlClass is DSCP CS6, with which switches pass a renewal before the viewers' traffic.
 	networkControlClass = 0xc0
 	// socketBufferSize also holds the datagrams that wait for the ARP replies of dead peers.
@@ -43,6 +47,8 @@ const (
 type transport struct {
 	socket  *net.UDPConn
 	getKeys func() secrets.Keys
+	// sentLength is the result of Agent.TakeSentLength.
+	sentLength atomic.Int64
 
 	mutex   sync.Mutex
 	lookups map[string]*lookup
@@ -79,6 +85,7 @@ func computeTag(key, data []byte) []byte {
 func (t *transport) sendDatagram(datagramType byte, payload []byte, destinations ...netip.AddrPort) {
 	data := append([]byte{datagramType}, payload...)
 	data = append(data, computeTag(t.getKeys()[0], data)...)
+	t.sentLength.Add(int64(len(destinations) * (datagramOverhead + len(data))))
 	for _, destination := range destinations {
 		rawsocket.TrySend(t.socket, data, destination)
 	}

@@ -213,9 +213,7 @@ func encodeFMP4WebVTT(startMilliseconds ...int) (initSection, fragments string) 
 
 // encodeVideo returns 2 s of MPEG-TS whose first timestamp is startSeconds.
 func encodeVideo(t *testing.T, startSeconds int) []byte {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	arguments := fmt.Sprintf("-f lavfi -i testsrc2=size=64x36 -t 2 -c:v libx264 -output_ts_offset %d -muxdelay 0 -f mpegts -", startSeconds)
 	return testutil.RequireValue(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output())
 }

@@ -76,14 +76,14 @@ func (s *Selector) mayHavePassed(candidate *Candidate) bool {
 }
 
 // dropPassed decides on the held candidates of session that can no longer be appended.
-func (s *Selector) dropPassed(decisions []Decision, session *Session) []Decision {
+func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession) []Decision {
 	for len(session.Held) > 0 {
 		next := &session.Held[0]
 		if s.precedesInput(next) {
 			decisions = append(decisions, dropCandidate(session.takeOldest(), true, s.Newest.CandidateKey))
 			continue
 		}
-		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 			return other != session && len(other.Held) > 0 && other.Held[0].Kind != upload.KindEnd && other.Held[0].getStart() < next.MinEnd
 		})
 		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd) {
@@ -128,7 +128,7 @@ func (s *Selector) isEqualEnding(candidate *Candidate) bool {
 }
 
 // dropRepeats decides on the held candidates of session that would only repeat the timeline's last pictures, although it has not passed their time.
-func (s *Selector) dropRepeats(decisions []Decision, session *Session, clock time.Duration) []Decision {
+func (s *Selector) dropRepeats(decisions []Decision, session *EncoderSession, clock time.Duration) []Decision {
 	lastIndex, newest := session.findLastPictures(), &s.NewestPictures
 	if lastIndex < 0 || s.isSuccessor(&session.Held[0]) {
 		return decisions

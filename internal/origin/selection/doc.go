@@ -23,4 +23,16 @@
 //
 // The origin tracks 32 sessions per channel, and holds up to 1,024 undecided candidates or 256 MiB for each. Further ones wait in
 // the spool.
+//
+// # Invisible delays
+//
+// Without shared timestamps, an encoder that falls behind keeps the times of its original cadence, also through a restart of its
+// publisher. A takeover loses or repeats these delays, which no receiver can see
+// (journal/bug-takeover-misjudges-encoder-delay.md):
+//
+//   - Delay that an encoder has at its start, or when it resumes in real time after a pause of over 1.5 target durations and 1.5
+//     s.
+//   - Delay that it gains from a discontinuity or its publisher's restart until its next real-time interval.
+//   - A backlog that it sends at under 1.25 times real time, or right after its source has skipped time.
+//   - Short dropouts of its input without a discontinuity, and lag that it had before the other encoder started.
 package selection

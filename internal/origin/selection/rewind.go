@@ -14,7 +14,7 @@ func (s *Selector) isRewind(first *Candidate) bool {
 }
 
 // recordRewind updates Session.IsRewound for the next candidate of session.
-func (s *Selector) recordRewind(session *Session, next *Candidate) {
+func (s *Selector) recordRewind(session *EncoderSession, next *Candidate) {
 	if session.Last.Index == 0 {
 		session.IsRewound = s.isRewind(next)
 	}
@@ -28,8 +28,8 @@ func (s *Selector) recordRewind(session *Session, next *Candidate) {
 // resolveRewinds moves the rewound sessions after the timeline's end, once no other session can continue it.
 // After a crash, a session of another publisher remains a standby.
 func (s *Selector) resolveRewinds(clock time.Duration) {
-	index := slices.IndexFunc(s.Sessions, func(session *Session) bool { return session.IsRewound })
-	if index < 0 || slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+	index := slices.IndexFunc(s.Sessions, func(session *EncoderSession) bool { return session.IsRewound })
+	if index < 0 || slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return !other.IsRewound && (other.findLastPictures() >= 0 || other.IsLive(clock) && !other.Last.HasEndList)
 	}) {
 		return

@@ -47,7 +47,7 @@ func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
 }
 
 // isContinuing reports whether the active session keeps the channel. It does until it has a gap or an end, is idle, lets its lease expire, or lacks a track that another has.
-func (s *Selector) isContinuing(active *Session, clock time.Duration) bool {
+func (s *Selector) isContinuing(active *EncoderSession, clock time.Duration) bool {
 	if len(active.Held) == 0 {
 		return (active.IsLive(clock) || s.sharesOutage(active, clock)) && (active.Last.Kind == upload.KindMedia || active.Last.Session == NumberedSession)
 	}
@@ -57,8 +57,8 @@ func (s *Selector) isContinuing(active *Session, clock time.Duration) bool {
 
 // sharesOutage reports whether all sessions that could take over are on the publisher of active. That reports a silent encoder as idle,
 // so an expired lease shows an outage of the publisher, in which a takeover would only repeat a segment.
-func (s *Selector) sharesOutage(active *Session, clock time.Duration) bool {
-	return active.isRunning() && !slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+func (s *Selector) sharesOutage(active *EncoderSession, clock time.Duration) bool {
+	return active.isRunning() && !slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return len(other.Held) > 0 && (other.PublisherID != active.PublisherID || other.Held[0].IsOperatorEnd ||
 			clock >= max(active.Last.SaveClock, other.Held[0].SaveClock)+maxMediaWait)
 	})
@@ -72,7 +72,7 @@ func (s *Selector) isEarly(next *Candidate, clock time.Duration) bool {
 }
 
 // selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie.
-func (s *Selector) selectEarliest(clock time.Duration) (selected *Session) {
+func (s *Selector) selectEarliest(clock time.Duration) (selected *EncoderSession) {
 	for _, session := range s.Sessions {
 		if len(session.Held) == 0 || session.IsRewound {
 			continue
@@ -103,7 +103,7 @@ func (s *Selector) selectEarliest(clock time.Duration) (selected *Session) {
 }
 
 // getWaitDeadline returns the clock until which the choice of selected waits for uploads that could change it.
-func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
+func (s *Selector) getWaitDeadline(selected *EncoderSession) time.Duration {
 	next, resumeTime := &selected.Held[0], selected.getResumeTime()
 	deadline := getReconnectClock(next.SaveClock, next.SpoolDelay)
 	// The rest of a burst can show that the timeline has passed next.
@@ -112,7 +112,7 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 	}
 	// Its successor can show that next is as late as MaxEnd, and that another session resumes earlier.
 	latestStart := next.MaxEnd - next.Shortfall - next.Duration - tolerance
-	if next.hasPictures() && slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+	if next.hasPictures() && slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return other != selected && other.holdsMedia() && other.getResumeTime() < latestStart
 	}) {
 		deadline = max(deadline, next.SaveClock+next.TargetDuration+leaseMargin)
@@ -127,9 +127,9 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 	if next.Kind != upload.KindEnd && resumeTime <= s.Newest.MinEnd+tolerance {
 		return deadline
 	}
-	if slices.ContainsFunc(s.Sessions, func(other *Session) bool { return other.PublisherID != selected.PublisherID }) {
+	if slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool { return other.PublisherID != selected.PublisherID }) {
 		timeout := reconnectTimeout
-		if next.Kind == upload.KindEnd && !next.IsOperatorEnd && !slices.ContainsFunc(s.Sessions, (*Session).holdsMedia) {
+		if next.Kind == upload.KindEnd && !next.IsOperatorEnd && !slices.ContainsFunc(s.Sessions, (*EncoderSession).holdsMedia) {
 			// The rest of a backlog can begin another session.
 			timeout = endTimeout
 		}
@@ -141,7 +141,7 @@ func (s *Selector) getWaitDeadline(selected *Session) time.Duration {
 		case other == selected || other.IsRewound || !other.isRunning() || other.Last.MinEnd >= resumeTime:
 		case next.IsOperatorEnd:
 			deadline = max(deadline, other.getLeaseEnd())
-		case !slices.ContainsFunc(s.Sessions, (*Session).holdsMedia):
+		case !slices.ContainsFunc(s.Sessions, (*EncoderSession).holdsMedia):
 			deadline = max(deadline, other.Last.SaveClock+endTimeout)
 		case other.getLeaseEnd() > s.Newest.SaveClock:
 			deadline = max(deadline, next.SaveClock+reconnectTimeout, other.getLeaseEnd())

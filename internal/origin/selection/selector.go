@@ -18,7 +18,7 @@ const (
 // Selector is part of a channel's replicated state. Its fields are exported for encoding.
 // A clock is that of the log, which omits the time without a leader. Source time does not.
 type Selector struct {
-	Sessions []*Session
+	Sessions []*EncoderSession
 	// Newest is the last appended Candidate. Its session is the active one. NewestPictures is the last that has pictures.
 	Newest, NewestPictures Candidate
 	// CoveredEnd is the source time up to which the timeline is final in all tracks, and VideoEnd in its renditions.
@@ -49,8 +49,8 @@ func (s *Selector) Clone() Selector {
 }
 
 // FindSession returns the session id, or nil.
-func (s *Selector) FindSession(id uint64) *Session {
-	if index := slices.IndexFunc(s.Sessions, func(session *Session) bool { return session.Last.Session == id }); index >= 0 {
+func (s *Selector) FindSession(id uint64) *EncoderSession {
+	if index := slices.IndexFunc(s.Sessions, func(session *EncoderSession) bool { return session.Last.Session == id }); index >= 0 {
 		return s.Sessions[index]
 	}
 	return nil
@@ -95,13 +95,13 @@ func (s *Selector) MarkIdle(key upload.CandidateKey) {
 
 // SaveCandidate holds candidate for AdvanceTimeline. IsRepeat must be false for it.
 // It returns the candidate's session, or nil if a limit refuses the candidate.
-func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Session {
+func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *EncoderSession {
 	session := s.FindSession(candidate.Session)
 	if session == nil && s.freeSession() {
 		for _, other := range s.Sessions {
 			other.UnverifiedLag = other.Last.Lag
 		}
-		session = &Session{Last: Candidate{CandidateKey: upload.CandidateKey{Session: candidate.Session}}, UnverifiedLag: candidate.Lag}
+		session = &EncoderSession{Last: Candidate{CandidateKey: upload.CandidateKey{Session: candidate.Session}}, UnverifiedLag: candidate.Lag}
 		s.Sessions = append(s.Sessions, session)
 	}
 	if session == nil || session.isFull() {
@@ -142,21 +142,21 @@ func (s *Selector) freeSession() bool {
 	if len(s.Sessions) < maxSessionCount {
 		return true
 	}
-	var oldest *Session
+	var oldest *EncoderSession
 	for _, session := range s.Sessions {
 		if len(session.Held) == 0 && session.Last.Session != s.Newest.Session && (oldest == nil || session.Last.SaveClock < oldest.Last.SaveClock) {
 			oldest = session
 		}
 	}
-	s.Sessions = slices.DeleteFunc(s.Sessions, func(session *Session) bool { return session == oldest })
+	s.Sessions = slices.DeleteFunc(s.Sessions, func(session *EncoderSession) bool { return session == oldest })
 	return oldest != nil
 }
 
 // RecordNumberedEntry makes NumberedSession the active one, because its entry has been appended. It returns that session.
-func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *Session {
+func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *EncoderSession {
 	session := s.FindSession(NumberedSession)
 	if session == nil {
-		session = &Session{}
+		session = &EncoderSession{}
 		s.Sessions = append(s.Sessions, session)
 	}
 	entry.SaveClock = clock

@@ -17,8 +17,8 @@ const (
 	leaseMargin = time.Second
 )
 
-// Session is the state of one encoder process.
-type Session struct {
+// EncoderSession is the state of one encoder process.
+type EncoderSession struct {
 	// Name and PublisherID identify it to an operator.
 	Name        string
 	PublisherID uint64
@@ -36,16 +36,18 @@ type Session struct {
 }
 
 // IsLive reports whether the next candidate of s is expected at the log's clock.
-func (s *Session) IsLive(clock time.Duration) bool { return s.isRunning() && clock < s.getLeaseEnd() }
+func (s *EncoderSession) IsLive(clock time.Duration) bool {
+	return s.isRunning() && clock < s.getLeaseEnd()
+}
 
 // isRunning also holds for an unreachable session.
-func (s *Session) isRunning() bool { return !s.IsIdle && s.Last.Kind != upload.KindEnd }
+func (s *EncoderSession) isRunning() bool { return !s.IsIdle && s.Last.Kind != upload.KindEnd }
 
-func (s *Session) getLeaseEnd() time.Duration {
+func (s *EncoderSession) getLeaseEnd() time.Duration {
 	return s.Last.SaveClock + s.Last.TargetDuration*3/2 + leaseMargin
 }
 
-func (s *Session) isFull() bool {
+func (s *EncoderSession) isFull() bool {
 	length := 0
 	for index := range s.Held {
 		length += s.Held[index].Length
@@ -53,12 +55,12 @@ func (s *Session) isFull() bool {
 	return len(s.Held) >= maxHeldCount || length >= maxHeldLength
 }
 
-func (s *Session) holdsMedia() bool {
+func (s *EncoderSession) holdsMedia() bool {
 	return slices.ContainsFunc(s.Held, func(held Candidate) bool { return held.HasEncoderSegment })
 }
 
 // findLastPictures returns the index of the newest held candidate that has pictures, or -1.
-func (s *Session) findLastPictures() int {
+func (s *EncoderSession) findLastPictures() int {
 	index := len(s.Held) - 1
 	for index >= 0 && !s.Held[index].hasPictures() {
 		index--
@@ -67,7 +69,7 @@ func (s *Session) findLastPictures() int {
 }
 
 // narrowIntervals lowers the bounds of the held candidates, because a live source is not faster than real time.
-func (s *Session) narrowIntervals(next *Candidate) {
+func (s *EncoderSession) narrowIntervals(next *Candidate) {
 	for index := len(s.Held) - 1; index >= 0 && next.Kind == upload.KindMedia; index-- {
 		held := &s.Held[index]
 		held.MinEnd = min(held.MinEnd, next.MaxEnd)
@@ -81,7 +83,7 @@ func (s *Session) narrowIntervals(next *Candidate) {
 }
 
 // getResumeTime returns the source time before which the held candidates have no media.
-func (s *Session) getResumeTime() time.Duration {
+func (s *EncoderSession) getResumeTime() time.Duration {
 	for index := range s.Held {
 		switch held := &s.Held[index]; {
 		case held.Kind == upload.KindMedia:
@@ -96,7 +98,7 @@ func (s *Session) getResumeTime() time.Duration {
 	return s.Last.MinEnd
 }
 
-func (s *Session) takeOldest() Candidate {
+func (s *EncoderSession) takeOldest() Candidate {
 	oldest := s.Held[0]
 	if s.Held = s.Held[1:]; len(s.Held) == 0 {
 		s.Held = nil

@@ -77,7 +77,7 @@ func (s *Selector) hasInputRestarted(first *Candidate) bool {
 	}
 	newest := &s.NewestPictures
 	return newest.TimestampOffset != 0 && first.applyOffset(newest.TimestampOffset)-maxTimestampError <= s.VideoEnd && first.getStart() > newest.MinEnd &&
-		!slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+		!slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 			return other.Last.Session != first.Session && (len(other.Held) > 0 || s.IsOpen && other.isRunning())
 		})
 }
@@ -95,7 +95,7 @@ func (c *Candidate) measureDeviation(end time.Duration) time.Duration {
 
 // isTruncated reports whether the next candidate of session is the short last segment of a stopped encoder,
 // of which an aligned session has the whole, or is about to. Appending both would repeat its frames.
-func (s *Selector) isTruncated(session *Session, clock time.Duration) bool {
+func (s *Selector) isTruncated(session *EncoderSession, clock time.Duration) bool {
 	next := &session.Held[0]
 	if !next.hasPictures() || next.Shortfall <= maxTimestampError || session.findLastPictures() > 0 {
 		return false
@@ -103,7 +103,7 @@ func (s *Selector) isTruncated(session *Session, clock time.Duration) bool {
 	isWhole := func(held Candidate) bool {
 		return held.hasPictures() && (held.getStart()-next.getStart()).Abs() <= maxTimestampError && held.MinEnd > next.MinEnd+maxTimestampError
 	}
-	return slices.ContainsFunc(s.Sessions, func(other *Session) bool {
+	return slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return next.isAlignedWith(&other.Last) && !other.IsRewound && (other.IsLive(clock) && other.Last.MinEnd < next.getExpiryTime() || slices.ContainsFunc(other.Held, isWhole))
 	})
 }

@@ -45,7 +45,7 @@ func (t Tracks) isBetterThan(other Tracks) bool {
 
 // findSubstitute returns a live session with better tracks than the next candidate of session, if that has a stopped track, or else nil.
 // A change to it skips no pictures. It may not have reached the candidate's time yet.
-func (s *Selector) findSubstitute(session *Session, clock time.Duration) *Session {
+func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) *EncoderSession {
 	next := &session.Held[0]
 	if !next.HasStoppedTrack || !next.hasPictures() {
 		return nil

@@ -15,6 +15,9 @@ import (
 func TestLogGrowsOnADiskWithoutFreeBytes(t *testing.T) {
 	const namespaceVariable, diskSize = "SPILLWAY_TEST_MOUNT_NAMESPACE", 1 << 20
 	if os.Getenv(namespaceVariable) == "" {
+		if err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "true").Run(); err != nil {
+			testutil.SkipOutsideCI(t, "cannot create a mount namespace: "+err.Error())
+		}
 		command := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", os.Args[0], "-test.run=^"+t.Name()+"$")
 		command.Env = append(os.Environ(), namespaceVariable+"=1")
 		if output, err := command.CombinedOutput(); err != nil {

@@ -8,6 +8,7 @@ type periodElement struct {
 	XMLName        xml.Name        `xml:"Period"`
 	ID             string          `xml:"id,attr"`
 	Start          string          `xml:"start,attr"`
+	Duration       string          `xml:"duration,attr,omitempty"`
 	EventStreams   []*eventStream  `xml:"EventStream"`
 	AdaptationSets []adaptationSet `xml:"AdaptationSet"`
 }

@@ -46,6 +46,8 @@ type Summary struct {
 	Start, End     time.Duration
 	TargetDuration time.Duration
 	HasEnded       bool
+	// HasPeriodDuration is set if the last period states End.
+	HasPeriodDuration bool
 	// MeetsDVBLimits is false for multiplexed audio, and beyond the limits of DVB-DASH.
 	MeetsDVBLimits bool
 }
@@ -89,12 +91,16 @@ func (s *Source) Render() (text []byte, summary Summary, err error) {
 		if text == nil {
 			summary.Start = p.entries[0].Start - timeOffset
 		}
-		encoded, _ := xml.Marshal(element) // No field has a type that can fail.
-		text, summary.End = append(append(text, encoded...), '\n'), p.getEnd()-timeOffset
+		summary.End = p.getEnd() - timeOffset
 		// Shaka Player waits for the rest of an audio track whose last segment it has seen in a dynamic MPD.
 		if shortfall := p.getEnd() - p.listedEnd; !s.IsStatic && shortfall > endMargin && shortfall < summary.TargetDuration {
 			summary.End = p.listedEnd - endMargin
 		}
+		if summary.HasEnded && index == len(periods)-1 && !s.IsStatic && summary.End > p.start {
+			element.Duration, summary.HasPeriodDuration = FormatDuration(summary.End-p.start), true
+		}
+		encoded, _ := xml.Marshal(element) // No field has a type that can fail.
+		text = append(append(text, encoded...), '\n')
 		summary.MeetsDVBLimits = summary.MeetsDVBLimits && !p.isMultiplexed && len(element.AdaptationSets) <= maxDVBSetCount && len(text) <= maxDVBLength &&
 			p.entries[0].TargetDuration >= minDVBSegmentDuration && p.entries[0].TargetDuration <= maxDVBSegmentDuration
 	}

@@ -38,4 +38,8 @@
 // token, or else a captured request that contains the ticket, which can be replayed to the other nodes. A node remembers 524,288
 // used proofs per 20 minutes and ignores further ones, and steering.media_budget bounds all first parts and whole segments
 // together. Once half of either is used, an address (an IPv6 /64) gets at most two first parts a second.
+//
+// FIPS 140-only mode refuses the protocol's explicit AES-GCM nonces and the salt of its key derivation. An overloaded steering
+// node has no time to authenticate its refusal, so an observer can forge that. An observer can also tell that two viewers receive
+// the same segment.
 package auth

@@ -50,14 +50,14 @@ func TestLimitsPassFromTokenToTicket(t *testing.T) {
 	verifier, verifierErr := NewTokenVerifier(keys)
 	cipher, cipherErr := NewTicketCipher(keys)
 	grant, grantErr := verifier.VerifyToken(token, AudienceUDP, "final", now)
-	ticket := Ticket{Channel: strings.Repeat("c", 64), Address: netip.IPv6Loopback(), Candidates: make([]wire.EdgeID, wire.MaxCandidateCount)}
+	ticket := Ticket{Channel: strings.Repeat("c", 64), Address: netip.IPv6Loopback(), Candidates: make([]wire.EdgeID, wire.MaxCandidateCount), PriorPlayTime: maxPriorPlayTime}
 	ticket.SetGrant(grant)
 	sealed := cipher.Seal(nil, &ticket)
 	opened, err := cipher.Open(sealed)
 	if err := errors.Join(mintErr, verifierErr, cipherErr, grantErr, err); err != nil {
 		t.Fatal(err)
 	}
-	if !reflect.DeepEqual(opened.Limits, limits) || !opened.GetSessionEndTime().Equal(ticket.GetSessionEndTime()) {
+	if !reflect.DeepEqual(opened.Limits, limits) || opened.PriorPlayTime != ticket.PriorPlayTime || !opened.GetSessionEndTime().Equal(ticket.GetSessionEndTime()) {
 		t.Errorf("expected the limits and the session's end of %+v, got %+v", ticket, opened)
 	}
 	if len(sealed) > wire.MaxDatagramSize/3 {

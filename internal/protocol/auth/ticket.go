@@ -33,6 +33,12 @@ const SecretSize = 16
 // AddressProofLifetime is how long a ticket can prove its address to steering. It outlasts a halftime break.
 const AddressProofLifetime = 20 * time.Minute
 
+// A sealed PriorPlayTime is one byte, in units of priorPlayTimeUnit.
+const (
+	priorPlayTimeUnit = 200 * time.Millisecond
+	maxPriorPlayTime  = math.MaxUint8 * priorPlayTimeUnit
+)
+
 // ErrInvalidTicket is returned for a ticket that no configured key opens.
 var ErrInvalidTicket = errors.New("ticket is malformed or sealed with an unknown key")
 
@@ -67,12 +73,21 @@ type Ticket struct {
 	TokenKeyID TokenKeyID
 	// Limits are those of the Grant. They take no space if they are zero.
 	Limits
+	// PriorPlayTime is how long before IssuedAt a moving viewer with MaxSessions had joined, up to maxPriorPlayTime. It takes no space if it is 0.
+	PriorPlayTime time.Duration
 	// Player is the hlsformat.Player of an HLS join. It is not sealed: hlsformat.SealTicket authenticates it.
 	Player uint8
 }
 
 // GetJoinTime returns when the join would have reached steering without HandshakeDelay.
 func (t *Ticket) GetJoinTime() time.Time { return t.IssuedAt.Add(-t.HandshakeDelay) }
+
+// ContinueTicket sets PriorPlayTime from the previous ticket of a moving viewer, unless that is of another subject or channel.
+func (t *Ticket) ContinueTicket(previous *Ticket) {
+	if previous.Subject == t.Subject && previous.Channel == t.Channel {
+		t.PriorPlayTime = min(max(t.IssuedAt.Sub(previous.IssuedAt), 0)+previous.PriorPlayTime, maxPriorPlayTime)
+	}
+}
 
 // SetGrant copies what the viewer's token says.
 func (t *Ticket) SetGrant(grant Grant) {
@@ -194,7 +209,9 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 		}
 	}
 	if hasLimits {
-		buffer = ticket.appendLimits(buffer)
+		if buffer = ticket.appendLimits(buffer); ticket.PriorPlayTime > 0 {
+			buffer = append(buffer, byte(ticket.PriorPlayTime.Round(priorPlayTimeUnit)/priorPlayTimeUnit))
+		}
 	}
 	header := buffer[start-ticketHeaderSize : start]
 	return c.aeads[0].Seal(buffer[:start], header[1:], buffer[start:], header[:1])
@@ -240,6 +257,9 @@ func parseTicketFields(fields []byte) (Ticket, error) {
 	}
 	if reader.GetRemainingLength() > 0 {
 		ticket.Limits = readLimits(&reader)
+	}
+	if reader.GetRemainingLength() > 0 {
+		ticket.PriorPlayTime = time.Duration(reader.ReadUint8()) * priorPlayTimeUnit
 	}
 	if reader.Err() != nil {
 		return Ticket{}, ErrInvalidTicket

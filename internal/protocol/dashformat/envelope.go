@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation/mpd"
 )
 
@@ -53,7 +54,7 @@ func NewEnvelope(pathways []Pathway, steeringURL string) (e Envelope) {
 type Progress uint8
 
 const (
-	// ProgressUnknown leaves the request for the static MPD to the expiry event, which only dash.js follows.
+	// ProgressUnknown makes a live player reload the static MPD after the lag limit. Any other needs the expiry event, which only dash.js follows.
 	ProgressUnknown Progress = iota
 	// ProgressBehind makes the player reload the dynamic MPD.
 	ProgressBehind
@@ -72,7 +73,9 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 		text = append(append(append(append(text, `" `...), name...), `="`...), value...)
 	}
 	addAttribute("minBufferTime", mpd.FormatDuration(summary.TargetDuration))
-	if summary.HasEnded {
+	// With mediaPresentationDuration in a dynamic MPD, Shaka Player requests nothing over 10 s after that duration minus its delay.
+	isLastDynamic := !isStatic && (progress == ProgressComplete || progress == ProgressUnknown && selection.Kind == Live)
+	if summary.HasEnded && (isStatic || isLastDynamic || !summary.HasPeriodDuration) {
 		addAttribute("mediaPresentationDuration", mpd.FormatDuration(summary.End))
 	}
 	if isStatic {
@@ -88,8 +91,12 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 		depth := max(now.Sub(time.UnixMilli(selection.StartUnixMillis))-summary.Start, selection.Delay+summary.TargetDuration)
 		addAttribute("timeShiftBufferDepth", mpd.FormatDuration((depth + summary.TargetDuration).Truncate(summary.TargetDuration)))
 	}
-	if !summary.HasEnded || !isStatic && progress != ProgressUnknown {
+	switch {
+	case !summary.HasEnded || !isStatic && progress != ProgressUnknown:
 		addAttribute("minimumUpdatePeriod", mpd.FormatDuration(summary.TargetDuration))
+	case isLastDynamic:
+		// By then a live viewer has played the last segment.
+		addAttribute("minimumUpdatePeriod", mpd.FormatDuration(media.MaxLiveLagSegments*summary.TargetDuration))
 	}
 	text = append(append(text, "\">\n"...), e.baseURLs...)
 	selection.IsFinal = isStatic || summary.HasEnded && progress != ProgressBehind

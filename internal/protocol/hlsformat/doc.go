@@ -60,13 +60,13 @@
 // body is empty and not cached. Some players need more:
 //
 //   - Script, unless its reloads block: Up to 10 gaps in all renditions only together with the media after them, and one track's
-//     first live gap only with the next file. Neither is listed at the end of a stream. Because it: Fails or never ends at a
+//     first live gap only with the next file. Neither is listed at the end of a stream. That player fails or never ends at a
 //     playlist's last gap.
-//   - Script: Two MPEG-TS null packets for a gap of all renditions or of audio. Because it: Repeats a request with an empty body.
+//   - Script: Two MPEG-TS null packets for a gap of all renditions or of audio. That player repeats a request with an empty body.
 //   - Chromium's own: No gap as its first file. Those packets for any gap in MPEG-TS, and after a gap in both video and audio 2
-//     to 14 EXT-X-DISCONTINUITY tags, which EXT-X-DISCONTINUITY-SEQUENCE does not count. Because it: Removes a gap from its video
+//     to 14 EXT-X-DISCONTINUITY tags, which EXT-X-DISCONTINUITY-SEQUENCE does not count. That player removes a gap from its video
 //     only at a new discontinuity number.
-//   - VLC: A gap only once media follows. with-init- URIs after a gap or a discontinuity. Because it: Ends at a last gap, and
+//   - VLC: A gap only once media follows. with-init- URIs after a gap or a discontinuity. That player ends at a last gap, and
 //     loses its initialization section.
 //
 // # A late stream
@@ -89,6 +89,7 @@
 //     player's playlist begins after the skipped ones, and is briefly shorter than RFC 8216 allows. An edge first lists them
 //     once, and after a held reload withholds their video for 1.4 target durations. The CDN's playlist keeps them. A built-in
 //     player's marks each with EXT-X-SPILLWAY-SKIP and EXT-X-GAP, except on the CDN. Their URIs still have the media.
+//   - On a channel with subtitles, a script player's playlists on the CDN begin at a step in the dates once two entries follow it.
 //
 // Other players' playlists and replays keep the backlog. A restarted edge marks all but the newest two entries likewise for a
 // built-in player that has waited for it.
@@ -106,4 +107,31 @@
 //     discontinuities as an edge does for them. A script player's replay playlist also ends in -script.m3u8. The names of the
 //     playlists of Chromium's own player begin with undated-. While a steering node of its region runs 0.5.0, a placed URL lists
 //     only live.m3u8 and replay.m3u8, which edges of 0.5.0 serve too.
+//
+// # Join parameters of the browser player
+//
+//   - ticket=TICKET&edge=ID returns the channel's current renditions for the session with that ticket and pathway ID, without a
+//     new placement. It is ignored unless both are valid.
+//   - start=files, with audio=LANGUAGE, appends the first playlists and segments to the response. The header Spillway-Files then
+//     lists each part as PATH=LENGTH.
+//
+// # Apple's authoring rules
+//
+// By the text of the HLS Authoring Specification of 2025-06-26, the playlists break these rules. Those about the encoding, such
+// as 1.5 (HEVC only in fMP4), are up to the encoder.
+//
+//   - 1.29, 9.13: BANDWIDTH is not the peak, but at most 1.25 times the nominal bitrate.
+//   - 1.32: the first variant is the lowest, not one near 2 Mbit/s.
+//   - 6.1, 6.2, 6.9: I-frame playlists are absent for AES-128, and have one frame per segment and an estimated BANDWIDTH.
+//   - 7.2: continuity counters can jump beside filler.
+//   - 7.5, 7.6: segments have the encoder's duration, not 6 s.
+//   - 7.7, 8.2: the target duration rises for a long segment that cannot be split.
+//   - 8.3: audio can be shorter than video at the live point.
+//   - 8.8: a running replay has no type EVENT, because its segments expire.
+//   - 8.11, 8.12: a playlist has under 6 segments at a stream's start, and 15 or 120 minutes only with dvr.
+//   - 8.18: the start pathway can redirect media. The join parameter start=edge omits it.
+//   - 9.1, 9.2, 9.15: with AES-128, CODECS, RESOLUTION and FRAME-RATE are present only if the encoder declares them.
+//   - 10.3: the gateway is a local server.
+//   - 10.4: fMP4 audio and subtitles have the media type video/mp4.
+//   - 14.5: delta updates repeat date ranges, without CAN-SKIP-DATERANGES.
 package hlsformat

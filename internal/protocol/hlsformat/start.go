@@ -14,7 +14,7 @@ const (
 	// lagGracePeriod is how long a viewer may be beyond the lag limit after a save.
 	lagGracePeriod = 500 * time.Millisecond
 	// For the rest of its start time, a player begins between minStartSegments and maxStartSegments below that limit.
-	minStartSegments, maxStartSegments = 0.1, 0.5
+	minStartSegments, maxStartSegments = 0.1, coldStartSegments
 	// minStartFraction of the first segment must follow the start position, so that the second arrives in time.
 	minStartFraction = 0.5
 	// coldStartSegments cover the 1 s after which a lost SYN is repeated, and the round trips that follow it.
@@ -44,7 +44,10 @@ func ChooseLivePosition(newest *media.Entry, age, roundTrip time.Duration) time.
 // CountLiveStartSegments returns the distance from that position to the end of newest, in segment durations.
 func CountLiveStartSegments(newest *media.Entry, age, roundTrip time.Duration) float64 {
 	startSegments := min(max((startRoundTripCount*roundTrip-lagGracePeriod).Seconds()/newest.TargetDuration.Seconds(), minStartSegments), maxStartSegments)
-	return countStartSegments(newest, age, startSegments)
+	if IsStreamLate(newest, age) {
+		return countStartSegments(newest, age, min(startSegments, minStartFraction))
+	}
+	return max(countStartSegments(newest, age, startSegments), 1+minStartFraction)
 }
 
 // ChooseColdPosition is ChooseLivePosition for a player on a radio link whose first frame also waits for a second connection, that of its audio.

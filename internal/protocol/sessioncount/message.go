@@ -44,7 +44,7 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(wire.AppendPrefixed(buffer, r.Subject), uint64(r.Session)), uint64(r.Edge))
 		// Rounding shortens the interval.
 		startAge, activityAge := now-r.StartTime, now-r.ActivityTime+time.Millisecond-1
-		buffer = appendIntegers(buffer, int64(r.Limit), int64(r.Count), startAge.Milliseconds(), activityAge.Milliseconds())
+		buffer = appendIntegers(buffer, int64(r.Limit), int64(r.Count), startAge.Milliseconds(), activityAge.Milliseconds(), r.Seniority.Milliseconds())
 	}
 	return buffer
 }
@@ -106,6 +106,7 @@ func (m *Message) readRecords(reader *wire.Reader, text string, count, reservedL
 			Subject: text[subjectEnd-subjectLength : subjectEnd], Session: wire.SessionID(reader.ReadUint64()), Edge: wire.EdgeID(reader.ReadUint64()),
 			Limit: readInteger(reader), Count: readInteger(reader),
 			StartTime: m.LatestTime - time.Duration(readInteger(reader))*time.Millisecond, ActivityTime: m.EarliestTime - time.Duration(readInteger(reader))*time.Millisecond,
+			Seniority: time.Duration(readInteger(reader)) * time.Millisecond,
 		})
 	}
 }

@@ -8,6 +8,7 @@ package sessioncount
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -22,6 +23,8 @@ const (
 	UnlimitedReportInterval = 3 * ReportInterval
 	// RecordLifetime is how long a record counts without another report.
 	RecordLifetime = UnlimitedReportInterval + 2*ReportInterval
+	// MaxSeniority covers the 15 s until a verdict, and as long a stall of the stream. It bounds what the holder of an old ticket gains.
+	MaxSeniority = 30 * time.Second
 	// edgesPerSession count as one session if they serve one ticket, because an HLS player can alternate between its pathways.
 	edgesPerSession = wire.MaxCandidateCount
 )
@@ -37,7 +40,12 @@ type Record struct {
 	Count int32
 	// The viewer has taken segments from StartTime or earlier to ActivityTime or later, on the clock of the node that holds the record.
 	StartTime, ActivityTime time.Duration
+	// Seniority is how long before StartTime the viewer had joined, up to MaxSeniority. A move or a stall begins a new interval,
+	// which alone would make a viewer newer than one that joined after it. Seniority orders sessions, and proves no overlap.
+	Seniority time.Duration
 }
+
+func (r *Record) getJoinTime() time.Duration { return r.StartTime - r.Seniority }
 
 // IsVerdict reports whether r tells its Edge to end the session.
 func (r *Record) IsVerdict() bool { return r.Count == 0 }
@@ -63,6 +71,7 @@ func listSessions(records []Record) []session {
 		union, count := records[0], 1
 		for ; count < min(len(records), edgesPerSession) && records[count].Session == union.Session && records[count].StartTime <= union.ActivityTime+MinOverlap; count++ {
 			union.ActivityTime, union.Count = max(union.ActivityTime, records[count].ActivityTime), max(union.Count, records[count].Count)
+			union.Seniority = max(union.Seniority, union.StartTime-records[count].getJoinTime())
 		}
 		if union.ActivityTime-union.StartTime > MinOverlap {
 			sessions = append(sessions, session{union, records[:count]})
@@ -75,8 +84,9 @@ func listSessions(records []Record) []session {
 	return sessions
 }
 
-// visitSessions calls shouldCount for each session, oldest first, with the number of older sessions that are concurrent with it and for which it has returned true.
-func visitSessions(records []Record, shouldCount func(s *session, concurrentCount int) bool) {
+// visitSessions calls findExcess for each session, by StartTime, with the number of earlier sessions that are concurrent with it.
+// findExcess returns nil, or s or one of those sessions, which then no longer counts.
+func visitSessions(records []Record, findExcess func(s *session, concurrentCount int) *session) {
 	sessions := listSessions(records)
 	byEnd := make([]*session, len(sessions))
 	for index := range sessions {
@@ -86,40 +96,57 @@ func visitSessions(records []Record, shouldCount func(s *session, concurrentCoun
 	concurrentCount := 0
 	for index := range sessions {
 		s := &sessions[index]
-		// This stops at s, or earlier, and passes only older sessions, because each has lasted for over MinOverlap.
-		for ; byEnd[0].ActivityTime <= s.StartTime+MinOverlap; byEnd = byEnd[1:] {
+		// This stops at s, or earlier, and passes only earlier sessions, because each has lasted for over MinOverlap.
+		for ; !byEnd[0].overlapsStart(s); byEnd = byEnd[1:] {
 			concurrentCount -= int(byEnd[0].Count)
 		}
-		if !shouldCount(s, concurrentCount) {
-			s.Count = 0
+		excess := findExcess(s, concurrentCount)
+		if concurrentCount += int(s.Count); excess != nil {
+			concurrentCount, excess.Count = concurrentCount-int(excess.Count), 0
 		}
-		concurrentCount += int(s.Count)
 	}
 }
 
-// FindExcess returns a verdict for each session that began while as many older ones ran as its Limit allows.
+// overlapsStart reports whether s is concurrent with a session that has a later StartTime.
+func (s *session) overlapsStart(later *session) bool {
+	return s.ActivityTime > later.StartTime+MinOverlap
+}
+
+// FindExcess returns verdicts for the sessions that joined last among those that were concurrent beyond their Limit.
 // It reorders records, which are of one subject.
 func FindExcess(records []Record) (verdicts []Record) {
 	if !slices.ContainsFunc(records, func(r Record) bool { return r.Limit > 0 && len(records) > 1 }) {
 		return nil
 	}
-	visitSessions(records, func(s *session, concurrentCount int) bool {
-		if s.Limit == 0 || concurrentCount < int(s.Limit) {
-			return true
+	// allowed holds the sessions with a Limit that have no verdict, in the order of their joins.
+	var allowed []*session
+	visitSessions(records, func(s *session, concurrentCount int) *session {
+		if s.Limit == 0 {
+			return nil
 		}
-		for _, part := range s.parts {
+		index := sort.Search(len(allowed), func(index int) bool { return allowed[index].getJoinTime() > s.getJoinTime() })
+		if allowed = slices.Insert(allowed, index, s); concurrentCount < int(s.Limit) {
+			return nil
+		}
+		// This stops at s, or earlier.
+		for index = len(allowed) - 1; !allowed[index].overlapsStart(s) || concurrentCount < int(allowed[index].Limit); {
+			index--
+		}
+		excess := allowed[index]
+		allowed = slices.Delete(allowed, index, index+1)
+		for _, part := range excess.parts {
 			verdicts = append(verdicts, part.NewVerdict(part.Edge))
 		}
-		return false
+		return excess
 	})
 	return verdicts
 }
 
 // CountConcurrent returns the most sessions that were concurrent at one time. It reorders records, which are of one subject.
 func CountConcurrent(records []Record) (maxCount int) {
-	visitSessions(records, func(s *session, concurrentCount int) bool {
+	visitSessions(records, func(s *session, concurrentCount int) *session {
 		maxCount = max(maxCount, concurrentCount+int(s.Count))
-		return true
+		return nil
 	})
 	return maxCount
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func newRecord(session, edge, limit, startSeconds, activitySeconds int) Record {
-	return Record{"account", wire.SessionID(session), wire.EdgeID(edge), int32(limit), 1, time.Duration(startSeconds) * time.Second, time.Duration(activitySeconds) * time.Second}
+	return Record{"account", wire.SessionID(session), wire.EdgeID(edge), int32(limit), 1, time.Duration(startSeconds) * time.Second, time.Duration(activitySeconds) * time.Second, 0}
 }
 
 func listExcess(records []Record) (sessions []int) {

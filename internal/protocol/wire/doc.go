@@ -3,35 +3,35 @@
 //
 // # Messages
 //
-//   - Join, JoinReply: viewer and steering. Content: The playback token without its signature; a ticket, a session secret and up
-//     to three edges, or a refusal.
-//   - Attach: to edge. Content: The ticket, where to start, which symbols the viewer already has, and what it knows of its link.
-//   - TicketUpdate: to viewer. Content: The session's ticket under the current key, and the edge's time. It is sent 12 times
-//     after a rotation, and for a ticket or renewal that seems over 5 s old.
-//   - TagPage: to viewer. Content: Up to 880 bytes of a list of tags that does not fit an Announcement.
-//   - Challenge: to viewer. Content: A cookie that the viewer echoes to prove its address.
-//   - Refusal: to viewer. Content: A reason and a retry time. During a session, it ends the session.
-//   - Announcement: to viewer. Content: One transfer: sequence number, rendition, length, tag, key and the digest of each part,
-//     or a gap. It contains a Status.
-//   - Symbol: to viewer. Content: One Reed-Solomon symbol of the encrypted segment.
-//   - AddressedSymbol: to viewer. Content: A session ID, and then a whole Symbol datagram.
-//   - Status: to viewer. Content: The live point, when the edge will next send, and the flags Late, Move, Rebalance, Overloaded
-//     and Ended. After a save that is 250 ms ahead of its due time, during a backlog, and when the target duration falls, it is
-//     pushed three times.
-//   - Feedback: to edge. Content: The next sequence number and its deadline, the number of symbols that each block lacks, the
-//     arrival log, a count of ECN marks, and the viewer's playback figures.
+//   - Join, JoinReply: viewer and steering. The playback token without its signature; a ticket, a session secret and up to three
+//     edges, or a refusal.
+//   - Attach: to edge. The ticket, where to start, which symbols the viewer already has, and what it knows of its link.
+//   - TicketUpdate: to viewer. The session's ticket under the current key, and the edge's time. It is sent 12 times after a
+//     rotation, and for a ticket or renewal that seems over 5 s old.
+//   - TagPage: to viewer. Up to 880 bytes of a list of tags that does not fit an Announcement.
+//   - Challenge: to viewer. A cookie that the viewer echoes to prove its address.
+//   - Refusal: to viewer. A reason and a retry time. During a session, it ends the session.
+//   - Announcement: to viewer. One transfer: sequence number, rendition, length, tag, key and the digest of each part, or a gap.
+//     It contains a Status.
+//   - Symbol: to viewer. One Reed-Solomon symbol of the encrypted segment.
+//   - AddressedSymbol: to viewer. A session ID, and then a whole Symbol datagram.
+//   - Status: to viewer. The live point, when the edge will next send, and the flags Late, Move, Rebalance, Overloaded and Ended.
+//     After a save that is 250 ms ahead of its due time, during a backlog, and when the target duration falls, it is pushed three
+//     times.
+//   - Feedback: to edge. The next sequence number and its deadline, the number of symbols that each block lacks, the arrival log,
+//     a count of ECN marks, and the viewer's playback figures.
 //
 // # Symbols
 //
 // A Symbol datagram is the same for every viewer, on every edge. An edge therefore builds it once and sends it without a copy.
 //
-//   - 1: Version and type.
-//   - 4: Tag, which is derived from the segment's key.
-//   - 1: Block. A block has up to 128 source symbols, and lies within one part. The number after the last block marks a global
-//     repair symbol.
-//   - 1: Index. Any set of symbols as large as the block's source recovers the block.
-//   - 256 to 1,152: Payload.
-//   - 12: MAC (AES-GMAC) of all the bytes before it.
+//   - 1 byte: Version and type.
+//   - 4 bytes: Tag, which is derived from the segment's key.
+//   - 1 byte: Block. A block has up to 128 source symbols, and lies within one part. The number after the last block marks a
+//     global repair symbol.
+//   - 1 byte: Index. Any set of symbols as large as the block's source recovers the block.
+//   - 256 to 1,152 bytes: Payload.
+//   - 12 bytes: MAC (AES-GMAC) of all the bytes before it.
 //
 // A viewer accepts a Symbol only from the address of its edge or of a candidate. It keeps up to 256 symbols for a second if their
 // Announcement has not arrived.
@@ -56,10 +56,10 @@
 //
 // A segment is encrypted with AES-CTR under a key that only the Announcement carries.
 //
-//   - Someone without the segment's key: None: it fails its MAC. Only a new symbol with a valid MAC counts as a sign that the
-//     edge is alive.
-//   - Another viewer of the segment, who can send with the edge's address: One part fails its digest, or with global repair all
-//     that it completes. They are sent again. After the second such report the edge sends AddressedSymbols, and the viewer
+//   - A false symbol from someone without the segment's key fails its MAC. Only a new symbol with a valid MAC counts as a sign
+//     that the edge is alive.
+//   - Another viewer of the segment who can send with the edge's address makes one part fail its digest, or with global repair
+//     all that it completes. They are sent again. After the second such report the edge sends AddressedSymbols, and the viewer
 //     accepts no others.
 //
 // A ticket proves the IP address that steering saw. If it comes from that address, is under 5 s old, is newer than the edge
@@ -139,6 +139,6 @@
 //
 // Both tags and the session secret derive from the token's signature (one-step key derivation with HMAC-SHA-256), so the secret
 // is not sent either (internal/protocol/auth/join.go has the inputs). The replies invalid_token and overloaded echo the request's
-// tag instead. Until the viewer's address is proven, steering sends it at most 3 times the bytes that it has received. Security
-// describes tokens and key rotation.
+// tag instead. Until the viewer's address is proven, steering sends it at most 3 times the bytes that it has received.
+// docs/reference/security.md describes tokens and key rotation.
 package wire

@@ -80,6 +80,7 @@ type JoinRequest struct {
 	// AcceptsEdgeState says that the viewer can parse JoinReply.IsEdgeDown.
 	AcceptsEdgeState bool
 	// AddressProof is a ticket that the viewer received earlier, or empty. It lifts AmplificationLimit once.
+	// In a move with a session limit, it proves when the viewer has joined.
 	AddressProof []byte
 	// Tracks is Attach.Tracks, for the first part. A flag says whether it is on the wire.
 	Tracks string

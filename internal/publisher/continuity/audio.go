@@ -18,8 +18,8 @@ const (
 	minAudioHole = 17 * time.Millisecond
 )
 
-// joinFiller adds a gap between the stream's filler and the first file of audio. e, which has audio, begins at position.
-func (s *stream) joinFiller(audio *part, position time.Duration, e *entry) {
+// joinFiller adds a gap between the track's filler and the first file of audio. e, which has audio, begins at position.
+func (s *trackState) joinFiller(audio *part, position time.Duration, e *entry) {
 	if len(audio.files) == 0 || !s.EndsInFiller || e.Discontinuity || audio.files[0].isOpaque() {
 		return
 	}
@@ -38,7 +38,7 @@ func (s *stream) joinFiller(audio *part, position time.Duration, e *entry) {
 }
 
 // shortenOpenGaps moves the end of a dropout that lasts to the end of e back to before the encoder's next cut, at which its audio can resume.
-func (s *stream) shortenOpenGaps(audio *part, e *entry) {
+func (s *trackState) shortenOpenGaps(audio *part, e *entry) {
 	count := len(audio.files)
 	if count == 0 || audio.findMedia(0) != nil || (audio.files[count-1].getEndOffset()-e.Duration).Abs() >= time.Millisecond || e.Duration <= maxAudioSkew {
 		return

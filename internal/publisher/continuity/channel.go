@@ -21,7 +21,7 @@ const (
 // channel decides which session continues which. It has no I/O or clock.
 type channel struct {
 	// Sessions is in the order of their last submissions.
-	Sessions []*session `json:"sessions"`
+	Sessions []*encoderSession `json:"sessions"`
 	// isOffsetChanged means that the state must be stored before the next submission.
 	isOffsetChanged bool
 }
@@ -48,11 +48,11 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 		} else {
 			entries[0].MayBeStandby = !hasStopped
 		}
-		predecessor.releaseStreams()
+		predecessor.releaseTracks()
 		c.isOffsetChanged = true
 	}
 	if current == nil {
-		current = &session{ID: submission.Session}
+		current = &encoderSession{ID: submission.Session}
 	}
 	if entries == nil {
 		wasShifted := current.Continuation.isActive()
@@ -73,15 +73,15 @@ func (c *channel) addSubmission(now time.Time, submission *publisher.Submission)
 func (c *channel) addLateSubmission(index uint64, submission *publisher.Submission) (*publisher.Submission, error) {
 	current := c.findSession(submission.Session)
 	if current == nil {
-		current = &session{}
+		current = &encoderSession{}
 	}
 	late, err := current.addLateSegments(index, submission)
 	late.ContinuedSession = 0
 	return late.encodeSubmission(), err
 }
 
-func (c *channel) findSession(id uint64) *session {
-	if index := slices.IndexFunc(c.Sessions, func(s *session) bool { return s.ID == id }); index >= 0 {
+func (c *channel) findSession(id uint64) *encoderSession {
+	if index := slices.IndexFunc(c.Sessions, func(s *encoderSession) bool { return s.ID == id }); index >= 0 {
 		return c.Sessions[index]
 	}
 	return nil
@@ -89,11 +89,11 @@ func (c *channel) findSession(id uint64) *session {
 
 // findPredecessor returns the session that the encoder of first has replaced. It returns nil if one may still be running,
 // because it has submitted media since the first frame of first, or within its own segment duration.
-func (c *channel) findPredecessor(now time.Time, first *publisher.Submission, stoppedID uint64) (newest *session) {
+func (c *channel) findPredecessor(now time.Time, first *publisher.Submission, stoppedID uint64) (newest *encoderSession) {
 	for _, other := range c.Sessions {
 		silence := now.Sub(other.SubmitTime)
 		switch {
-		case other.Streams == nil || silence > maxSilence:
+		case other.TrackStates == nil || silence > maxSilence:
 		case silence <= max(first.Duration, other.Duration)+submitJitter && (other.ID != stoppedID || stoppedID == 0):
 			return nil
 		default:
@@ -107,11 +107,11 @@ func (c *channel) findPredecessor(now time.Time, first *publisher.Submission, st
 }
 
 // recordSession makes current the newest.
-func (c *channel) recordSession(current *session) {
-	c.Sessions = append(slices.DeleteFunc(c.Sessions, func(other *session) bool { return other == current }), current)
+func (c *channel) recordSession(current *encoderSession) {
+	c.Sessions = append(slices.DeleteFunc(c.Sessions, func(other *encoderSession) bool { return other == current }), current)
 	c.Sessions = slices.Delete(c.Sessions, 0, max(0, len(c.Sessions)-maxSessionCount))
 	for _, old := range c.Sessions[:max(0, len(c.Sessions)-maxOpenSessionCount)] {
-		old.releaseStreams()
+		old.releaseTracks()
 	}
 }
 
@@ -124,7 +124,7 @@ func (c *channel) releaseSuccessors(submission *publisher.Submission) {
 	}
 }
 
-func (c *channel) stopShifting(shifted *session) {
+func (c *channel) stopShifting(shifted *encoderSession) {
 	if shifted.Continuation.isActive() {
 		shifted.Continuation.LastIndex, c.isOffsetChanged = shifted.LastIndex, true
 	}
@@ -135,7 +135,7 @@ func (c *channel) endSession(id uint64) {
 	ended := c.findSession(id)
 	for _, other := range c.Sessions {
 		if ended == nil || other == ended {
-			other.releaseStreams()
+			other.releaseTracks()
 		}
 	}
 	if ended != nil {
@@ -146,7 +146,7 @@ func (c *channel) endSession(id uint64) {
 
 func (c *channel) listSources() (sources []*source) {
 	for _, current := range c.Sessions {
-		for _, next := range current.Streams {
+		for _, next := range current.TrackStates {
 			if next != nil && next.Source != nil {
 				sources = append(sources, next.Source)
 			}

@@ -18,4 +18,15 @@
 // A new encoder counts as a restart if, at its first segment, every other has ended or has been silent for over one segment and
 // 100 ms. A silent one stays on air until 1.5 target durations have passed. If it continues, the new one was a backup, and gets
 // its own timestamps back. SPOOL/continuity keeps the offsets and a keyframe of each rendition across a restart of the publisher.
+//
+// # What a restart changes
+//
+//   - MPEG-TS: PTS, DTS, PCR and the continuity counters.
+//   - fMP4: the times in tfdt, sidx, prft and emsg. The initialization section stays the first encoder's. Once a time exceeds 32
+//     bits, sidx and prft are omitted.
+//   - Packed audio: the ID3 timestamp.
+//   - Subtitles: the cues' times. WebVTT gets an X-TIMESTAMP-MAP if it has none.
+//   - SCTE-35 in a segment or a tag: pts_adjustment.
+//
+// With shared timestamps nothing changes, and a restart is filled if it skips at most four target durations.
 package continuity

@@ -14,9 +14,9 @@ import (
 // gapFiller replaces the gaps of one part by filler.
 type gapFiller struct {
 	*part
-	// previous is the stream's last file from the encoder, or nil.
+	// previous is the track's last file from the encoder, or nil.
 	previous *source
-	// successor is nil unless the stream's next segment is known.
+	// successor is nil unless the track's next segment is known.
 	successor *remux.Template
 	// position is that of the entry, whose timestamps are near expectedStart.
 	position, expectedStart time.Duration
@@ -37,7 +37,7 @@ func (f *gapFiller) fillGaps() (firstErr error) {
 			original = newSource(f.part, *following, f.position, f.expectedStart)
 		}
 		if err := f.fillGap(next, original); err != nil && !errors.Is(err, errNoSource) {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("%s has a gap instead of filler: %w", f.stream, err))
+			firstErr = cmp.Or(firstErr, fmt.Errorf("%s has a gap instead of filler: %w", f.trackID, err))
 		}
 	}
 	return firstErr

@@ -18,11 +18,11 @@ import (
 // expectContiguousStreams ignores the step in continuity counters at which the encoder's bytes follow filler.
 func (f *fixture) expectContiguousStreams() {
 	f.t.Helper()
-	for segmentIndex, stream := range []string{"v", "v", "a"} {
+	for segmentIndex, selector := range []string{"v", "v", "a"} {
 		bodies := f.listFiles(segmentIndex)
 		data := slices.Concat(bodies...)
 		remux.Counters{}.Renumber(data)
-		mediatest.ExpectContiguous(f.t, mediatest.DecodeFrames(f.t, stream, "", data), 50*time.Microsecond)
+		mediatest.ExpectContiguous(f.t, mediatest.DecodeFrames(f.t, selector, "", data), 50*time.Microsecond)
 	}
 }
 
@@ -39,10 +39,10 @@ func TestGapsBecomeMarkedFiller(t *testing.T) {
 					saved, isMissing := describeSegment(f.saved[1], index), slices.Contains(missing, index)
 					if saved.IsFiller != isMissing || !isMissing && !bytes.Equal(f.saved[1].Segments[index], run[1].Segments[index]) ||
 						!bytes.HasSuffix(f.saved[2].Segments[index], newEntry(&run[2]).parts[index].files[0].body) {
-						t.Errorf("%s has the filler mark %t, or other bytes than the encoder's", original.stream, saved.IsFiller)
+						t.Errorf("%s has the filler mark %t, or other bytes than the encoder's", original.trackID, saved.IsFiller)
 					}
 					if expected := original.readFirstTimestamp(); saved.FirstTimestamp != expected.Ticks || (saved.TimeScale == 0) != (index == subtitleIndex) {
-						t.Errorf("%s begins at %d of %d per second, expected %+v", original.stream, saved.FirstTimestamp, saved.TimeScale, expected)
+						t.Errorf("%s begins at %d of %d per second, expected %+v", original.trackID, saved.FirstTimestamp, saved.TimeScale, expected)
 					}
 				}
 			})
@@ -119,7 +119,7 @@ func TestSilenceEndsBeforeTheEncodersNextCut(t *testing.T) {
 	e := &entry{Submission: publisher.Submission{Duration: 2 * time.Second}}
 	for start, nextCut := range map[time.Duration]time.Duration{-2020 * time.Millisecond: 1980 * time.Millisecond, -3 * time.Second: time.Second} {
 		audio := &part{files: []file{{File: media.File{StartOffset: start, Duration: -start}}, {File: media.File{Duration: e.Duration}}}}
-		new(stream).shortenOpenGaps(audio, e)
+		new(trackState).shortenOpenGaps(audio, e)
 		if hole := nextCut - audio.files[1].getEndOffset(); hole < cutJitter || hole > 2*cutJitter || audio.files[0].StartOffset != start {
 			t.Errorf("got the gaps %+v, expected them to end just before %v", audio.files, nextCut)
 		}

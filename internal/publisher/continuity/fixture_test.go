@@ -156,7 +156,7 @@ func (f *fixture) submitLive(session uint64, submissions ...publisher.Submission
 	return last
 }
 
-// listFiles returns the initialization section, which must not change, and the files of one stream.
+// listFiles returns the initialization section, which must not change, and the files of one track.
 func (f *fixture) listFiles(segmentIndex int) (bodies [][]byte) {
 	f.t.Helper()
 	for index, submission := range f.saved {
@@ -166,7 +166,7 @@ func (f *fixture) listFiles(segmentIndex int) (bodies [][]byte) {
 		}
 		for _, next := range p.files {
 			if bodies = append(bodies, next.body); len(next.body) == 0 || !slices.Equal(p.initSection, bodies[0]) {
-				f.t.Fatalf("entry %d has a gap or another initialization section in %s", index, p.stream)
+				f.t.Fatalf("entry %d has a gap or another initialization section in %s", index, p.trackID)
 			}
 		}
 	}

@@ -20,8 +20,8 @@ type entry struct {
 
 // part is one segment of an entry.
 type part struct {
-	// stream identifies the rendition or track across entries.
-	stream       string
+	// trackID identifies the rendition or track across entries.
+	trackID      string
 	segmentIndex int
 	container    media.Container
 	// description and track point into the entry. track is nil for a rendition.
@@ -47,12 +47,12 @@ func newEntry(submission *publisher.Submission) *entry {
 		added := &part{segmentIndex: index}
 		var listed media.Track
 		if index < len(e.Renditions) {
-			added.stream, added.description = fmt.Sprintf("rendition %d", index), &e.Renditions[index]
+			added.trackID, added.description = fmt.Sprintf("rendition %d", index), &e.Renditions[index]
 			listed = media.Track{Container: e.Container, Rendition: e.Renditions[index]}
 		} else {
 			added.track = &e.Tracks[index-len(e.Renditions)]
 			listed, added.description = *added.track, &added.track.Rendition
-			added.stream = fmt.Sprintf("%s %q of group %q", listed.Kind, listed.Name, listed.Group)
+			added.trackID = fmt.Sprintf("%s %q of group %q", listed.Kind, listed.Name, listed.Group)
 		}
 		if listed.IsEmbedded {
 			continue

@@ -27,7 +27,7 @@ const (
 )
 
 // measureMissingTime returns the time between the last frame of s and first. Estimated dates understate it if s has begun faster than real time.
-func (s *session) measureMissingTime(now time.Time, first *publisher.Submission) time.Duration {
+func (s *encoderSession) measureMissingTime(now time.Time, first *publisher.Submission) time.Duration {
 	missing, silence := first.ProgramTime.Sub(s.ProgramTime), now.Sub(s.SubmitTime)-first.Duration-first.HoldDuration
 	if !first.HasEncoderDate && silence > missing+maxDateOffset {
 		return silence
@@ -46,7 +46,7 @@ func choosePause(missing time.Duration, first *publisher.Submission) (pause time
 }
 
 // continueWith returns the session of first, whose entries follow those of s without a discontinuity. They are filler for the pause, and then first.
-func (s *session) continueWith(now time.Time, first *publisher.Submission) (*session, []*entry, error) {
+func (s *encoderSession) continueWith(now time.Time, first *publisher.Submission) (*encoderSession, []*entry, error) {
 	opening := newEntry(first)
 	if opening.describeLadder() != s.Ladder {
 		return nil, nil, errors.New("the renditions or tracks have changed")
@@ -55,14 +55,14 @@ func (s *session) continueWith(now time.Time, first *publisher.Submission) (*ses
 	if err != nil {
 		return nil, nil, err
 	}
-	successors, overlap, err := s.matchStreams(opening, end)
+	successors, overlap, err := s.matchTracks(opening, end)
 	if err != nil {
 		return nil, nil, err
 	}
 	if overlap > maxOverlapSegments*first.TargetDuration {
 		return nil, nil, fmt.Errorf("the tracks must begin and end within %d segments of the video, got %v", maxOverlapSegments, overlap)
 	}
-	lead := successors[opening.findRendition().stream]
+	lead := successors[opening.findRendition().trackID]
 	pause, needsDiscontinuity := choosePause(s.measureMissingTime(now, first), first)
 	pause = lead.RoundToFrames(max(pause, overlap, minPause))
 	next := s.forkSession(first.Session)
@@ -89,8 +89,8 @@ func (s *session) continueWith(now time.Time, first *publisher.Submission) (*ses
 	return next, append(entries, last), err
 }
 
-// matchStreams returns the first file of each stream in opening, and the least pause at which none overlaps the files of s, whose video ends at end.
-func (s *session) matchStreams(opening *entry, end time.Duration) (successors map[string]*remux.Template, overlap time.Duration, err error) {
+// matchTracks returns the first file of each track in opening, and the least pause at which none overlaps the files of s, whose video ends at end.
+func (s *encoderSession) matchTracks(opening *entry, end time.Duration) (successors map[string]*remux.Template, overlap time.Duration, err error) {
 	lead := opening.findRendition()
 	first := lead.readFirstTimestamp()
 	if first.TimeScale == 0 {
@@ -102,13 +102,13 @@ func (s *session) matchStreams(opening *entry, end time.Duration) (successors ma
 		offset = 0
 	}
 	for _, p := range opening.parts {
-		current, headDuration := s.Streams[p.stream], audioLead
+		current, headDuration := s.TrackStates[p.trackID], audioLead
 		if p.findMedia(0) != nil {
-			if successors[p.stream], err = s.matchStream(p, offset, opening.HasSharedTimestamps); err != nil {
-				return nil, 0, fmt.Errorf("%s: %w", p.stream, err)
+			if successors[p.trackID], err = s.matchTrack(p, offset, opening.HasSharedTimestamps); err != nil {
+				return nil, 0, fmt.Errorf("%s: %w", p.trackID, err)
 			}
-			start, _ := successors[p.stream].GetExtent()
-			headDuration = successors[lead.stream].Start - start
+			start, _ := successors[p.trackID].GetExtent()
+			headDuration = successors[lead.trackID].Start - start
 		}
 		if current.Source == nil || p.track != nil && !p.isAudio() {
 			continue
@@ -123,9 +123,9 @@ func (s *session) matchStreams(opening *entry, end time.Duration) (successors ma
 	return successors, overlap, nil
 }
 
-// matchStream returns the first file of p. With keepsBytes, its initialization section must be the one that players have.
-func (s *session) matchStream(p *part, offset time.Duration, keepsBytes bool) (*remux.Template, error) {
-	found, first, err := s.joinStream(p, offset)
+// matchTrack returns the first file of p. With keepsBytes, its initialization section must be the one that players have.
+func (s *encoderSession) matchTrack(p *part, offset time.Duration, keepsBytes bool) (*remux.Template, error) {
+	found, first, err := s.joinTrack(p, offset)
 	if keepsBytes && found.InitSection != nil && !bytes.Equal(found.InitSection, p.initSection) {
 		return nil, errOtherEncoding
 	}
@@ -133,18 +133,18 @@ func (s *session) matchStream(p *part, offset time.Duration, keepsBytes bool) (*
 }
 
 // forkSession returns a copy of s that shares no mutable state with it.
-func (s *session) forkSession(id uint64) *session {
+func (s *encoderSession) forkSession(id uint64) *encoderSession {
 	fork := *s
-	fork.ID, fork.Continuation, fork.Streams = id, nil, make(map[string]*stream)
-	for name, original := range s.Streams {
-		fork.Streams[name] = new(*original)
-		fork.Streams[name].Counters = maps.Clone(original.Counters)
+	fork.ID, fork.Continuation, fork.TrackStates = id, nil, make(map[string]*trackState)
+	for name, original := range s.TrackStates {
+		fork.TrackStates[name] = new(*original)
+		fork.TrackStates[name].Counters = maps.Clone(original.Counters)
 	}
 	return &fork
 }
 
 // fillPause returns filler entries that last pause in all. Each has whole frames of lead, which is one of successors.
-func (s *session) fillPause(first *publisher.Submission, pause time.Duration, lead *remux.Template, successors map[string]*remux.Template) (entries []*entry, err error) {
+func (s *encoderSession) fillPause(first *publisher.Submission, pause time.Duration, lead *remux.Template, successors map[string]*remux.Template) (entries []*entry, err error) {
 	const durationTolerance = 100 * time.Millisecond
 	for count := (pause-durationTolerance)/first.TargetDuration + 1; count > 0; count-- {
 		gap, next := *first, successors
@@ -159,12 +159,12 @@ func (s *session) fillPause(first *publisher.Submission, pause time.Duration, le
 			gap.Tracks[index].Files, gap.Tracks[index].IsDeferred = nil, false
 		}
 		for _, p := range newEntry(&gap).parts {
-			if p.isAudio() && s.Streams[p.stream].Source != nil {
+			if p.isAudio() && s.TrackStates[p.trackID].Source != nil {
 				resumeOffset := gap.Duration + pause - audioLead
-				if successor := successors[p.stream]; successor != nil {
+				if successor := successors[p.trackID]; successor != nil {
 					resumeOffset = gap.Duration + pause + min(successor.Start-lead.Start, maxAudioSkew)
 				}
-				s.listAudioGaps(&gap.Tracks[p.segmentIndex-len(gap.Renditions)], s.Streams[p.stream], resumeOffset-pause, gap.TargetDuration)
+				s.listAudioGaps(&gap.Tracks[p.segmentIndex-len(gap.Renditions)], s.TrackStates[p.trackID], resumeOffset-pause, gap.TargetDuration)
 			}
 		}
 		e := newEntry(&gap)
@@ -177,7 +177,7 @@ func (s *session) fillPause(first *publisher.Submission, pause time.Duration, le
 }
 
 // listAudioGaps gives track, in the session's next entry, gaps from the end of audio to endOffset.
-func (s *session) listAudioGaps(track *media.Track, audio *stream, endOffset, targetDuration time.Duration) {
+func (s *encoderSession) listAudioGaps(track *media.Track, audio *trackState, endOffset, targetDuration time.Duration) {
 	start := max(audio.End-s.Position, endOffset-(media.MaxFileCount-1)*targetDuration)
 	if track.IsDeferred = endOffset-start < minAudioHole; track.IsDeferred {
 		return

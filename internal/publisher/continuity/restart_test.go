@@ -276,8 +276,8 @@ func TestClockContinuesAcrossTheTimestampWrap(t *testing.T) {
 		}
 	})
 	f.expectNoDiscontinuity()
-	for _, stream := range []string{"v", "a"} {
-		mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, stream, "", f.listFiles(0)...), 50*time.Microsecond)
+	for _, selector := range []string{"v", "a"} {
+		mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, selector, "", f.listFiles(0)...), 50*time.Microsecond)
 	}
 }
 

@@ -15,11 +15,11 @@ import (
 // clockTolerance is the largest step in timestamps after filler that needs no discontinuity.
 const clockTolerance = 100 * time.Millisecond
 
-// errNoSource means that a stream has had no media since its start, or the session none since a discontinuity.
+// errNoSource means that a track has had no media since its start, or the session none since a discontinuity.
 var errNoSource = errors.New("no earlier segment is known")
 
-// session is the state of one encoder process. Its timeline is the sum of its entries' durations, and a time on it is a position.
-type session struct {
+// encoderSession is the state of one encoder process. Its timeline is the sum of its entries' durations, and a time on it is a position.
+type encoderSession struct {
 	ID uint64 `json:"id"`
 	// These describe the last entry. Position and ProgramTime are its end, and DecodeTime is its first timestamp, unwrapped.
 	LastIndex   uint64        `json:"last_index"`
@@ -30,17 +30,17 @@ type session struct {
 	// SubmitTime and Duration are those of the last entry with the encoder's media.
 	SubmitTime time.Time     `json:"submit_time"`
 	Duration   time.Duration `json:"duration"`
-	// Streams is nil once the session has ended or has been continued.
-	Streams map[string]*stream `json:"streams,omitempty"`
-	// ClockStream names the rendition whose Source relates positions to timestamps, or is empty.
-	ClockStream  string        `json:"clock_stream,omitempty"`
+	// TrackStates is nil once the session has ended or has been continued.
+	TrackStates map[string]*trackState `json:"streams,omitempty"`
+	// ClockTrack names the rendition whose Source relates positions to timestamps, or is empty.
+	ClockTrack   string        `json:"clock_stream,omitempty"`
 	Continuation *continuation `json:"continuation,omitempty"`
 	// isStale means that an earlier process has submitted entries after it stored this state.
 	isStale bool
 }
 
-// stream is the state of one rendition or track.
-type stream struct {
+// trackState is the state of one rendition or track.
+type trackState struct {
 	// Source is the encoder's newest file, as it was submitted, or nil.
 	Source *source `json:"source,omitempty"`
 	// End is the position at which the last file or gap ends.
@@ -57,7 +57,7 @@ type stream struct {
 }
 
 // addEntry returns submission with continued timestamps and filler. The error names what remains a discontinuity or a gap.
-func (s *session) addEntry(submission *publisher.Submission) (*entry, error) {
+func (s *encoderSession) addEntry(submission *publisher.Submission) (*entry, error) {
 	e := newEntry(submission)
 	var shiftErr error
 	if s.Continuation.isActive() {
@@ -66,7 +66,7 @@ func (s *session) addEntry(submission *publisher.Submission) (*entry, error) {
 		}
 	}
 	if s.Continuation != nil && !s.Continuation.isActive() && s.Continuation.LastIndex == s.LastIndex || shiftErr != nil {
-		e.Discontinuity, s.ClockStream = true, ""
+		e.Discontinuity, s.ClockTrack = true, ""
 	}
 	if e.ResumesSource && e.Discontinuity && s.isContinuedBy(e) {
 		e.Discontinuity = false
@@ -76,8 +76,8 @@ func (s *session) addEntry(submission *publisher.Submission) (*entry, error) {
 	return e, errors.Join(shiftErr, s.completeEntry(e, nil))
 }
 
-// isContinuedBy reports whether e, the first entry after a restart of the publisher, has the encoding and the next timestamps of every stream.
-func (s *session) isContinuedBy(e *entry) bool {
+// isContinuedBy reports whether e, the first entry after a restart of the publisher, has the encoding and the next timestamps of every track.
+func (s *encoderSession) isContinuedBy(e *entry) bool {
 	if s.isStale || e.describeLadder() != s.Ladder || e.findRendition() == nil {
 		return false
 	}
@@ -85,31 +85,31 @@ func (s *session) isContinuedBy(e *entry) bool {
 		if p.findMedia(0) == nil || p.track != nil && !p.isAudio() {
 			return false
 		}
-		_, first, err := s.joinStream(p, 0)
-		expected, expectedErr := s.getTime(s.Streams[p.stream].End)
+		_, first, err := s.joinTrack(p, 0)
+		expected, expectedErr := s.getTime(s.TrackStates[p.trackID].End)
 		return err != nil || expectedErr != nil || (first.Start-expected).Abs() > clockTolerance
 	})
 }
 
 // resumeClock forgets what does not apply to e.
-func (s *session) resumeClock(e *entry) {
+func (s *encoderSession) resumeClock(e *entry) {
 	if s.isStale {
 		s.Position, s.isStale = s.Position+e.ProgramTime.Sub(s.ProgramTime), false
 	}
-	if ladder := e.describeLadder(); ladder != s.Ladder || s.Streams == nil {
-		s.Ladder, s.Streams, s.ClockStream = ladder, make(map[string]*stream), ""
+	if ladder := e.describeLadder(); ladder != s.Ladder || s.TrackStates == nil {
+		s.Ladder, s.TrackStates, s.ClockTrack = ladder, make(map[string]*trackState), ""
 	}
 	for _, p := range e.parts {
-		s.Streams[p.stream] = cmp.Or(s.Streams[p.stream], &stream{})
+		s.TrackStates[p.trackID] = cmp.Or(s.TrackStates[p.trackID], &trackState{})
 		// The first entry after a restart of the publisher is marked although the encoder's clock has run on.
 		if e.Discontinuity && !e.ResumesSource {
-			s.ClockStream, s.Streams[p.stream].EndsInFiller = "", false
+			s.ClockTrack, s.TrackStates[p.trackID].EndsInFiller = "", false
 		}
 	}
 }
 
 // updateClock takes the timestamps of the encoder's media in e, and marks a discontinuity if they do not continue the filler before it.
-func (s *session) updateClock(e *entry) {
+func (s *encoderSession) updateClock(e *entry) {
 	rendition := e.findRendition()
 	if rendition == nil {
 		return
@@ -117,22 +117,22 @@ func (s *session) updateClock(e *entry) {
 	if first := rendition.readFirstTimestamp(); first.TimeScale > 0 {
 		s.DecodeTime = first.GetTime(rendition.container, cmp.Or(s.DecodeTime, unwrappedMidpoint))
 	}
-	current, clock := s.Streams[rendition.stream], newSource(rendition, rendition.files[0], s.Position, s.DecodeTime)
+	current, clock := s.TrackStates[rendition.trackID], newSource(rendition, rendition.files[0], s.Position, s.DecodeTime)
 	if current.EndsInFiller {
 		expected, expectedErr := s.getTime(s.Position)
 		if template, err := clock.getTemplate(); err == nil && expectedErr == nil && (template.Start-expected).Abs() > clockTolerance {
 			e.Discontinuity = true
 		}
 	}
-	current.Source, s.ClockStream = clock, rendition.stream
+	current.Source, s.ClockTrack = clock, rendition.trackID
 }
 
 // getTime returns the presentation time of position.
-func (s *session) getTime(position time.Duration) (time.Duration, error) {
-	if s.ClockStream == "" {
+func (s *encoderSession) getTime(position time.Duration) (time.Duration, error) {
+	if s.ClockTrack == "" {
 		return 0, errNoSource
 	}
-	return s.Streams[s.ClockStream].Source.getTime(position)
+	return s.TrackStates[s.ClockTrack].Source.getTime(position)
 }
 
 // getTime returns the presentation time of position, if the timestamps of the file continue until there.
@@ -145,18 +145,18 @@ func (s *source) getTime(position time.Duration) (time.Duration, error) {
 }
 
 // completeEntry replaces the gaps of e by filler, and advances the session past it. successors is as in gapFiller.
-func (s *session) completeEntry(e *entry, successors map[string]*remux.Template) (err error) {
+func (s *encoderSession) completeEntry(e *entry, successors map[string]*remux.Template) (err error) {
 	isRemainder := e.isRemainder()
 	for _, p := range e.parts {
 		if isRemainder && p.track == nil {
 			continue
 		}
-		current := s.Streams[p.stream]
+		current := s.TrackStates[p.trackID]
 		if p.isAudio() && successors == nil {
 			current.joinFiller(p, s.Position, e)
 			current.shortenOpenGaps(p, e)
 		}
-		filler := gapFiller{p, current.Source, successors[p.stream], s.Position, s.DecodeTime, s.getTime}
+		filler := gapFiller{p, current.Source, successors[p.trackID], s.Position, s.DecodeTime, s.getTime}
 		err = cmp.Or(err, filler.fillGaps())
 		for index := range p.files {
 			current.fileTime, current.isFillerReplaced = e.ProgramTime, false
@@ -170,7 +170,7 @@ func (s *session) completeEntry(e *entry, successors map[string]*remux.Template)
 	return err
 }
 
-func (s *session) recordFile(current *stream, owner *part, next *file) {
+func (s *encoderSession) recordFile(current *trackState, owner *part, next *file) {
 	if current.End, current.EndsInFiller = s.Position+next.getEndOffset(), next.IsFiller; len(next.body) == 0 {
 		return
 	}
@@ -181,13 +181,13 @@ func (s *session) recordFile(current *stream, owner *part, next *file) {
 			current.uncountedBody = next.body
 		}
 	}
-	if !next.IsFiller && owner.stream != s.ClockStream {
+	if !next.IsFiller && owner.trackID != s.ClockTrack {
 		current.Source = newSource(owner, *next, s.Position, s.DecodeTime)
 	}
 }
 
 // renumberPackets makes the continuity counters of body follow those of the previous file. ffmpeg and VLC take a step in them for packet loss.
-func (s *stream) renumberPackets(body []byte) {
+func (s *trackState) renumberPackets(body []byte) {
 	if s.Counters == nil {
 		s.Counters = remux.Counters{}
 	}
@@ -197,7 +197,7 @@ func (s *stream) renumberPackets(body []byte) {
 }
 
 // addLateSegments gives the late segments of the entry with index the timestamps of that entry, and fills the gaps between their files.
-func (s *session) addLateSegments(index uint64, submission *publisher.Submission) (_ *entry, err error) {
+func (s *encoderSession) addLateSegments(index uint64, submission *publisher.Submission) (_ *entry, err error) {
 	e := newEntry(submission)
 	if c := s.Continuation; c.isActive() || c != nil && index <= c.LastIndex {
 		if err := s.shiftEntry(e); err != nil {
@@ -206,7 +206,7 @@ func (s *session) addLateSegments(index uint64, submission *publisher.Submission
 	}
 	for _, p := range e.parts {
 		if original := p.findMedia(0); original != nil {
-			if current := s.Streams[p.stream]; current != nil && current.fileTime.Equal(e.ProgramTime) {
+			if current := s.TrackStates[p.trackID]; current != nil && current.fileTime.Equal(e.ProgramTime) {
 				current.isFillerReplaced = p.findMedia(len(p.files)-1) != nil
 			}
 			own := newSource(p, *original, 0, s.DecodeTime)
@@ -217,5 +217,5 @@ func (s *session) addLateSegments(index uint64, submission *publisher.Submission
 	return e, err
 }
 
-// releaseStreams frees the media that the session holds.
-func (s *session) releaseStreams() { s.Streams, s.ClockStream = nil, "" }
+// releaseTracks frees the media that the session holds.
+func (s *encoderSession) releaseTracks() { s.TrackStates, s.ClockTrack = nil, "" }

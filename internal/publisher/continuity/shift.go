@@ -21,13 +21,13 @@ type continuation struct {
 	// ProgramTime is that of the session's first frame. DateOffset is added to that of each entry.
 	ProgramTime time.Time     `json:"program_time"`
 	DateOffset  time.Duration `json:"date_offset,omitempty"`
-	// Joints has an element for each stream from its first file on.
+	// Joints has an element for each track from its first file on.
 	Joints map[string]joint `json:"joints"`
 	// LastIndex, unless 0, is that of the last entry that has been shifted.
 	LastIndex uint64 `json:"last_index,omitempty"`
 }
 
-// joint is how the files of one stream continue those of the predecessor, as long as they have the initialization section with InitDigest.
+// joint is how the files of one track continue those of the predecessor, as long as they have the initialization section with InitDigest.
 type joint struct {
 	remux.Shift
 	InitDigest media.Digest `json:"init_digest"`
@@ -39,24 +39,24 @@ type joint struct {
 func (c *continuation) isActive() bool { return c != nil && c.LastIndex == 0 }
 
 // shiftEntry applies the session's Continuation. After an error, e is unusable.
-func (s *session) shiftEntry(e *entry) error {
+func (s *encoderSession) shiftEntry(e *entry) error {
 	c := s.Continuation
 	for _, p := range e.parts {
-		if _, isJoined := c.Joints[p.stream]; !isJoined && p.findMedia(0) != nil && s.Streams[p.stream] != nil && len(c.Joints) < len(s.Streams) {
-			added, _, err := s.joinStream(p, c.Offset)
-			c.Joints[p.stream], e.Discontinuity = added, e.Discontinuity || errors.Is(err, errOtherEncoding)
+		if _, isJoined := c.Joints[p.trackID]; !isJoined && p.findMedia(0) != nil && s.TrackStates[p.trackID] != nil && len(c.Joints) < len(s.TrackStates) {
+			added, _, err := s.joinTrack(p, c.Offset)
+			c.Joints[p.trackID], e.Discontinuity = added, e.Discontinuity || errors.Is(err, errOtherEncoding)
 		}
 		if err := c.shiftPart(p); err != nil {
-			return fmt.Errorf("%s: %w", p.stream, err)
+			return fmt.Errorf("%s: %w", p.trackID, err)
 		}
 	}
 	e.Tags, e.ProgramTime = remux.ShiftSpliceTags(e.Tags, c.Offset), e.ProgramTime.Add(c.DateOffset)
 	return nil
 }
 
-// joinStream compares the first file of p with the stream's last. After an error, the joint matches no file.
-func (s *session) joinStream(p *part, offset time.Duration) (_ joint, later *remux.Template, err error) {
-	previous := s.Streams[p.stream].Source
+// joinTrack compares the first file of p with the track's last. After an error, the joint matches no file.
+func (s *encoderSession) joinTrack(p *part, offset time.Duration) (_ joint, later *remux.Template, err error) {
+	previous := s.TrackStates[p.trackID].Source
 	if later, err = newSource(p, *p.findMedia(0), 0, s.DecodeTime-offset).getTemplate(); err != nil || previous == nil {
 		return joint{}, later, err
 	}
@@ -76,7 +76,7 @@ func (s *session) joinStream(p *part, offset time.Duration) (_ joint, later *rem
 func (c *continuation) shiftPart(p *part) (err error) {
 	initSection := p.initSection
 	p.shift = remux.Shift{Offset: c.Offset}
-	if known := c.Joints[p.stream]; known.InitDigest == media.ComputeDigest(initSection) {
+	if known := c.Joints[p.trackID]; known.InitDigest == media.ComputeDigest(initSection) {
 		p.shift, p.initSection = known.Shift, known.InitSection
 	}
 	p.isChanged = len(initSection) > 0 || p.findMedia(0) != nil

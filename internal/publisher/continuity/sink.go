@@ -87,7 +87,7 @@ func (c *storedChannel) repairSubmission(now time.Time, submission *publisher.Su
 		}
 		unchanged, current := *submission, c.findSession(submission.Session)
 		unchanged.ContinuedSession, unchanged.Discontinuity = 0, unchanged.Discontinuity || current != nil && current.Continuation != nil
-		c.Sessions, c.isOffsetChanged = slices.DeleteFunc(c.Sessions, func(other *session) bool { return other == current }), true
+		c.Sessions, c.isOffsetChanged = slices.DeleteFunc(c.Sessions, func(other *encoderSession) bool { return other == current }), true
 		outputs = append(outputs, &unchanged)
 	}()
 	defer recoverError(&err)

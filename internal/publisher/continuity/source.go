@@ -13,7 +13,7 @@ import (
 var errOpaque = errors.New("AES-128 hides the media and its timestamps")
 
 // source is one of the encoder's files, from which filler can be made. It is immutable.
-// It is parsed at its first use, so that a stream without a hole or a restart does not pay for that.
+// It is parsed at its first use, so that a track without a hole or a restart does not pay for that.
 type source struct {
 	sourceFields
 	getTemplate func() (*remux.Template, error)

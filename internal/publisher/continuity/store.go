@@ -87,7 +87,7 @@ func (s *Sink) loadChannel(c *storedChannel) error {
 	if err != nil {
 		return fmt.Errorf("channel %s: %w", c.name, err)
 	}
-	c.Sessions = slices.DeleteFunc(state.Sessions, func(stored *session) bool { return stored == nil })
+	c.Sessions = slices.DeleteFunc(state.Sessions, func(stored *encoderSession) bool { return stored == nil })
 	for _, stored := range c.Sessions {
 		index, _ := s.GetLastSubmission(c.name, stored.ID)
 		stored.isStale = index != stored.LastIndex

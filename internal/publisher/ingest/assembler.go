@@ -24,6 +24,8 @@ type assembler struct {
 	textQueues        map[string]*textQueue
 	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
 	arrivalTime, burstTime time.Time
+	// overflowTime is the creationTime of the last slot that was submitted because maxSlotCount others followed it.
+	overflowTime time.Time
 	// audioTime is when it last sent separate audio.
 	audioTime         time.Time
 	hasEncryptedMedia bool
@@ -235,7 +237,7 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 		return pending.creationTime
 	}
 	startTime, maxDelay := pending.creationTime, maxAudioDelaySegments*a.aligner.targetDuration
-	if a.burstTime.After(startTime) && slices.Index(a.aligner.slots, pending) >= len(a.aligner.slots)-maxSlotCount {
+	if a.burstTime.After(startTime) && !a.isOverflowing(pending) {
 		if tracks.mayGrow && !isCertain {
 			return startTime.Add(maxDelay)
 		}
@@ -261,6 +263,12 @@ func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	return startTime.Add(a.renditionDeadline)
 }
 
+// isOverflowing reports whether too many slots are pending to wait for the end of a burst. The gaps of one outage overflow together: if each
+// new segment released one, the origin would take that for the channel's cadence, and delay the rest as early.
+func (a *assembler) isOverflowing(pending *slot) bool {
+	return slices.Index(a.aligner.slots, pending) < len(a.aligner.slots)-maxSlotCount || !pending.hasVideoTime && pending.creationTime.Equal(a.overflowTime)
+}
+
 // takeOutputs returns the Submissions that are complete or due at now, in order, and the errors and omissions since the last call.
 func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, omissions []string) {
 	if promotionTime, ok := a.getPromotionTime(); ok && !now.Before(promotionTime) {
@@ -271,6 +279,9 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		isComplete := a.isComplete(pending, tracks)
 		if (!isCertain || !isComplete || a.hasAudioRemainder(pending, tracks)) && now.Before(a.getSlotDeadline(pending)) {
 			break
+		}
+		if !isComplete && a.isOverflowing(pending) {
+			a.overflowTime = pending.creationTime
 		}
 		// Viewers take the first entry's time for the encoder's cadence.
 		var holdDuration time.Duration

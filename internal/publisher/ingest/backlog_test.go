@@ -197,3 +197,25 @@ func TestEncodersThatFollowEachOtherDuringAPauseLoseNoSegment(t *testing.T) {
 		})
 	}
 }
+
+// The origin would take gaps that follow each new segment for the channel's cadence, and delay the remaining ones as early.
+func TestGapsOfALongOutageAreSubmittedTogether(t *testing.T) {
+	runScheduled(t, "burst", func(t *testing.T, source *encoder) {
+		const firstLostIndex, resumeIndex = 4, 4 + maxSlotCount + 8
+		const resumeOffset, burstSpeed = (resumeIndex + 1) * roundDuration, 4
+		uploads := slices.DeleteFunc(scheduleBroadcast(t, cutPeriod("p", 0, (resumeIndex+8)*segmentTicks), testTrack{name: "v"}), func(next timedUpload) bool {
+			return next.offset > firstLostIndex*roundDuration && next.offset < resumeOffset
+		})
+		for index, next := range uploads {
+			if next.offset > resumeOffset {
+				uploads[index].offset = resumeOffset + (next.offset-resumeOffset)/burstSpeed
+			}
+		}
+		submissionCounts := make(chan int, 1)
+		time.AfterFunc(resumeOffset+roundDuration, func() { submissionCounts <- len(source.sink.listSubmissions()) })
+		source.pushUploads(uploads)
+		if count := <-submissionCounts; count < resumeIndex {
+			t.Errorf("%d entries were submitted one segment duration after the outage, expected at least %d", count, resumeIndex)
+		}
+	})
+}

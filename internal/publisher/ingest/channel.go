@@ -33,7 +33,7 @@ type channel struct {
 	// mutex is held during a Submit, which keeps the submissions in order.
 	mutex sync.Mutex
 	// sessions is in order of creation.
-	sessions []*session
+	sessions []*encoderSession
 	// isRegrouping is set during regroupSessions.
 	isRegrouping bool
 	headers      headerStore
@@ -53,7 +53,7 @@ type channel struct {
 	// endRequest is nil unless an operator has requested the end of the stream.
 	endRequest *endRequest
 	// primary is the session that is probably on air, or nil.
-	primary *session
+	primary *encoderSession
 	// isEnded means that no entry has followed the end of a stream.
 	isEnded, isClosed bool
 	// stateRevision is that of the state file. hasUnsavedState is as in catalog.
@@ -204,7 +204,7 @@ func (c *channel) detectPause(now time.Time) {
 
 // getResumeTime returns when s submits the backlog of the last pause. The origin has had no segment
 // meanwhile, so it would change to a standby whose backlog preceded that of the session on air.
-func (c *channel) getResumeTime(s *session) time.Time {
+func (c *channel) getResumeTime(s *encoderSession) time.Time {
 	if c.primary == nil || s == c.primary {
 		return time.Time{}
 	}
@@ -213,7 +213,7 @@ func (c *channel) getResumeTime(s *session) time.Time {
 
 // measureSuccessors returns the duration of the encoder processes that have followed s, one after the other, within the last pause.
 // It is 0 unless s has begun in that pause too.
-func (c *channel) measureSuccessors(s *session) (duration time.Duration) {
+func (c *channel) measureSuccessors(s *encoderSession) (duration time.Duration) {
 	for _, next := range c.sessions[slices.Index(c.sessions, s)+1:] {
 		if clock := next.catalog.clocks[next.firstTrack]; clock != nil && c.lastPause.hasDelayed(s.openTime) && c.lastPause.hasDelayed(next.openTime) && !next.openTime.Before(s.updateTime) {
 			duration, s = duration+max(0, c.lastPause.endTime.Sub(clock.originTime)), next
@@ -243,7 +243,7 @@ func (c *channel) passSegments(now time.Time) {
 
 // prepareEntry precedes each entry of s. Before the first, it
 // submits the rest of each stopped encoder, so that the Sink gets those entries in the order of the timeline.
-func (c *channel) prepareEntry(s *session, entry *publisher.Submission) {
+func (c *channel) prepareEntry(s *encoderSession, entry *publisher.Submission) {
 	now := time.Now()
 	if c.isEnded, c.lastEntryTime = false, now; !s.firstEntryTime.IsZero() {
 		return
@@ -325,12 +325,12 @@ func (c *channel) isIdle(silence time.Duration) bool {
 	if newest == nil {
 		return silence > 3*c.options.SegmentDuration
 	}
-	isEnding := c.endRequest != nil || !newest.endListTime.IsZero() && !slices.ContainsFunc(c.sessions, func(s *session) bool { return s.isRunning(now) })
+	isEnding := c.endRequest != nil || !newest.endListTime.IsZero() && !slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { return s.isRunning(now) })
 	return isEnding || silence > 2*newest.getTimeout()
 }
 
 // findNewestSession returns the session with the last upload, or nil.
-func (c *channel) findNewestSession() (newest *session) {
+func (c *channel) findNewestSession() (newest *encoderSession) {
 	for _, s := range c.sessions {
 		if newest == nil || !s.getLastUploadTime().Before(newest.getLastUploadTime()) {
 			newest = s
@@ -343,7 +343,7 @@ func (c *channel) findNewestSession() (newest *session) {
 func (c *channel) awaitsRendition() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.ContainsFunc(c.sessions, func(s *session) bool {
+	return slices.ContainsFunc(c.sessions, func(s *encoderSession) bool {
 		pending, tracks := s.assembler.aligner.findPendingSlot(), s.assembler.getLadder()
 		lacksAudio := func(track string) bool { return !s.assembler.hasAudio(pending, track) }
 		return pending != nil && (slices.ContainsFunc(tracks.Variants, func(v variant) bool { return pending.parts[v.Track].clip == nil }) ||
@@ -390,7 +390,7 @@ func (c *channel) flushSessions() {
 }
 
 // flushSession submits the entries of s without waiting for their deadlines.
-func (c *channel) flushSession(s *session) {
+func (c *channel) flushSession(s *encoderSession) {
 	defer c.recoverFromPanic()
 	for deadline, ok := s.catalog.getFlushTime(time.Now()), true; ok && !c.isClosed; deadline, ok = s.assembler.getDeadline() {
 		s.passSegments(deadline, maxHeldMemory)
@@ -399,7 +399,7 @@ func (c *channel) flushSession(s *session) {
 }
 
 // removeSession submits all that s still holds, and forgets it.
-func (c *channel) removeSession(s *session) {
+func (c *channel) removeSession(s *encoderSession) {
 	c.flushSession(s)
 	if _, ok := s.getEndTime(); ok && s == c.findNewestSession() {
 		c.submitEnd(time.Now(), s)
@@ -408,5 +408,5 @@ func (c *channel) removeSession(s *session) {
 	for _, file := range s.catalog.pending {
 		c.reporter.reportError(c.name, s.catalog.explainDrop(file))
 	}
-	c.sessions, c.hasUnsavedState = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == s }), true
+	c.sessions, c.hasUnsavedState = slices.DeleteFunc(c.sessions, func(other *encoderSession) bool { return other == s }), true
 }

@@ -17,7 +17,7 @@ type checkpoint struct {
 	ProgramTime time.Time                `json:"program_time"`
 }
 
-func (s *session) encodeCheckpoint() json.RawMessage {
+func (s *encoderSession) encodeCheckpoint() json.RawMessage {
 	data, _ := json.Marshal(checkpoint{s.catalog.stateRevision, s.encodeProgress(), s.assembler.nextProgramTime}) // saveState reports the error.
 	if len(data) > publisher.MaxSourceStateLength {
 		return nil

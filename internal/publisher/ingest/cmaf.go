@@ -76,7 +76,7 @@ func (c *channel) findTrackHeader(key fileKey) []byte {
 func (c *channel) listsSimilarFile(key fileKey) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.ContainsFunc(c.sessions, func(s *session) bool {
+	return slices.ContainsFunc(c.sessions, func(s *encoderSession) bool {
 		for listedPath := range s.catalog.listings {
 			if s.id == key.ID && path.Ext(listedPath) == path.Ext(key.Path) {
 				return true

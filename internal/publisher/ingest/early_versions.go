@@ -27,7 +27,7 @@ func (c *channel) isEarlyVersion(version *playlistVersion) (isEarly bool) {
 }
 
 // isAheadOfRealTime reports whether listed has arrived in a backlog before s, which has preceded the pause, can have completed its next segment of track.
-func (c *channel) isAheadOfRealTime(s *session, track string, listed *listedSegment, arrivalTime time.Time) bool {
+func (c *channel) isAheadOfRealTime(s *encoderSession, track string, listed *listedSegment, arrivalTime time.Time) bool {
 	clock := s.catalog.clocks[track]
 	return clock != nil && c.lastPause.hasDelayed(arrivalTime) && !c.lastPause.hasDelayed(clock.beginTime) &&
 		clock.originTime.Add(clock.end+listed.duration).Sub(arrivalTime) > maxUploadSkew

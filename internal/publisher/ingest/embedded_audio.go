@@ -11,7 +11,7 @@ import (
 // embedAudio multiplexes each rendition with its only audio track, as a client does. A stream that began
 // so before version 3 of the state stays so until it ends, because its HLS players know no audio playlist.
 // After an error the Submission is unchanged, and still has its audio as a track.
-func (s *session) embedAudio(next output) error {
+func (s *encoderSession) embedAudio(next output) error {
 	submission, renditionCount := next.submission, len(next.submission.Renditions)
 	if !next.isLate {
 		next.slot.tracks, next.slot.trackSegments = slices.Clone(submission.Tracks), slices.Clone(submission.Segments[renditionCount:])

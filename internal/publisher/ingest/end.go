@@ -21,7 +21,7 @@ type endRequest struct {
 }
 
 // recordEndList updates endListTime. isOutdated means that a later or equal version has arrived before.
-func (s *session) recordEndList(version *playlistVersion, isOutdated bool) {
+func (s *encoderSession) recordEndList(version *playlistVersion, isOutdated bool) {
 	if tracks := s.assembler.activeLadder; !tracks.isEmpty() && !tracks.hasVariant(version.path) || s.isEnded && isOutdated {
 		return
 	}
@@ -32,7 +32,7 @@ func (s *session) recordEndList(version *playlistVersion, isOutdated bool) {
 	}
 }
 
-func (s *session) hasEndedRendition() bool {
+func (s *encoderSession) hasEndedRendition() bool {
 	for track, position := range s.tracks {
 		if tracks := s.assembler.activeLadder; position.IsEnded && (tracks.isEmpty() || tracks.hasVariant(track)) {
 			return true
@@ -47,13 +47,13 @@ func (o *Options) getEndDelay(targetDuration time.Duration) time.Duration {
 }
 
 // getEndTime returns when the session ends, if its encoder has said so and sends no other segment.
-func (s *session) getEndTime() (time.Time, bool) {
+func (s *encoderSession) getEndTime() (time.Time, bool) {
 	_, isBusy := s.assembler.getDeadline()
 	return selectLatest(s.endListTime, s.sequencer.leadTime).Add(s.options.getEndDelay(s.assembler.aligner.targetDuration)), !s.endListTime.IsZero() && !isBusy
 }
 
 // getRemainderTime precedes the time at which the Sink reports the encoder's silence to the origin.
-func (s *session) getRemainderTime() time.Time {
+func (s *encoderSession) getRemainderTime() time.Time {
 	return s.sequencer.leadTime.Add(s.getTimeout() - keyframeTolerance)
 }
 
@@ -84,9 +84,9 @@ func (c *channel) finishSessions(now time.Time) {
 }
 
 // discardLeftovers drops the audio and cues for which a stopped encoder has sent no video. It names them unless another has sent that time.
-func (c *channel) discardLeftovers(now time.Time, s *session) {
+func (c *channel) discardLeftovers(now time.Time, s *encoderSession) {
 	s.assembler.discardQueuedTracks()
-	if stopTime := s.sequencer.leadTime; slices.ContainsFunc(c.sessions, func(other *session) bool {
+	if stopTime := s.sequencer.leadTime; slices.ContainsFunc(c.sessions, func(other *encoderSession) bool {
 		return other.openTime.Before(stopTime) && other.sequencer.leadTime.After(stopTime)
 	}) {
 		s.assembler.omissions, s.assembler.aligner.hasLostAudio = nil, false
@@ -96,11 +96,11 @@ func (c *channel) discardLeftovers(now time.Time, s *session) {
 
 // hasLaterSegment reports whether a rendition of any session has arrived after arrivalTime.
 func (c *channel) hasLaterSegment(arrivalTime time.Time) bool {
-	return slices.ContainsFunc(c.sessions, func(s *session) bool { return s.sequencer.leadTime.After(arrivalTime) })
+	return slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { return s.sequencer.leadTime.After(arrivalTime) })
 }
 
 // submitEnd proposes the end of the stream after the last entry of s. The origin ignores that if another session has continued.
-func (c *channel) submitEnd(now time.Time, s *session) {
+func (c *channel) submitEnd(now time.Time, s *encoderSession) {
 	s.assembler.submitEnd(now)
 	s.submitOutputs(now, func(*publisher.Submission) {})
 	s.endListTime, c.hasUnsavedState = time.Time{}, true
@@ -144,7 +144,7 @@ func (c *channel) getRequestedEndTime() (time.Time, bool) {
 	if last := c.findLastAssembler(); last != nil {
 		targetDuration = last.aligner.targetDuration
 	}
-	isBusy := slices.ContainsFunc(c.sessions, func(s *session) bool { _, ok := s.assembler.getDeadline(); return ok })
+	isBusy := slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { _, ok := s.assembler.getDeadline(); return ok })
 	return c.endRequest.Time.Add(c.options.getEndDelay(targetDuration)), !isBusy
 }
 

@@ -33,9 +33,7 @@ var containerFlags = map[media.Container]string{
 // newFFmpeg returns a command that encodes two renditions with B-frames to
 // prefix, a URL or a directory. In flags, '~' is a space inside an argument.
 func newFFmpeg(t *testing.T, prefix, inputFlags string, flags ...string) *exec.Cmd {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	arguments := strings.Fields(fmt.Sprintf(`-v error -nostdin %s -f lavfi -i testsrc2=size=128x72:rate=%d -f lavfi -i sine=sample_rate=48000
 		-map 0:v -map 0:v -s:v:1 64x36 -c:v libx264 -preset superfast -threads 1 -g 50 -sc_threshold 0 -b:v:0 100k -b:v:1 40k -c:a aac -b:a 32k
 		-f hls -hls_time 2 -hls_list_size 10 -master_pl_name master.m3u8 %s PREFIX/%%v/index.m3u8`, inputFlags, frameRate, strings.Join(flags, " ")))

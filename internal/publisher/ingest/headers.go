@@ -70,7 +70,7 @@ func (c *channel) addMultivariant(file upload) error {
 	c.headers.Multivariants = stored[max(0, len(stored)-2*maxSessionCount):]
 	if !declared.hasSameDeclarations(previous) {
 		c.hasUnsavedState = true
-		c.regroupSessions("", func(s *session) bool {
+		c.regroupSessions("", func(s *encoderSession) bool {
 			isUnlisted := func(track string) bool { return !declared.mentionsTrack(track) }
 			return s.id == "" && file.id == "" && !s.hasMultivariant() && (len(c.sessions) > 1 || slices.ContainsFunc(slices.Collect(maps.Keys(s.tracks)), isUnlisted))
 		}, 1)
@@ -85,7 +85,7 @@ func (c *channel) addMultivariant(file upload) error {
 }
 
 // assignMultivariants gives s the newest multivariant playlists that list its main track. One from another sender counts only if s has none.
-func (c *channel) assignMultivariants(s *session) {
+func (c *channel) assignMultivariants(s *encoderSession) {
 	track := s.getMainTrack()
 	for _, declared := range c.headers.Multivariants {
 		own, hasOwn := s.catalog.multivariants[declared.Path]
@@ -93,7 +93,7 @@ func (c *channel) assignMultivariants(s *session) {
 		if declared.ID != s.id || !declared.Ladder.mentionsTrack(track) || hasOwn && cmp.Or(preferTrue(isOwnSender(declared), isOwnSender(own)), own.Time.Compare(declared.Time)) > 0 {
 			continue
 		}
-		declared.IsInherited = declared.IsInherited || slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *session) bool {
+		declared.IsInherited = declared.IsInherited || slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *encoderSession) bool {
 			return earlier.id == s.id && earlier.catalog.multivariants[declared.Path].Time.Equal(declared.Time) && declared.Time.Before(earlier.updateTime.Add(maxUploadSkew))
 		})
 		// One that precedes this process, or for which segments have been waiting, is from an encoder whose tracks have all begun.
@@ -132,7 +132,7 @@ func measureInitSections(sections iter.Seq[*initSection]) (length int) {
 }
 
 // findInitSection returns the stored section at path that is most probably from the process of s, or nil.
-func (c *channel) findInitSection(s *session, path string, sender uint32) (best *initSection) {
+func (c *channel) findInitSection(s *encoderSession, path string, sender uint32) (best *initSection) {
 	for _, section := range c.headers.InitSections {
 		if section.fileKey == (fileKey{s.id, path}) && !s.isContested(section) && (best == nil ||
 			cmp.Or(preferTrue(!c.isResent(section, s), !c.isResent(best, s)), preferTrue(section.Sender == sender || section.Time.Sub(best.Time) > reorderWindow, best.Sender == sender)) <= 0) {
@@ -143,15 +143,15 @@ func (c *channel) findInitSection(s *session, path string, sender uint32) (best 
 }
 
 // isResent reports whether a session other than s uses section, and was running at its upload.
-func (c *channel) isResent(section *initSection, s *session) bool {
-	return slices.ContainsFunc(c.sessions, func(other *session) bool {
+func (c *channel) isResent(section *initSection, s *encoderSession) bool {
+	return slices.ContainsFunc(c.sessions, func(other *encoderSession) bool {
 		return other != s && section.isRepeatOf(other.catalog.initSections[section.Path]) && section.Time.Before(other.updateTime.Add(maxUploadSkew))
 	})
 }
 
 // assignInitSections gives s the sections that its pending segments need. It keeps one until
 // a marked discontinuity, because another encoder can overwrite the file, and packagers revise its statistics.
-func (c *channel) assignInitSections(s *session) {
+func (c *channel) assignInitSections(s *encoderSession) {
 	c.dropContestedSegments(s)
 	for _, file := range s.catalog.pending {
 		listed := s.catalog.listings[file.path]
@@ -170,7 +170,7 @@ func (c *channel) assignInitSections(s *session) {
 // process must not get the others, which it would give to an encoder that has started meanwhile.
 func (c *channel) listUnusedInitSections() []*initSection {
 	return slices.DeleteFunc(slices.Clone(c.headers.InitSections), func(section *initSection) bool {
-		return time.Since(section.Time) > maxOutage || slices.ContainsFunc(c.sessions, func(s *session) bool {
+		return time.Since(section.Time) > maxOutage || slices.ContainsFunc(c.sessions, func(s *encoderSession) bool {
 			own := s.catalog.initSections[section.Path]
 			return section.isRepeatOf(own) || own != nil && s.id == section.ID && own.Time.After(section.Time)
 		})

@@ -12,7 +12,7 @@ import (
 var errContestedInit = errors.New("two encoders with equal paths send different initialization sections, so the segment cannot be decoded: give each its own directory @ID")
 
 // recordConflict takes a playlist with arrivalTime that may be from the process of s or from another.
-func (c *channel) recordConflict(s *session, arrivalTime time.Time) {
+func (c *channel) recordConflict(s *encoderSession, arrivalTime time.Time) {
 	hasRival := slices.ContainsFunc(c.headers.InitSections, func(section *initSection) bool {
 		own := s.catalog.initSections[section.Path]
 		return own != nil && section.fileKey == own.fileKey && section.Sender == own.Sender && !section.isRepeatOf(own) && section.Time.After(s.originTime)
@@ -37,12 +37,12 @@ func (c *catalog) listsInitSection(path string) bool {
 }
 
 // isContested reports whether both encoders can have been running at the upload of section.
-func (s *session) isContested(section *initSection) bool {
+func (s *encoderSession) isContested(section *initSection) bool {
 	return !s.initConflictTime.IsZero() && section.Time.Sub(s.initConflictTime) <= s.getTimeout()
 }
 
 // dropContestedSegments keeps the pending segments that either encoder can have sent as unplaced files.
-func (c *channel) dropContestedSegments(s *session) {
+func (c *channel) dropContestedSegments(s *encoderSession) {
 	s.catalog.pending = slices.DeleteFunc(s.catalog.pending, func(file upload) bool {
 		listed := s.catalog.listings[file.path]
 		isContested := !file.arrivalTime.After(s.initConflictTime) && listed.initPath != ""

@@ -11,7 +11,7 @@ import (
 
 // sessionMatch is the evidence that a segment is from the process of a session.
 type sessionMatch struct {
-	session *session
+	session *encoderSession
 	// step is by how many numbers the segment is ahead of its track. isNewTrack means that the session lacks the track.
 	step       int64
 	isNewTrack bool
@@ -61,7 +61,7 @@ func preferTrue(a, b bool) int {
 }
 
 // measureTimestampError returns sessionMatch.timestampError for file, which listed describes. file can be nil.
-func (c *channel) measureTimestampError(s *session, track string, listed *listedSegment, file *upload) time.Duration {
+func (c *channel) measureTimestampError(s *encoderSession, track string, listed *listedSegment, file *upload) time.Duration {
 	nextSequence, end, isKnown := s.getTrackEnd(track)
 	if s.tracks[track] == nil {
 		nextSequence, end, isKnown = s.getTrackEnd(cmp.Or(s.sequencer.leadTrack, s.firstTrack))
@@ -77,14 +77,14 @@ func (c *channel) measureTimestampError(s *session, track string, listed *listed
 }
 
 // hasForeignTimestamps reports whether file, which can be nil, has a number that its track in s has passed at quite other timestamps.
-func (c *channel) hasForeignTimestamps(s *session, track string, listed *listedSegment, file *upload) bool {
+func (c *channel) hasForeignTimestamps(s *encoderSession, track string, listed *listedSegment, file *upload) bool {
 	last := s.sequencer.passed[track]
 	return listed.sequence < last.sequence && last.spliceCount == 0 && s.assembler.aligner.epoch == 0 && last.spliceTime.IsZero() &&
 		c.measureTimestampError(s, track, listed, file) > max(maxLateness, time.Duration(last.sequence-listed.sequence)*last.duration)
 }
 
 // getTrackEnd returns the number and the timestamp that follow the newest clear segment of track.
-func (s *session) getTrackEnd(track string) (nextSequence uint64, end time.Duration, ok bool) {
+func (s *encoderSession) getTrackEnd(track string) (nextSequence uint64, end time.Duration, ok bool) {
 	if passed, isKnown := s.sequencer.passed[track]; isKnown {
 		return passed.sequence + 1, passed.end, !s.sequencer.isLeadOpaque
 	} else if saved := s.catalog.savedProgress[track].Timeline; saved != nil {
@@ -94,7 +94,7 @@ func (s *session) getTrackEnd(track string) (nextSequence uint64, end time.Durat
 }
 
 // probeSegment returns the clear audio or video in file as s would read it, or nil. file can be nil.
-func (c *channel) probeSegment(s *session, listed *listedSegment, file *upload, expectedStart time.Duration) *remux.Clip {
+func (c *channel) probeSegment(s *encoderSession, listed *listedSegment, file *upload, expectedStart time.Duration) *remux.Clip {
 	if file == nil || listed.isOpaque {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (c *channel) probeSegment(s *session, listed *listedSegment, file *upload, 
 }
 
 // matchSession collects the evidence for s. arrival is the playlist or the segment to assign, and file is the segment or nil.
-func (c *channel) matchSession(s *session, track string, listed *listedSegment, step int64, arrival upload, file *upload) sessionMatch {
+func (c *channel) matchSession(s *encoderSession, track string, listed *listedSegment, step int64, arrival upload, file *upload) sessionMatch {
 	match := sessionMatch{session: s, step: step, timestampError: c.measureTimestampError(s, track, listed, file)}
 	position := s.tracks[track]
 	if position == nil {
@@ -126,7 +126,7 @@ func (c *channel) matchSession(s *session, track string, listed *listedSegment, 
 		match.hasCounters, match.continuesCounters = true, maps.Clone(last.counters).Advance(file.body)
 	}
 	match.continuesNames = position.ListsOneSegment && s.catalog.clocks[track] != nil && s.catalog.clocks[track].predicted.path == listed.path
-	match.isSuperseded = slices.ContainsFunc(c.sessions, func(other *session) bool {
+	match.isSuperseded = slices.ContainsFunc(c.sessions, func(other *encoderSession) bool {
 		later := other.tracks[track]
 		return other.id == s.id && later != nil && later.Sequence > later.FirstSequence && (later.FirstTime.After(position.Time) || later.Time.Sub(position.Time) > maxLateness)
 	})
@@ -134,7 +134,7 @@ func (c *channel) matchSession(s *session, track string, listed *listedSegment, 
 }
 
 // hasSender reports whether a track of s can be from the sender of file.
-func (s *session) hasSender(file upload) bool {
+func (s *encoderSession) hasSender(file upload) bool {
 	for _, position := range s.tracks {
 		if !position.hasOtherSender(file) {
 			return true

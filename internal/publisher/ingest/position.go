@@ -76,7 +76,7 @@ func (p *trackPosition) measureStep(version *playlistVersion) int64 {
 }
 
 // recordPosition advances the track of version, unless a later version has overtaken it.
-func (s *session) recordPosition(version *playlistVersion) {
+func (s *encoderSession) recordPosition(version *playlistVersion) {
 	position, first, newest := s.tracks[version.path], version.segments[0], version.getNewest()
 	s.firstTrack, s.originTime, s.updateTime = cmp.Or(s.firstTrack, version.path), cmp.Or(s.originTime, version.getOriginTime()), selectLatest(s.updateTime, version.arrivalTime)
 	if position == nil {
@@ -95,7 +95,7 @@ func (s *session) recordPosition(version *playlistVersion) {
 }
 
 // canContinue reports whether version can be from the process of s, which has had its playlist. files holds the unlisted uploads.
-func (s *session) canContinue(version *playlistVersion, files []upload) bool {
+func (s *encoderSession) canContinue(version *playlistVersion, files []upload) bool {
 	position, first, newest := s.tracks[version.path], version.segments[0], version.getNewest()
 	step, elapsed := position.measureStep(version), version.arrivalTime.Sub(position.Time)
 	mayBeOvertaken := version.arrivalTime.Sub(position.FirstTime) <= reorderWindow && !s.catalog.hasFirstVersion(version.path)
@@ -122,7 +122,7 @@ func (s *session) canContinue(version *playlistVersion, files []upload) bool {
 }
 
 // hasOtherFile reports whether s has had another name or content for a number of version than one of files has.
-func (s *session) hasOtherFile(version *playlistVersion, files []upload) bool {
+func (s *encoderSession) hasOtherFile(version *playlistVersion, files []upload) bool {
 	return slices.ContainsFunc(files, func(file upload) bool {
 		index := version.findPath(file.path)
 		if file.id != s.id || index < 0 {

@@ -44,7 +44,7 @@ type clockPosition struct {
 }
 
 // encodeProgress returns the progress of each track. That of the previous process remains until this one has its own.
-func (s *session) encodeProgress() map[string]trackProgress {
+func (s *encoderSession) encodeProgress() map[string]trackProgress {
 	tracks, isWaiting := make(map[string]trackProgress), make(map[string]bool)
 	for track, saved := range s.catalog.savedProgress {
 		if shift := s.catalog.savedClockShift; shift != nil && saved.Clock != nil {

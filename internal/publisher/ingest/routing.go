@@ -48,7 +48,7 @@ func (c *channel) routePlaylist(version *playlistVersion) error {
 	}
 	if isNew {
 		// Encoders that start together have had one session until this playlist.
-		c.regroupSessions(version.path, func(s *session) bool {
+		c.regroupSessions(version.path, func(s *encoderSession) bool {
 			position := s.tracks[version.path]
 			return s.id == version.id && position != nil && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
 		}, 2)
@@ -70,8 +70,8 @@ func (c *channel) findNewestFile(version *playlistVersion) int {
 }
 
 // findSession returns the session of version, or nil. file is its newest segment, or nil.
-func (c *channel) findSession(version *playlistVersion, file *upload) *session {
-	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+func (c *channel) findSession(version *playlistVersion, file *upload) *encoderSession {
+	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *encoderSession) bool {
 		if s.id != version.id || s.tracks[version.path] == nil {
 			return s.id != version.id || !c.canJoin(s, version, file)
 		}
@@ -111,7 +111,7 @@ func (c *channel) findSession(version *playlistVersion, file *upload) *session {
 }
 
 // canJoin reports whether version can be a further track of s.
-func (c *channel) canJoin(s *session, version *playlistVersion, file *upload) bool {
+func (c *channel) canJoin(s *encoderSession, version *playlistVersion, file *upload) bool {
 	isFirstVersion := len(version.segments) == 1 && version.segments[0].sequence == 0
 	switch {
 	case len(s.tracks) == 0:
@@ -134,17 +134,17 @@ func (c *channel) canJoin(s *session, version *playlistVersion, file *upload) bo
 	return clip != nil && !clip.HasVideo() || clip == nil && !version.getNewest().isOpaque
 }
 
-func (c *channel) sharesMultivariant(s *session, track string) bool {
+func (c *channel) sharesMultivariant(s *encoderSession, track string) bool {
 	return s.catalog.findLadder(s.getMainTrack()).mentionsTrack(track) || c.headers.mentionsTracks(s.id, track, s.getMainTrack())
 }
 
 // hasLeftSession reports whether a track of s turns out to belong elsewhere: a multivariant playlist
 // gives it to another encoder, or an earlier session runs with only the other tracks of the same one.
-func (c *channel) hasLeftSession(s *session, version *playlistVersion) bool {
+func (c *channel) hasLeftSession(s *encoderSession, version *playlistVersion) bool {
 	if s.id == "" && c.headers.mentionsTracks("", version.path) && !c.sharesMultivariant(s, version.path) {
 		return true
 	}
-	return slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *session) bool {
+	return slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *encoderSession) bool {
 		sharesTrack := slices.ContainsFunc(slices.Collect(maps.Keys(s.tracks)), func(track string) bool { return earlier.tracks[track] != nil })
 		return earlier.id == s.id && !sharesTrack && earlier.updateTime.After(s.openTime) && earlier.isRunning(version.arrivalTime) &&
 			(s.id != "" || c.sharesMultivariant(earlier, version.path))
@@ -153,16 +153,16 @@ func (c *channel) hasLeftSession(s *session, version *playlistVersion) bool {
 
 // hasDeclaredPeer reports whether s has no multivariant playlist, and runs beside a session that has one.
 // Its tracks can then be further ones of that encoder, or of a backup whose own playlist follows.
-func (c *channel) hasDeclaredPeer(s *session) bool {
-	return s.id == "" && !s.hasMultivariant() && s.assembler.activeLadder.isEmpty() && slices.ContainsFunc(c.sessions, func(other *session) bool {
+func (c *channel) hasDeclaredPeer(s *encoderSession) bool {
+	return s.id == "" && !s.hasMultivariant() && s.assembler.activeLadder.isEmpty() && slices.ContainsFunc(c.sessions, func(other *encoderSession) bool {
 		return other.id == "" && other.hasMultivariant() &&
 			(s.updateTime.Sub(other.getLastUploadTime()) <= other.getTimeout() || len(s.assembler.aligner.audioQueue) > 0 && !other.updateTime.Before(s.openTime))
 	})
 }
 
 // openSession returns a new session for version, unless that cannot be told from a running one or exceeds the limit.
-func (c *channel) openSession(version *playlistVersion, file *upload) (*session, error) {
-	var oldest *session
+func (c *channel) openSession(version *playlistVersion, file *upload) (*encoderSession, error) {
+	var oldest *encoderSession
 	for _, s := range c.sessions {
 		position, isRunning := s.tracks[version.path], s.isRunning(version.arrivalTime)
 		if s.id == version.id && position != nil && isRunning && !position.IsEnded && position.measureStep(version) == 0 && position.Sequence != position.FirstSequence &&
@@ -182,15 +182,15 @@ func (c *channel) openSession(version *playlistVersion, file *upload) (*session,
 	}
 	opened := c.addSession(drawSessionNumber(), version.id)
 	opened.isProvisional, opened.openTime, c.hasUnsavedState = true, version.arrivalTime, true
-	opened.embedsAudio = !c.isEnded && slices.ContainsFunc(c.sessions, func(s *session) bool { return s.embedsAudio && s.assembler.lastHeader != nil })
+	opened.embedsAudio = !c.isEnded && slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { return s.embedsAudio && s.assembler.lastHeader != nil })
 	return opened, nil
 }
 
 // regroupSessions assigns the uploads of the selected provisional sessions again, if there are at least minCount.
 // Those of firstTrack go first, so that each other track can choose between their sessions.
-func (c *channel) regroupSessions(firstTrack string, isSelected func(*session) bool, minCount int) {
+func (c *channel) regroupSessions(firstTrack string, isSelected func(*encoderSession) bool, minCount int) {
 	var playlists, segments []upload
-	remaining := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+	remaining := slices.DeleteFunc(slices.Clone(c.sessions), func(s *encoderSession) bool {
 		if !s.isProvisional || !isSelected(s) {
 			return false
 		}

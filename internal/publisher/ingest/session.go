@@ -15,8 +15,8 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-// session assembles the uploads of one encoder process, and submits the result. The channel's mutex guards it.
-type session struct {
+// encoderSession assembles the uploads of one encoder process, and submits the result. The channel's mutex guards it.
+type encoderSession struct {
 	// number is publisher.Submission.Session. It is 0 for the state of a release without sessions.
 	number uint64
 	// id is the @ID of its uploads, or "".
@@ -56,8 +56,8 @@ type session struct {
 func drawSessionNumber() uint64 { return max(1, rand.Uint64()) }
 
 // addSession appends a session without tracks.
-func (c *channel) addSession(number uint64, id string) *session {
-	s := &session{number: number, id: id, options: c.options, reporter: c.reporter, catalog: newCatalog(), tracks: make(map[string]*trackPosition)}
+func (c *channel) addSession(number uint64, id string) *encoderSession {
+	s := &encoderSession{number: number, id: id, options: c.options, reporter: c.reporter, catalog: newCatalog(), tracks: make(map[string]*trackPosition)}
 	s.catalog.isUploading = func(path string) bool {
 		_, ok := c.uploadingPaths.Load(fileKey{id, path})
 		return ok
@@ -68,41 +68,45 @@ func (c *channel) addSession(number uint64, id string) *session {
 	return s
 }
 
-func (s *session) resetPipeline(channel string) {
+func (s *encoderSession) resetPipeline(channel string) {
 	s.assembler = newAssembler(channel, s.catalog, s.options.SegmentDuration, s.options.RenditionDeadline)
 	s.assembler.encodeCheckpoint = s.encodeCheckpoint
 	s.sequencer = &sequencer{assembler: s.assembler, catalog: s.catalog, passed: make(map[string]passedTrack)}
 }
 
 // getMainTrack returns the track whose multivariant playlists are the session's.
-func (s *session) getMainTrack() string {
+func (s *encoderSession) getMainTrack() string {
 	if tracks := s.assembler.activeLadder; !tracks.isEmpty() {
 		return tracks.Variants[0].Track
 	}
 	return s.firstTrack
 }
 
-func (s *session) hasMultivariant() bool { return s.catalog.findMultivariant(s.getMainTrack()) != "" }
+func (s *encoderSession) hasMultivariant() bool {
+	return s.catalog.findMultivariant(s.getMainTrack()) != ""
+}
 
 // getName returns what identifies the session to an operator.
-func (s *session) getName() string {
+func (s *encoderSession) getName() string {
 	track := s.getMainTrack()
 	return path.Join(s.id, cmp.Or(s.catalog.findMultivariant(track), track))
 }
 
 // getTimeout returns the silence after which an encoder has failed. Viewers have twice that in their buffers.
-func (s *session) getTimeout() time.Duration { return s.assembler.aligner.targetDuration * 3 / 2 }
+func (s *encoderSession) getTimeout() time.Duration {
+	return s.assembler.aligner.targetDuration * 3 / 2
+}
 
 // isRunning reports whether the encoder has neither announced its end nor failed at now.
-func (s *session) isRunning(now time.Time) bool {
+func (s *encoderSession) isRunning(now time.Time) bool {
 	return !s.isEnded && (s.endListTime.IsZero() || s.sequencer.leadTime.Sub(s.endListTime) > reorderWindow) && now.Sub(s.getLastUploadTime()) <= s.getTimeout()
 }
 
-func (s *session) getLastUploadTime() time.Time {
+func (s *encoderSession) getLastUploadTime() time.Time {
 	return selectLatest(s.updateTime, s.assembler.arrivalTime)
 }
 
-func (s *session) recordHistory(file upload) {
+func (s *encoderSession) recordHistory(file upload) {
 	if s.isProvisional = s.isProvisional && len(s.history) < maxPendingCount; s.isProvisional {
 		s.history = append(s.history, file)
 	} else {
@@ -110,7 +114,7 @@ func (s *session) recordHistory(file upload) {
 	}
 }
 
-func (s *session) addSegment(file upload) {
+func (s *encoderSession) addSegment(file upload) {
 	s.recordHistory(file)
 	s.catalog.pending = append(s.catalog.pending, file)
 	if position := s.tracks[s.catalog.listings[file.path].track]; position != nil {
@@ -121,14 +125,14 @@ func (s *session) addSegment(file upload) {
 	}
 }
 
-func (s *session) addPlaylist(version *playlistVersion) {
+func (s *encoderSession) addPlaylist(version *playlistVersion) {
 	s.recordHistory(version.upload)
 	s.recordPosition(version)
 	s.recordEndList(version, s.catalog.addListings(version.upload, version.segments))
 }
 
 // passSegments gives the sequencer the segments that are ready. Those that still wait have at most maxLength bytes.
-func (s *session) passSegments(now time.Time, maxLength int) {
+func (s *encoderSession) passSegments(now time.Time, maxLength int) {
 	s.assembler.embedsAudio, s.assembler.aligner.isInBacklog = s.embedsAudio, now.Sub(s.catalog.lastPause.endTime) <= backlogTimeout
 	// One segment can make an earlier upload ready.
 	for isReady := true; isReady; {
@@ -143,7 +147,7 @@ func (s *session) passSegments(now time.Time, maxLength int) {
 }
 
 // submitOutputs submits what is complete or due at now. prepareEntry runs before each new entry.
-func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Submission)) {
+func (s *encoderSession) submitOutputs(now time.Time, prepareEntry func(*publisher.Submission)) {
 	outputs, errs, omissions := s.assembler.takeOutputs(now)
 	omissions = s.reporter.reportOmissions(s.assembler.channel, omissions)
 	for _, next := range outputs {
@@ -182,7 +186,7 @@ func (s *session) submitOutputs(now time.Time, prepareEntry func(*publisher.Subm
 
 // hasStoppedTrack reports whether entry lacks a rendition or audio track that has been silent while others continued.
 // One that is only late, or has lost a file, is no reason for a takeover.
-func (s *session) hasStoppedTrack(entry *publisher.Submission) bool {
+func (s *encoderSession) hasStoppedTrack(entry *publisher.Submission) bool {
 	isStopped := func(track string, segmentIndex int) bool {
 		if segmentIndex >= len(entry.Segments) || entry.Segments[segmentIndex] != nil {
 			return false
@@ -206,7 +210,7 @@ func (s *session) hasStoppedTrack(entry *publisher.Submission) bool {
 }
 
 // submitOutput does not use the request's context: ffmpeg closes its connection without waiting for the response.
-func (s *session) submitOutput(next output) (err error) {
+func (s *encoderSession) submitOutput(next output) (err error) {
 	switch {
 	case !next.isLate:
 		next.submission.Discontinuity = next.submission.Discontinuity || s.hasLostSubmission
@@ -227,7 +231,7 @@ func (s *session) submitOutput(next output) (err error) {
 func isQueued(err error) bool { return err == nil || errors.Is(err, publisher.ErrNotSynced) }
 
 // submitRemainders submits the audio and cues that wait for a next entry, which a stopped encoder will not send.
-func (s *session) submitRemainders(now time.Time) {
+func (s *encoderSession) submitRemainders(now time.Time) {
 	if s.isFlushed = s.assembler.aligner.findPendingSlot() == nil; s.isFlushed {
 		s.assembler.submitFinalRemainders(now)
 		s.submitOutputs(now, func(*publisher.Submission) {})

@@ -17,14 +17,14 @@ type SessionStatus struct {
 // a takeover when the oldest running encoder stops and one that has run beside it continues.
 func (c *channel) reportSessions(now time.Time) {
 	var statuses []SessionStatus
-	var running []*session
+	var running []*encoderSession
 	for _, s := range c.sessions {
 		isRunning := s.isRunning(now) && !s.firstEntryTime.IsZero()
 		if statuses = append(statuses, SessionStatus{s.getName(), isRunning, s.getLastUploadTime()}); isRunning {
 			running = append(running, s)
 		}
 	}
-	hasOverlapped := func(s *session) bool {
+	hasOverlapped := func(s *encoderSession) bool {
 		return c.primary != nil && s != c.primary && s.firstEntryTime.Before(c.primary.sequencer.leadTime)
 	}
 	isTakeover := false

@@ -82,7 +82,7 @@ func (c *channel) getStatePath() string {
 
 // saveChanges writes the state if it is outdated. In a backlog, the last upload saves the progress of all, so that the others wait for fewer syncs.
 func (c *channel) saveChanges() {
-	if c.hasUnsavedState || slices.ContainsFunc(c.sessions, func(s *session) bool {
+	if c.hasUnsavedState || slices.ContainsFunc(c.sessions, func(s *encoderSession) bool {
 		return s.catalog.hasUnsavedState || s.hasUnsavedProgress && c.blockedUploadCount.Load() == 0
 	}) {
 		if err := c.saveState(); err != nil {
@@ -115,7 +115,7 @@ func (c *channel) saveState() error {
 	return err
 }
 
-func (s *session) encodeState() sessionState {
+func (s *encoderSession) encodeState() sessionState {
 	return sessionState{
 		Number: s.number, ID: s.id, Tracks: s.tracks, MainTrack: s.getMainTrack(), Multivariants: s.catalog.multivariants, InitSections: s.catalog.initSections,
 		IsEnding: !s.endListTime.IsZero(), IsEnded: s.isEnded,
@@ -126,7 +126,7 @@ func (s *session) encodeState() sessionState {
 	}
 }
 
-func (s *session) decodeState(state sessionState) {
+func (s *encoderSession) decodeState(state sessionState) {
 	for track, position := range state.Tracks {
 		position.isRestored, s.tracks[track], s.updateTime = true, position, selectLatest(s.updateTime, position.Time)
 	}

@@ -37,7 +37,7 @@ func (c *channel) moveRestartedTracks(now time.Time) {
 }
 
 // listContinuingVersions returns the versions of track in current that continue owner, if the track has stopped there while others continue.
-func (c *channel) listContinuingVersions(now time.Time, owner, current *session, track string) []recentVersion {
+func (c *channel) listContinuingVersions(now time.Time, owner, current *encoderSession, track string) []recentVersion {
 	stopped, position := owner.tracks[track], current.tracks[track]
 	if owner.id != current.id || stopped == nil || len(position.recentVersions) == 0 || now.Sub(owner.updateTime) > owner.getTimeout() {
 		return nil
@@ -65,7 +65,7 @@ func (c *channel) listContinuingVersions(now time.Time, owner, current *session,
 	return nil
 }
 
-func (c *channel) moveTrack(owner, current *session, versions []recentVersion) {
+func (c *channel) moveTrack(owner, current *encoderSession, versions []recentVersion) {
 	track := versions[0].path
 	owner.forgetTrack(track)
 	for _, recent := range versions {
@@ -87,14 +87,14 @@ func (c *channel) moveTrack(owner, current *session, versions []recentVersion) {
 	case len(current.tracks) > 0:
 	case current.isProvisional && !slices.ContainsFunc(current.history, func(file upload) bool { return classifyFile(file) != kindPlaylist }):
 		// owner has all its segments.
-		c.sessions = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == current })
+		c.sessions = slices.DeleteFunc(c.sessions, func(other *encoderSession) bool { return other == current })
 	default:
 		c.removeSession(current)
 	}
 }
 
 // listTracksAfter returns the tracks whose newest playlist has arrived after arrivalTime.
-func (s *session) listTracksAfter(arrivalTime time.Time) (tracks []string) {
+func (s *encoderSession) listTracksAfter(arrivalTime time.Time) (tracks []string) {
 	for track, position := range s.tracks {
 		if position.Time.After(arrivalTime) {
 			tracks = append(tracks, track)
@@ -104,7 +104,7 @@ func (s *session) listTracksAfter(arrivalTime time.Time) (tracks []string) {
 }
 
 // continuesTimeline reports whether the file of recent is clear audio or video that begins near where the entries of s ended at its arrival.
-func (c *channel) continuesTimeline(now time.Time, s *session, recent recentVersion) bool {
+func (c *channel) continuesTimeline(now time.Time, s *encoderSession, recent recentVersion) bool {
 	end := s.assembler.aligner.getEnd()
 	clip := c.probeSegment(s, recent.getNewest(), recent.file, end)
 	return clip != nil && clip.GetStart()-end <= s.getTimeout() && end-clip.GetStart() <= s.getTimeout()+now.Sub(recent.arrivalTime) &&
@@ -112,7 +112,7 @@ func (c *channel) continuesTimeline(now time.Time, s *session, recent recentVers
 }
 
 // forgetTrack lets another process continue track with its own numbers and initialization section.
-func (s *session) forgetTrack(track string) {
+func (s *encoderSession) forgetTrack(track string) {
 	maps.DeleteFunc(s.catalog.listings, func(path string, listed listing) bool {
 		isRemoved := listed.track == track && !slices.ContainsFunc(s.catalog.pending, func(file upload) bool { return file.path == path })
 		if section := s.catalog.initSections[listed.initPath]; isRemoved && section != nil {

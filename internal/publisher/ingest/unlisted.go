@@ -38,12 +38,12 @@ func (c *channel) assignUnlisted(now time.Time, maxLength int) {
 }
 
 func (c *channel) isRepeat(file upload) bool {
-	return slices.ContainsFunc(c.sessions, func(s *session) bool { return s.id == file.id && s.catalog.hasFile(file) })
+	return slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { return s.id == file.id && s.catalog.hasFile(file) })
 }
 
 // isEncryptedInit reports whether a playlist has shown that file is an initialization section.
 func (c *channel) isEncryptedInit(file upload) bool {
-	return slices.ContainsFunc(c.sessions, func(s *session) bool {
+	return slices.ContainsFunc(c.sessions, func(s *encoderSession) bool {
 		for _, listed := range s.catalog.listings {
 			if listed.initKeySet != nil && (fileKey{s.id, listed.initPath}) == file.getKey() {
 				return true
@@ -54,14 +54,14 @@ func (c *channel) isEncryptedInit(file upload) bool {
 }
 
 // findOwner returns the session of a file that has followed its playlist. It is nil while another process may be about to list the path.
-func (c *channel) findOwner(now time.Time, file upload) *session {
-	index := slices.IndexFunc(c.sessions, func(s *session) bool { return s.id == file.id && s.catalog.lacksFile(file) })
+func (c *channel) findOwner(now time.Time, file upload) *encoderSession {
+	index := slices.IndexFunc(c.sessions, func(s *encoderSession) bool { return s.id == file.id && s.catalog.lacksFile(file) })
 	if index < 0 {
 		return nil
 	}
 	owner := c.sessions[index]
 	listed := owner.catalog.listings[file.path]
-	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
+	candidates := slices.DeleteFunc(slices.Clone(c.sessions), func(s *encoderSession) bool {
 		position := s.tracks[listed.track]
 		return s.id != file.id || position == nil || !s.catalog.lacksFile(file) && (position.Sequence+1 != listed.sequence || !s.isRunning(now))
 	})

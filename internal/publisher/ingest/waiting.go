@@ -29,7 +29,7 @@ func (c *channel) getWaitingDirectory() string {
 }
 
 // listWaitingUploads returns the segments of which no part has been submitted, from the pending ones on, and then their playlists. An element can be a repeat.
-func (s *session) listWaitingUploads() (files []*upload) {
+func (s *encoderSession) listWaitingUploads() (files []*upload) {
 	for index := range s.catalog.pending {
 		files = append(files, &s.catalog.pending[index])
 	}
@@ -136,7 +136,7 @@ func (c *channel) storeWaitingUploads() (err error) {
 }
 
 // isRestorable reports whether the waiting directory has file and a playlist that lists it, and the last write of the state has succeeded.
-func (c *channel) isRestorable(s *session, file *upload) bool {
+func (c *channel) isRestorable(s *encoderSession, file *upload) bool {
 	playlist := s.catalog.findPlaylist(file.path)
 	if playlist == nil || c.waitingPaths[&playlist.body[0]] == "" || c.waitingPaths[&file.body[0]] == "" || c.hasUnsavedState {
 		return false
@@ -187,7 +187,7 @@ func listWaitingChannels(directory string) (names []string) {
 }
 
 // restorePlaylist lists the segments of a stored playlist, of which files have been restored. Its clock counts from the original arrival, and its timeouts from now.
-func (s *session) restorePlaylist(playlist upload, files []upload) error {
+func (s *encoderSession) restorePlaylist(playlist upload, files []upload) error {
 	version, err := parseVersion(s.assembler.channel, playlist)
 	// A failed disk keeps files that are long submitted.
 	if len(version.segments) == 0 || version.getNewest().sequence+1 < s.catalog.savedProgress[playlist.path].getNextSequence() {
@@ -208,8 +208,8 @@ func (s *session) restorePlaylist(playlist upload, files []upload) error {
 }
 
 // restoreSession returns the session with number. The state lacks it if its file is damaged or was not written.
-func (c *channel) restoreSession(number uint64, id string) *session {
-	if index := slices.IndexFunc(c.sessions, func(s *session) bool { return s.number == number }); index >= 0 {
+func (c *channel) restoreSession(number uint64, id string) *encoderSession {
+	if index := slices.IndexFunc(c.sessions, func(s *encoderSession) bool { return s.number == number }); index >= 0 {
 		return c.sessions[index]
 	}
 	return c.addSession(number, id)
@@ -222,7 +222,7 @@ func (c *channel) restoreWaitingUploads() error {
 	}
 	entries, err := os.ReadDir(c.getWaitingDirectory())
 	var segments []upload
-	playlists := make(map[*session][]upload)
+	playlists := make(map[*encoderSession][]upload)
 	for _, entry := range entries {
 		var arrivalNanos int64
 		var checksum uint32

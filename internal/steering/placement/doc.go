@@ -23,20 +23,19 @@
 // The bound is approximate; the edge enforces its own cap. A request that is repeated within 500 ms gets the same edges and
 // counts once.
 //
-//   - active: Reports arrive, however late. New viewers: Yes.
-//   - silent: Its report is overdue, but no probe of /readyz has failed. Its load is extrapolated. New viewers: Yes. Until its
-//     first report or successful probe, only after the other edges.
+//   - active: Reports arrive, however late. It gets new viewers.
+//   - silent: Its report is overdue, but no probe of /readyz has failed. Its load is extrapolated. It gets new viewers, but until
+//     its first report or successful probe only after the other edges.
 //   - unreachable: Silent or named as failed by its viewers, and the last probe failed. An edge that is not in the configuration
-//     cannot be probed. New viewers: No.
+//     cannot be probed. It gets no new viewers.
 //   - suspended: Many different clients have just named it as failed. This lasts a few seconds, and affects at most half of the
-//     edges. New viewers: Only instead of a refusal, once it has reported or passed a probe.
-//   - suspended: The first attempts that are placed on it do not arrive. New viewers: Up to one first attempt per report, as a
-//     probe.
+//     edges. It gets new viewers only instead of a refusal, once it has reported or passed a probe.
+//   - suspended: The first attempts that are placed on it do not arrive. It gets up to one first attempt per report, as a probe.
 //   - lagging: It has had no timeline heartbeat for 1.2 s while other nodes have, or its region is cut off. The reply to its
-//     report tells it to move its viewers. New viewers: No.
+//     report tells it to move its viewers. It gets no new viewers.
 //   - lagging: It reports slow fetches while at most an eighth of the edges do, another edge has a free slot, and either its CPU
-//     is the cause or the others are measurably faster. The reply is the same. New viewers: No.
-//   - draining: spillway drain or SIGTERM. New viewers: No.
+//     is the cause or the others are measurably faster. The reply is the same. It gets no new viewers.
+//   - draining: spillway drain or SIGTERM. It gets no new viewers.
 //
 // If viewers name more than half of the edges as failed, those viewers are placed in other regions. If no edge seems to work, a
 // node names the last known ones, because it may be the one that is cut off. A restarted node serves at once: it takes the loads
@@ -53,12 +52,11 @@
 // nearest: as many as could take its own region's whole audience, from 3 to 64. If the nearest eight lack that room, it searches
 // four more a second. It uses this order for each join:
 //
-//   - 1: Home region. Condition: Its pressure is under spill_utilization, and over 5% of its slots are free.
-//   - 2: The node's own region. Condition: The same.
-//   - 3: Nearest other region. Condition: The same with a margin, counting what all spilling nodes may have sent since its
-//     reports.
-//   - 4: Nearest region, at lower renditions. Condition: Its pressure is near the lowest, and over 5% of its slots are free.
-//   - 5: Any tracked region. Condition: An edge may have a free slot.
+//   - 1: Home region, if its pressure is under spill_utilization, and over 5% of its slots are free.
+//   - 2: The node's own region, likewise.
+//   - 3: Nearest other region, likewise but with a margin, counting what all spilling nodes may have sent since its reports.
+//   - 4: Nearest region, at lower renditions, if its pressure is near the lowest, and over 5% of its slots are free.
+//   - 5: Any tracked region, if an edge may have a free slot.
 //   - 6: Refusal.
 //
 // When a region's steering does not answer, its viewers ask the other regions in turn, from a random one. All regions then place
@@ -72,18 +70,18 @@
 // replica, or any three regions if no other has one. Set region on the origin replicas so that it asks the right ones. A region
 // with parents asks those.
 //
-//   - At least half answer, and have no heartbeats either: The stream is late everywhere. Viewers: They stay, and are told that
-//     the stream is late.
-//   - One answers that it has the stream: The region's shields have failed. Viewers: They stay while the edges turn to the
-//     shields of other regions, and leave if that takes over 1.7 s.
-//   - More than half do not answer, and the local edges have lost the stream too: The region is cut off. spillway status --json
-//     shows is_cut_off. Viewers: From 1.2 s on, all go to other regions, in proportion to the room in their last summaries.
+//   - At least half answer, and have no heartbeats either: The stream is late everywhere. Viewers stay, and are told that the
+//     stream is late.
+//   - One answers that it has the feed: The region's shields have failed. Viewers stay while the edges turn to the shields of
+//     other regions, and leave if that takes over 1.7 s.
+//   - More than half do not answer, and the local edges have lost the feed too: The region is cut off. spillway status --json
+//     shows is_cut_off. From 1.2 s on, all viewers go to other regions, in proportion to the room in their last summaries.
 //
 // The reply to each load report offers the edge a number of moves. The edge asks a fraction of the viewers that would gain. It
 // takes its excess from its own ledger, so late reports cannot move too many, and without replies it moves nobody. Each viewer
 // then asks steering, which decides again. If spill_utilization is above 90%, it replaces the 90% for moves between regions.
 //
-//   - The destination reports on time, has the stream, and has spare capacity and slots. It admits the viewer only if it can
+//   - The destination reports on time, has the feed, and has spare capacity and slots. It admits the viewer only if it can
 //     grant its whole demand. Otherwise the viewer stays. For 10 s it keeps at least its former rendition, unless other viewers
 //     need that capacity for their lowest.
 //   - The edge checks the reason again when it announces the viewer's next segment, and the viewer stays if its rendition rises

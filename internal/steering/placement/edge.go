@@ -47,7 +47,7 @@ type edge struct {
 	unusedTicketRatio float64
 
 	health edgeHealth
-	stream streamState
+	feed   feedState
 
 	// isDegraded is set while the paths to most of the edge's viewers are worse than those of its peers.
 	isDegraded        bool
@@ -84,7 +84,7 @@ func (e *edge) isSameIncarnation(report *loadreport.Report) bool {
 
 // setReport replaces the report and returns the own placements that it newly reflects.
 func (e *edge) setReport(now, sampleTime time.Duration, report *loadreport.Report) placements {
-	e.stream.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
+	e.feed.observeHeartbeat(sampleTime, report.HeartbeatAge, report.TimelinePosition)
 	e.observeFetches(sampleTime, report)
 	e.health.isUnreachable, e.health.aliveTime = false, max(e.health.aliveTime, sampleTime)
 	earliestSampleTime := sampleTime

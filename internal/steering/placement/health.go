@@ -106,12 +106,12 @@ func (e *edge) isSilent(now, timeout time.Duration) bool {
 	return !e.hasReport || now-e.receiveTime > timeout
 }
 
-func (e *edge) isLagging(progress *streamProgress) bool {
-	return progress.isAheadOf(&e.stream) || progress.isCutOff && e.stream.hasLostStream() || e.health.isSlowerThanPeers
+func (e *edge) isLagging(progress *feedProgress) bool {
+	return progress.isAheadOf(&e.feed) || progress.isCutOff && e.feed.hasLostFeed() || e.health.isSlowerThanPeers
 }
 
 // contradictsSuspension reports whether the edge is suspended only on its viewers' word, and has reported or passed a probe since.
-func (e *edge) contradictsSuspension(progress *streamProgress) bool {
+func (e *edge) contradictsSuspension(progress *feedProgress) bool {
 	return e.state == EdgeSuspended && !e.health.isMissingArrivals() && !e.isLagging(progress) &&
 		e.health.aliveTime > e.health.suspensionEndTime-suspensionDuration
 }
@@ -122,7 +122,7 @@ func (e *edge) hasFreeSlots() bool {
 }
 
 // classifyState returns the state of e. Its reports count as missing after silenceTimeout.
-func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *streamProgress) EdgeState {
+func (e *edge) classifyState(now, silenceTimeout time.Duration, progress *feedProgress) EdgeState {
 	switch {
 	case e.report.Draining:
 		return EdgeDraining

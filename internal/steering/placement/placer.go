@@ -53,9 +53,9 @@ type Placer struct {
 	choiceRemotes []*remoteRegion
 	// searchEndTime ends the search that follows a request from an unknown edge.
 	searchEndTime time.Duration
-	// stream is this node's own timeline.
-	stream   streamState
-	progress streamProgress
+	// feed is this node's own timeline.
+	feed     feedState
+	progress feedProgress
 
 	retries, resumeRetries retryScheduler
 	repeats                []repeatEntry
@@ -143,7 +143,7 @@ func (p *Placer) refreshLocal(now time.Duration) {
 	p.local.mayHaveLostEdge = false
 	for _, e := range p.local.edges {
 		e.report.Draining = e.report.Draining || p.isEdgeRemoved(e)
-		p.progress.includeNode(&e.stream)
+		p.progress.includeNode(&e.feed)
 		p.local.mayHaveLostEdge = p.local.mayHaveLostEdge || e.isOverdue(now)
 	}
 	p.progress.isCutOff = p.detectCutOff(now)

@@ -49,7 +49,7 @@ func (p *Placer) listDueSummaries(now time.Duration) []SummaryRequest {
 	poll.trackRestrictedRegions()
 	if p.isHeartbeatOverdue(now) {
 		for _, r := range p.references {
-			poll.fetchIfDue(r, min(busySummaryInterval, now-p.stream.heartbeatTime-loadreport.OverdueAge+1))
+			poll.fetchIfDue(r, min(busySummaryInterval, now-p.feed.heartbeatTime-loadreport.OverdueAge+1))
 		}
 	}
 	poll.trackInterests()
@@ -158,7 +158,8 @@ func (p *summaryPoll) exploreRegion() {
 			continue
 		}
 		if p.fetchIfDue(r, max(searchSummaryInterval, time.Duration(rank)*explorationIntervalPerRank)) {
-			p.requests[len(p.requests)-1].ClosesConnection = len(p.regions) > nearRegionCount
+			// A region that is short of capacity repeats its search, and all regions are short at once in a surge.
+			p.requests[len(p.requests)-1].ClosesConnection = len(p.regions) > nearRegionCount && (rank >= maxNeighborCount || !p.isShortOfCapacity())
 			return
 		}
 	}

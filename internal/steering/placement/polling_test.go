@@ -126,6 +126,15 @@ func TestFullRegionFindsRoomBeyondItsFullNeighbors(t *testing.T) {
 	}
 }
 
+func TestFullFleetKeepsTheConnectionsOfItsRepeatedSearches(t *testing.T) {
+	const regionCount = 40
+	f := newPolledFleet(t, regionCount)
+	f.firstFreeRank = regionCount
+	if f.runFor(2 * time.Minute); len(f.isConnected) != regionCount {
+		t.Errorf("%d kept connections after %d summaries, expected %d", len(f.isConnected), f.summaryCount, regionCount)
+	}
+}
+
 func TestRegionThatStartsLateIsProbedAfterItsFirstRequest(t *testing.T) {
 	f := newPolledFleet(t, 1000)
 	f.firstAliveRank = 500

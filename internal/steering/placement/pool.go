@@ -163,7 +163,7 @@ func (p *pool) updatePendingScale(placedCount, arrivedCount float64, nodeCount i
 }
 
 // refreshStates recomputes the derived fields of the pool and its edges.
-func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *streamProgress) {
+func (p *pool) refreshStates(now, silenceTimeout time.Duration, progress *feedProgress) {
 	meanFloor := p.deriveMeans()
 	p.markSlowEdges(now)
 	p.usable, p.hasActiveEdge, p.hasConfirmedEdge = totals{}, false, false

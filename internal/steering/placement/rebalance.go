@@ -18,7 +18,7 @@ const (
 	reliefUtilization       = 0.9
 	// minReceivingSlotFraction of an edge's or a region's slots must be free for a viewer that has another option.
 	minReceivingSlotFraction = 0.1
-	// minReceivingDuration is how long an edge must have had the stream before viewers are moved to it.
+	// minReceivingDuration is how long an edge must have had the feed before viewers are moved to it.
 	// Its shields may recover later than its timeline.
 	minReceivingDuration = 5 * time.Second
 	// edgeLossHold keeps rebalancing apart from the failovers that follow the death of an edge.
@@ -36,7 +36,7 @@ func (p *pool) isRebalancingHeld(now time.Duration) bool {
 
 // canReceiveMove requires evidence that e works: a move is optional, so it takes no risk.
 func (p *pool) canReceiveMove(e *edge) bool {
-	return e.state == EdgeActive && e.stream.hasHadStreamFor(minReceivingDuration) && !e.isDegraded && p.estimateRoom(e) >= 1
+	return e.state == EdgeActive && e.feed.hasHadFeedFor(minReceivingDuration) && !e.isDegraded && p.estimateRoom(e) >= 1
 }
 
 // getReliefUtilization returns the utilization above which the viewers of an edge are better off elsewhere.

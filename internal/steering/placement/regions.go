@@ -125,7 +125,7 @@ func (p *Placer) extendInterest(r *remoteRegion, endTime *time.Duration, value t
 func (p *Placer) addRemote(now time.Duration, r *remoteRegion) {
 	if len(p.remotes) >= maxNeighborCount {
 		p.remotes = slices.DeleteFunc(p.remotes, func(other *remoteRegion) bool {
-			if now-other.summaryTime >= summaryTimeout && (!p.stream.hasLostStream() || (p.stream.heartbeatTime-other.summaryTime).Abs() >= summaryTimeout) {
+			if now-other.summaryTime >= summaryTimeout && (!p.feed.hasLostFeed() || (p.feed.heartbeatTime-other.summaryTime).Abs() >= summaryTimeout) {
 				other.hasSummary, other.isSpillTarget, other.pool = false, false, p.emptyPool
 			}
 			return !other.hasSummary
@@ -159,7 +159,7 @@ func (p *Placer) HandleSummary(now time.Duration, region string, summary *Summar
 	}
 	r.rtt += (rtt - r.rtt) / rttRiseDivisor
 	r.isFetching, r.hasFailed, r.summaryTime = false, false, now
-	if summary.HasSteadyStream {
+	if summary.HasSteadyFeed {
 		// The summary was taken after the fetch began, so this never overstates the progress.
 		p.progress.includeHeartbeat(r.fetchTime-summary.HeartbeatAge-fallbackDelay, summary.TimelinePosition)
 	}

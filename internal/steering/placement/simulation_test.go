@@ -152,7 +152,7 @@ func (s *simulation) runFor(duration time.Duration) {
 func (s *simulation) addRegion(nodeCount int, capacities ...int64) *simulatedRegion {
 	region := &simulatedRegion{name: fmt.Sprint("region-", len(s.regions)), index: len(s.regions), spillTimes: map[*placement.Placer]time.Duration{}}
 	s.repeatEvent(heartbeatInterval, func() {
-		if s.hasStream(region) {
+		if s.hasFeed(region) {
 			region.lastHeartbeatTime = s.now
 		}
 	})
@@ -173,7 +173,7 @@ func (s *simulation) addRegion(nodeCount int, capacities ...int64) *simulatedReg
 	return region
 }
 
-func (s *simulation) hasStream(region *simulatedRegion) bool {
+func (s *simulation) hasFeed(region *simulatedRegion) bool {
 	return !s.isOriginDown && !region.isCutOff
 }
 
@@ -207,7 +207,7 @@ func (s *simulation) addEdge(region *simulatedRegion, capacity int64) *simulated
 	s.scheduleEvent(0, func() { s.sendReport(edge) })
 	s.repeatEvent(loadreport.Interval, func() { s.sendReport(edge) })
 	s.repeatEvent(heartbeatInterval, func() {
-		if !edge.isCutOffFromStream && s.hasStream(region) {
+		if !edge.isCutOffFromStream && s.hasFeed(region) {
 			edge.lastHeartbeatTime = s.now
 		}
 	})

@@ -44,7 +44,7 @@ func (p *Placer) newRegionChoice(now time.Duration, request *Request) regionChoi
 // failed it may have failed as a whole. A cut-off node keeps the summaries that it had with its last heartbeat.
 func (c regionChoice) canServe(r *remoteRegion) bool {
 	if c.progress.isCutOff {
-		return r.wasAvailableAt(c.stream.heartbeatTime)
+		return r.wasAvailableAt(c.feed.heartbeatTime)
 	}
 	return r.wasAvailableAt(c.now) && !r.isFetchOverdue(c.now) &&
 		!slices.ContainsFunc(c.request.Excluded, func(id wire.EdgeID) bool { return r.pool.edgesByID[id] != nil })

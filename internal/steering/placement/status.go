@@ -16,7 +16,7 @@ type Status struct {
 	Utilization float64 `json:"utilization"`
 	// PendingScale is the number of the region's joins that one join at this node stands for.
 	PendingScale float64 `json:"pending_scale"`
-	// IsCutOff is set while the region has lost the stream and the other regions, and sends all viewers there.
+	// IsCutOff is set while the region has lost the feed and the other regions, and sends all viewers there.
 	IsCutOff bool           `json:"is_cut_off,omitempty"`
 	Edges    []EdgeStatus   `json:"edges"`
 	Regions  []RegionStatus `json:"regions,omitempty"`

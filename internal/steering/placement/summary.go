@@ -15,8 +15,8 @@ type Summary struct {
 	// SpillingNodeCount is the number of nodes of other regions that place viewers
 	// in this one, or are about to. They divide its room among them.
 	SpillingNodeCount int `json:"spilling_node_count"`
-	// HeartbeatAge and TimelinePosition describe the node's own timeline, if HasSteadyStream is set.
-	HasSteadyStream  bool          `json:"has_steady_stream,omitempty"`
+	// HeartbeatAge and TimelinePosition describe the node's own timeline, if HasSteadyFeed is set.
+	HasSteadyFeed    bool          `json:"has_steady_stream,omitempty"`
 	HeartbeatAge     time.Duration `json:"heartbeat_age,omitempty"`
 	TimelinePosition uint64        `json:"timeline_position,omitempty"`
 	// IsCutOff is set if the region has lost its upstream regions, and so does not know whether the stream continues.
@@ -39,8 +39,8 @@ type EdgeSummary struct {
 func (p *Placer) Summarize(now time.Duration) Summary {
 	p.refreshLocal(now)
 	summary := Summary{
-		HasSteadyStream: p.stream.hasHadStreamFor(minSteadyDuration), HeartbeatAge: now - p.stream.heartbeatTime,
-		TimelinePosition: p.stream.position, MayHaveLostEdge: p.local.isRebalancingHeld(now), IsCutOff: p.progress.isCutOff,
+		HasSteadyFeed: p.feed.hasHadFeedFor(minSteadyDuration), HeartbeatAge: now - p.feed.heartbeatTime,
+		TimelinePosition: p.feed.position, MayHaveLostEdge: p.local.isRebalancingHeld(now), IsCutOff: p.progress.isCutOff,
 	}
 	for _, e := range p.local.edges {
 		if e.hasReport && e.state.isUsable() {

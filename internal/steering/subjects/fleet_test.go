@@ -70,6 +70,7 @@ type simulatedEdge struct {
 
 type viewer struct {
 	*admission.Session
+	ticket *auth.Ticket
 	// hasLeft stops the viewer's requests. Its session stays in the ledger, as on an edge that has not noticed.
 	hasLeft atomic.Bool
 }
@@ -138,12 +139,12 @@ func (e *simulatedEdge) takeSegment(v *viewer) {
 }
 
 func (f *fleet) newTicket(account, limit int) *auth.Ticket {
-	return &auth.Ticket{Session: wire.SessionID(f.random.Uint64()), Subject: fmt.Sprintf("%036d", account), Limits: auth.Limits{MaxSessions: limit}}
+	return &auth.Ticket{Session: wire.SessionID(f.random.Uint64()), Subject: fmt.Sprintf("%036d", account), IssuedAt: time.Now(), Limits: auth.Limits{MaxSessions: limit}}
 }
 
 func (f *fleet) joinEdge(edgeIndex int, ticket *auth.Ticket) *viewer {
 	edge := f.edges[edgeIndex%len(f.edges)]
-	v := &viewer{Session: edge.Open(admission.Request{Viewer: admission.NewViewer(ticket, admission.TransportHLS), Floor: 1})}
+	v := &viewer{ticket: ticket, Session: edge.Open(admission.Request{Viewer: admission.NewViewer(ticket, admission.TransportHLS), Floor: 1})}
 	edge.takeSegment(v)
 	edge.mutex.Lock()
 	defer edge.mutex.Unlock()
@@ -286,15 +287,78 @@ func TestPartitionEndsOnlyTheExcessThatOneEdgeProves(t *testing.T) {
 
 func TestEveryPathwayDeniesAnEndedTicket(t *testing.T) {
 	runWithFleet(t, 3, 4, func(t *testing.T, f *fleet) {
-		honest, ticket := f.joinAccounts(1, 0), f.newTicket(0, 1)
-		ticket.Candidates = []wire.EdgeID{f.edges[1].id, f.edges[2].id, f.edges[3].id}
+		honest := f.joinAccounts(1, 0)
 		time.Sleep(deadline)
+		ticket := f.newTicket(0, 1)
+		ticket.Candidates = []wire.EdgeID{f.edges[1].id, f.edges[2].id, f.edges[3].id}
 		f.expectAfter(deadline, honest, []*viewer{f.joinEdge(1, ticket)})
 		for _, edge := range f.edges[1:] {
 			if denial := edge.CheckRights(time.Now(), ticket, netip.Addr{}); denial != wire.DenialSessionLimit {
 				t.Errorf("edge %d accepts the ticket", edge.id)
 			}
 		}
+	})
+}
+
+// moveViewers replaces each viewer by one on the next edge, whose ticket continues its own as that of a native viewer does.
+func (f *fleet) moveViewers(viewers []*viewer, edgeOffset int) {
+	for account, previous := range viewers {
+		if previous.hasLeft.Store(true); previous.GetEviction() == 0 {
+			ticket := f.newTicket(account, 1)
+			ticket.ContinueTicket(previous.ticket)
+			viewers[account] = f.joinEdge(account+edgeOffset, ticket)
+		}
+	}
+}
+
+func TestExcessEndsAlthoughTheOwnerMovesAfterItsJoin(t *testing.T) {
+	runWithFleet(t, 3, 4, func(_ *testing.T, f *fleet) {
+		for delay := time.Duration(0); delay < deadline; delay += 700 * time.Millisecond {
+			honest := f.joinAccounts(8, 0)
+			time.Sleep(time.Second + time.Duration(f.random.IntN(40_000))*time.Millisecond)
+			excess := f.joinAccounts(8, 1)
+			time.Sleep(delay)
+			f.moveViewers(honest, 2)
+			f.expectAfter(2*time.Second, honest, nil)
+			f.moveViewers(excess, 3)
+			f.moveViewers(honest, 0)
+			f.expectAfter(deadline, honest, excess)
+			for _, v := range slices.Concat(honest, excess) {
+				v.hasLeft.Store(true)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestExcessEndsAlthoughItResumesFirstAfterAStall(t *testing.T) {
+	runWithFleet(t, 3, 4, func(_ *testing.T, f *fleet) {
+		honest := f.joinAccounts(8, 0)
+		time.Sleep(time.Minute)
+		excess := f.joinAccounts(8, 1)
+		for _, hasLeft := range []bool{true, false} {
+			for _, v := range slices.Concat(excess, honest) {
+				v.hasLeft.Store(hasLeft)
+				time.Sleep(200 * time.Millisecond)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		f.expectAfter(5*time.Second, honest, excess)
+	})
+}
+
+func TestExcessEndsOnAnEdgeThatHasMissedItsVerdict(t *testing.T) {
+	runWithFleet(t, 3, 3, func(t *testing.T, f *fleet) {
+		honest, ticket := f.joinAccounts(1, 0), f.newTicket(0, 1)
+		time.Sleep(deadline)
+		ticket.IssuedAt, ticket.Candidates = time.Now(), []wire.EdgeID{f.edges[1].id, wire.ComputeEdgeID("late")}
+		f.expectAfter(deadline, honest, []*viewer{f.joinEdge(1, ticket)})
+		for name := range f.counters {
+			f.startSteering(t.Context(), name)
+		}
+		f.SetHandler("steering-1", nil)
+		f.startEdge("late")
+		f.expectAfter(deadline, honest, []*viewer{f.joinEdge(3, ticket)})
 	})
 }
 

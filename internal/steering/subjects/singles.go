@@ -20,7 +20,6 @@ type singleTable struct {
 type slot struct {
 	key uint64
 	entry
-	_ uint64
 }
 
 func (t *singleTable) getHomeIndex(key uint64) int {

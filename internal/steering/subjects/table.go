@@ -69,6 +69,7 @@ type entry struct {
 	edge                                wire.EdgeID
 	limit, count                        int32
 	startTime, activityTime, expiryTime time.Duration
+	seniority                           time.Duration
 }
 
 // mergeEntry applies another report of the same session and edge. Reports can arrive out of order, and each shortens the true interval.
@@ -76,8 +77,8 @@ func (e *entry) mergeEntry(other entry) {
 	if other.activityTime < e.activityTime {
 		*e, other = other, *e
 	}
-	if other.startTime <= e.activityTime {
-		other.startTime = min(other.startTime, e.startTime)
+	if other.startTime <= e.activityTime && e.startTime < other.startTime {
+		other.startTime, other.seniority = e.startTime, e.seniority
 	}
 	other.expiryTime = max(other.expiryTime, e.expiryTime)
 	*e = other
@@ -100,7 +101,7 @@ func (t *table) addRecords(now time.Duration, records []*sessioncount.Record) {
 }
 
 func (t *table) addRecord(now time.Duration, key uint64, record *sessioncount.Record) {
-	added := entry{record.Session, record.Edge, record.Limit, record.Count, record.StartTime, record.ActivityTime, now + sessioncount.RecordLifetime}
+	added := entry{record.Session, record.Edge, record.Limit, record.Count, record.StartTime, record.ActivityTime, now + sessioncount.RecordLifetime, record.Seniority}
 	single := t.singles.findEntry(key)
 	if single != nil && compareEntries(*single, added) == 0 {
 		single.mergeEntry(added)
@@ -153,7 +154,7 @@ func (t *table) copyRecords(s *subject) []sessioncount.Record {
 	t.scratch = t.scratch[:0]
 	for _, e := range s.entries {
 		t.scratch = append(t.scratch, sessioncount.Record{
-			Subject: s.name, Session: e.session, Edge: e.edge, Limit: e.limit, Count: e.count, StartTime: e.startTime, ActivityTime: e.activityTime,
+			Subject: s.name, Session: e.session, Edge: e.edge, Limit: e.limit, Count: e.count, StartTime: e.startTime, ActivityTime: e.activityTime, Seniority: e.seniority,
 		})
 	}
 	return t.scratch

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -157,30 +158,72 @@ func TestBusyConnectionsSurviveEveryKill(t *testing.T) {
 }
 
 func TestSlotReturnsTheLastCompleteCheckpointOfItsSocket(t *testing.T) {
-	store := &Store{checkpoints: testutil.RequireValue(os.CreateTemp(t.TempDir(), ""))}
-	defer store.checkpoints.Close()
-	log := &slotLog{store: store, slot: 1, cookie: 7}
+	for name, test := range map[string]struct {
+		slot               uint32
+		hasMapping, usesIt bool
+	}{
+		"mapped":                 {1, true, true},
+		"last mapped slot":       {mappedLength/mappedSlotLength - 1, true, true},
+		"beyond the mapping":     {mappedLength / mappedSlotLength, true, false},
+		"the mapping has failed": {1, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := &Store{checkpoints: os.NewFile(uintptr(testutil.RequireValue(unix.MemfdCreate("test", unix.MFD_CLOEXEC))), "checkpoints")}
+			defer store.checkpoints.Close()
+			if test.hasMapping {
+				store.mapFile()
+				defer func() { testutil.RequireSuccess(t, unix.Munmap(store.mapping)) }()
+			}
+			log := &slotLog{store: store, slot: test.slot, cookie: 7}
+			getShortOffset := log.getCopyOffset
+			if test.usesIt {
+				getShortOffset = log.getMappedOffset
+			}
+			checkSlot(t, log, getShortOffset)
+		})
+	}
+}
+
+// checkSlot expects a short checkpoint at the result of getShortOffset.
+func checkSlot(t *testing.T, log *slotLog, getShortOffset func(generation uint64) int64) {
 	saveInput := func(input string) {
 		keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
 		testutil.RequireSuccess(t, log.Save(&checkpoint.Checkpoint{SendKeys: keys, Input: []byte(input)}, true))
 	}
 	expectInput := func(cookie uint64, expected string) {
 		t.Helper()
-		if saved, err := (&slotLog{store: store, slot: 1, cookie: cookie}).loadCheckpoint(); (err != nil) != (expected == "") || err == nil && string(saved.Input) != expected {
+		if saved, err := (&slotLog{store: log.store, slot: log.slot, cookie: cookie}).loadCheckpoint(); (err != nil) != (expected == "") || err == nil && string(saved.Input) != expected {
 			t.Errorf("got %+v and %v, expected the input %q", saved, err, expected)
 		}
+	}
+	// The previous generation becomes the newest, as if the process had died in its last write.
+	tearNewestCopy := func(getOffset func(uint64) int64) {
+		testutil.RequireValue(log.store.checkpoints.WriteAt([]byte("torn"), getOffset(log.generation)+headerLength))
+		log.generation--
 	}
 	saveInput("first")
 	saveInput("second")
 	expectInput(7, "second")
 	expectInput(8, "")
-	testutil.RequireValue(store.checkpoints.WriteAt([]byte("torn"), log.getCopyOffset(log.generation)+headerLength))
+	tearNewestCopy(getShortOffset)
 	expectInput(7, "first")
+	longInput := strings.Repeat("x", mappedCopyLength)
+	saveInput(longInput)
+	expectInput(7, longInput)
+	tearNewestCopy(log.getCopyOffset)
+	expectInput(7, "first")
+	saveInput(longInput)
 	saveInput("third")
+	expectInput(7, "third")
+	tearNewestCopy(getShortOffset)
+	expectInput(7, longInput)
 	saveInput(string(make([]byte, copyLength)))
 	expectInput(7, "")
 	saveInput("fourth")
 	testutil.RequireSuccess(t, log.Save(nil, true))
+	expectInput(7, "")
+	saveInput("fifth")
+	log.freeCopies()
 	expectInput(7, "")
 }
 

@@ -21,6 +21,14 @@ const (
 	smallCopyLength, maxLargeLength = 16 << 10, 1 << 30
 )
 
+// The file starts with two further copies for each of its first slots, which take the usual checkpoint without a system call.
+// They are adjacent, because a mapping of the sparse copies would need a page table for each.
+const (
+	mappedCopyLength = 4 << 10
+	mappedSlotLength = 2 * mappedCopyLength
+	mappedLength     = 1 << 30
+)
+
 // The fields of a copy's header are 64-bit integers with these indexes. The checksum covers the rest, and the encoded checkpoint that follows.
 const (
 	fieldChecksum = iota
@@ -51,10 +59,31 @@ type slotLog struct {
 	origin checkpoint.Offsets
 	// largeLength is that of the newest copy, or 0 if that is small.
 	largeLength int
+	// isAllocated is set once the mapped copies have memory, without which a write to them would raise SIGBUS.
+	isAllocated bool
 }
 
 func (l *slotLog) getCopyOffset(generation uint64) int64 {
-	return int64(l.slot)*slotLength + int64(generation%2)*copyLength
+	return mappedLength + int64(l.slot)*slotLength + int64(generation%2)*copyLength
+}
+
+// getMappedOffset returns at least mappedLength for a slot without mapped copies.
+func (l *slotLog) getMappedOffset(generation uint64) int64 {
+	return int64(l.slot)*mappedSlotLength + int64(generation%2)*mappedCopyLength
+}
+
+// writeCopy never overwrites the previous generation.
+func (l *slotLog) writeCopy(data []byte, generation uint64) error {
+	offset := l.getMappedOffset(generation)
+	if !l.isAllocated && offset < int64(len(l.store.mapping)) {
+		l.isAllocated = unix.Fallocate(int(l.store.checkpoints.Fd()), 0, l.getMappedOffset(0), mappedSlotLength) == nil
+	}
+	if !l.isAllocated || len(data) > mappedCopyLength {
+		_, err := l.store.checkpoints.WriteAt(data, l.getCopyOffset(generation))
+		return err
+	}
+	copy(l.store.mapping[offset:], data)
+	return nil
 }
 
 // Save makes every checkpoint a barrier.
@@ -79,7 +108,7 @@ func (l *slotLog) Save(saved *checkpoint.Checkpoint, _ bool) error {
 		binary.LittleEndian.PutUint64(data[index*fieldSize:], value)
 	}
 	binary.LittleEndian.PutUint64(data, xxhash.Sum64(data[fieldSize:]))
-	if _, err := l.store.checkpoints.WriteAt(data, l.getCopyOffset(l.generation+1)); err != nil {
+	if err := l.writeCopy(data, l.generation+1); err != nil {
 		return err
 	}
 	if l.largeLength > 0 {
@@ -97,6 +126,14 @@ func (l *slotLog) setLargeLength(length int) {
 	}
 }
 
+// freeCopies erases the slot.
+func (l *slotLog) freeCopies() {
+	l.store.freeRange(l.getCopyOffset(0), slotLength)
+	if offset := l.getMappedOffset(0); offset < mappedLength {
+		l.store.freeRange(offset, mappedSlotLength)
+	}
+}
+
 func (l *slotLog) Close() {
 	l.setLargeLength(0)
 	l.store.queueChange(change{slot: l.slot})
@@ -105,8 +142,12 @@ func (l *slotLog) Close() {
 // loadCheckpoint sets the remaining fields of l from its slot and cookie.
 func (l *slotLog) loadCheckpoint() (*checkpoint.Checkpoint, error) {
 	var newest []byte
-	for index := range uint64(2) {
-		data := l.readCopy(l.getCopyOffset(index))
+	offsets := []int64{l.getCopyOffset(0), l.getCopyOffset(1)}
+	if l.getMappedOffset(0) < mappedLength {
+		offsets = append(offsets, l.getMappedOffset(0), l.getMappedOffset(1))
+	}
+	for _, offset := range offsets {
+		data := l.readCopy(offset)
 		if data != nil && getField(data, fieldCookie) == l.cookie && getField(data, fieldGeneration) > l.generation {
 			newest, l.generation = data, getField(data, fieldGeneration)
 			l.origin = checkpoint.Offsets{Sent: getField(data, fieldSentOrigin), Received: getField(data, fieldReceivedOrigin)}

@@ -21,6 +21,8 @@ const flushTimeout = time.Second
 type Store struct {
 	channel     channel
 	checkpoints *os.File
+	// mapping is the first mappedLength bytes of checkpoints, or nil. It lasts as long as the process.
+	mapping     []byte
 	largeLength atomic.Int64
 
 	mutex sync.Mutex
@@ -58,8 +60,14 @@ func Inherit() (store *Store, continuations []checkpoint.Continuation, err error
 		return nil, nil, fmt.Errorf("%s must be two open descriptors, got %q: %w", descriptorsVariable, text, err)
 	}
 	store = &Store{channel: channel{os.NewFile(uintptr(channelDescriptor), "keeper")}, checkpoints: os.NewFile(uintptr(fileDescriptor), "checkpoints")}
+	store.mapFile()
 	continuations, err = store.receiveConnections()
 	return store, continuations, err
+}
+
+// mapFile ignores an error, such as a limit of the address space, after which each checkpoint takes a system call.
+func (s *Store) mapFile() {
+	s.mapping, _ = unix.Mmap(int(s.checkpoints.Fd()), 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 func (s *Store) receiveConnections() (continuations []checkpoint.Continuation, err error) {
@@ -191,7 +199,7 @@ func (s *Store) sendChanges() {
 				_ = s.channel.sendMessage(next.slot, func(send func(int)) { _ = next.socket.Control(func(socket uintptr) { send(int(socket)) }) })
 				continue
 			}
-			s.freeRange(int64(next.slot)*slotLength, slotLength)
+			(&slotLog{store: s, slot: next.slot}).freeCopies()
 			_ = s.channel.sendMessage(next.slot, withoutSocket)
 			s.mutex.Lock()
 			s.freeSlots = append(s.freeSlots, next.slot)

@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 // startAndReadLine returns once command has printed a line.
 func startAndReadLine(t *testing.T, command *exec.Cmd) (*Process, io.Reader) {
 	t.Helper()
+	testutil.SkipWithoutPrograms(t, "sh", "sleep")
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -114,6 +115,7 @@ func TestFinalCPUTimeIncludesTheWorkAfterSIGTERM(t *testing.T) {
 }
 
 func TestReloadableChildLacksTheNetworkCapabilities(t *testing.T) {
+	testutil.SkipWithoutPrograms(t, "grep")
 	const parentVariable = "SPILLWAY_TEST_IS_PARENT"
 	if os.Getenv(parentVariable) != "" {
 		command := exec.Command("grep", "CapEff", "/proc/self/status")

@@ -12,6 +12,9 @@ import (
 // HeartbeatInterval is the time between two Heartbeats.
 const HeartbeatInterval = 100 * time.Millisecond
 
+// TrafficInterval is the time between two values of Notice.SentLength. Each costs both processes a wake-up.
+const TrafficInterval = time.Second
+
 // Heartbeat is a node's message. A socket that accompanies one is a listener for the node's next process.
 type Heartbeat struct {
 	// IsReady is set while the node can take viewers.
@@ -35,6 +38,8 @@ type Notice struct {
 	ReturnedClient netip.Addr `json:"returned_client,omitzero"`
 	// Replicas is nil if it is unchanged.
 	Replicas Replicas `json:"replicas,omitzero"`
+	// SentLength counts the IP bytes that the supervisor has sent for service addresses since its previous Notice.
+	SentLength int `json:"sent_length,omitempty"`
 	// Orphan asks for a Verdict, unless a socket accompanies it. That is the restored connection.
 	Orphan *Orphan `json:"orphan,omitempty"`
 }

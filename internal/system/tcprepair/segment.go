@@ -2,6 +2,7 @@ package tcprepair
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -28,6 +29,8 @@ const (
 	sackBlockLength, timestampsLength = 8, 8
 	// replyWindow is the window field of a reply. It is nonzero, so that the client sends no window probes.
 	replyWindow = 64
+	// defaultMSS is that of RFC 9293, and maxWindowScale that of RFC 7323.
+	defaultMSS, maxWindowScale = 536, 14
 )
 
 // Segment is the header of a TCP segment from Client to Server.
@@ -62,8 +65,19 @@ func ParseSegment(source, destination netip.Addr, data []byte) (segment Segment,
 		Client: netip.AddrPortFrom(source, order.Uint16(data)), Server: netip.AddrPortFrom(destination, order.Uint16(data[2:])),
 		Sequence: order.Uint32(data[4:]), Acknowledgment: order.Uint32(data[8:]), Flags: data[13], Window: order.Uint16(data[14:]),
 	}
-	options := data[HeaderLength:max(HeaderLength, min(len(data), 4*int(data[12]>>4)))]
-	for len(options) >= 2 && options[0] != unix.TCPOPT_EOL {
+	visitOptions(data, segment.parseOption)
+	return segment, true
+}
+
+// SplitHeader divides data, which has at least HeaderLength bytes, after the TCP options.
+func SplitHeader(data []byte) (header, payload []byte) {
+	length := max(HeaderLength, min(len(data), 4*int(data[12]>>4)))
+	return data[:length], data[length:]
+}
+
+func visitOptions(data []byte, visit func(kind byte, value []byte)) {
+	data, _ = SplitHeader(data)
+	for options := data[HeaderLength:]; len(options) >= 2 && options[0] != unix.TCPOPT_EOL; {
 		if options[0] == unix.TCPOPT_NOP {
 			options = options[1:]
 			continue
@@ -72,10 +86,33 @@ func ParseSegment(source, destination netip.Addr, data []byte) (segment Segment,
 		if length < 2 || length > len(options) {
 			break
 		}
-		segment.parseOption(options[0], options[2:length])
+		visit(options[0], options[2:length])
 		options = options[length:]
 	}
-	return segment, true
+}
+
+// ParseClientOptions returns the part of Parameters that the header of a SYN states.
+func ParseClientOptions(header []byte) Parameters {
+	parameters := Parameters{MSS: defaultMSS}
+	visitOptions(header, func(kind byte, value []byte) {
+		if kind == unix.TCPOPT_MAXSEG && len(value) == 2 {
+			parameters.MSS = min(max(binary.BigEndian.Uint16(value), defaultMSS), math.MaxInt16)
+		} else if kind == unix.TCPOPT_WINDOW && len(value) == 1 {
+			parameters.WindowScales = min(value[0], maxWindowScale)
+		}
+	})
+	return parameters
+}
+
+// AddServerOptions completes the result of ParseClientOptions with the header of the SYN-ACK, which has only the options of both sides.
+func (p *Parameters) AddServerOptions(header []byte) {
+	visitOptions(header, func(kind byte, value []byte) {
+		if kind == unix.TCPOPT_SACK_PERMITTED {
+			p.Options |= optionSACK
+		} else if kind == unix.TCPOPT_WINDOW && len(value) == 1 {
+			p.Options, p.WindowScales = p.Options|optionWindowScale, p.WindowScales|value[0]<<4
+		}
+	})
 }
 
 func (s *Segment) parseOption(kind byte, value []byte) {

@@ -120,8 +120,10 @@ func SetCloseWithheld(socket syscall.RawConn, isWithheld bool) {
 
 // RestoreConnection returns an established socket whose next write has the sequence number segment.Acknowledgment. The client must
 // hold no later data, because the kernel discards an acknowledgment of bytes that it has not sent. It needs CAP_NET_ADMIN.
-// control sets further socket options, like that of a net.Dialer.
-func RestoreConnection(ctx context.Context, segment *Segment, parameters Parameters, control func(string, string, syscall.RawConn) error) (*net.TCPConn, error) {
+// The first read returns input, which starts at segment.Sequence. control sets further socket options, like that of a net.Dialer.
+func RestoreConnection(
+	ctx context.Context, segment *Segment, parameters Parameters, input []byte, control func(string, string, syscall.RawConn) error,
+) (*net.TCPConn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: func(network, address string, socket syscall.RawConn) error {
 		return errors.Join(control(network, address, socket), controlSocket(socket, func(descriptor int) error {
 			_ = setOption(descriptor, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds())) // It needs Linux 6.15.
@@ -138,13 +140,26 @@ func RestoreConnection(ctx context.Context, segment *Segment, parameters Paramet
 		return nil, err
 	}
 	socket, _ := connection.SyscallConn() // It fails only for a nil connection.
-	if err := controlSocket(socket, func(descriptor int) error { return completeRepair(descriptor, segment, parameters) }); err != nil {
+	if err := controlSocket(socket, func(descriptor int) error { return completeRepair(descriptor, segment, parameters, input) }); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
 }
 
-func completeRepair(descriptor int, segment *Segment, parameters Parameters) error {
+func queueInput(descriptor int, input []byte) error {
+	if len(input) == 0 {
+		return nil
+	}
+	if err := setOption(descriptor, unix.TCP_REPAIR_QUEUE, receiveQueue); err != nil {
+		return err
+	}
+	if length, err := unix.Write(descriptor, input); length != len(input) {
+		return errors.Join(fmt.Errorf("the receive queue took %d of %d bytes", length, len(input)), err)
+	}
+	return setOption(descriptor, unix.TCP_REPAIR_QUEUE, sendQueue)
+}
+
+func completeRepair(descriptor int, segment *Segment, parameters Parameters, input []byte) error {
 	options, sendWindow := []uint32{unix.TCPOPT_MAXSEG, uint32(parameters.MSS)}, uint32(segment.Window)
 	if parameters.Options&optionWindowScale != 0 {
 		sendScale, receiveScale := uint32(parameters.WindowScales&15), uint32(parameters.WindowScales>>4)
@@ -161,6 +176,7 @@ func completeRepair(descriptor int, segment *Segment, parameters Parameters) err
 		// The lowest bit would select microseconds.
 		setOption(descriptor, unix.TCP_TIMESTAMP, int(int32(segment.TimestampEcho+timestampMargin)&^1)),
 		setStructure(descriptor, unix.TCP_REPAIR_WINDOW, segment.Sequence, sendWindow, max(sendWindow, receiveWindow), receiveWindow, segment.Sequence),
+		queueInput(descriptor, input),
 	); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -54,6 +55,8 @@ type Options struct {
 	Duration, ClearLead time.Duration
 	// ChunkDuration, if not 0, divides each fMP4 segment into fragments.
 	ChunkDuration time.Duration
+	// Niceness is the nice value of the encoder and the packager. With 0, they inherit the caller's.
+	Niceness int
 	// PackagerFlags are added to the command line of Shaka Packager.
 	PackagerFlags []string
 	// RewriteUpload, if not nil, returns the body to upload for each file. It is called concurrently.
@@ -84,6 +87,9 @@ func PushStream(ctx context.Context, options Options) error {
 			return err
 		}
 		defer last.Kill()
+		if options.Niceness != 0 {
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, last.GetID(), options.Niceness) // A negative value needs CAP_SYS_NICE.
+		}
 	}
 	for period, ticks := 1, time.Tick(KeyPeriod); ; period++ {
 		select {

@@ -33,9 +33,7 @@ type Track struct {
 func runProgram(t testing.TB, directory, name, arguments string) []byte {
 	t.Helper()
 	testutil.SkipIfShort(t)
-	if _, err := exec.LookPath(name); err != nil {
-		testutil.SkipOutsideCI(t, name+" is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, name)
 	var messages bytes.Buffer
 	command := exec.CommandContext(t.Context(), name, strings.Fields(arguments)...)
 	command.Dir, command.Stderr = directory, &messages

@@ -7,10 +7,10 @@
 // On every node, each kind of new connection has its own queue. It gets the idle CPU time, and otherwise a fixed share. A
 // connection that keeps waiting is closed before its TLS handshake.
 //
-//   - Commands, monitoring and health checks on the node port: 10%. Closed after about: 2 s.
-//   - Other nodes and publishers, which then wait up to 4 s: 10%; 1% at a shield. Closed after about: 2 s.
-//   - Viewers at an edge: 10%, and no idle time while its CPU is full. Closed after about: 0.5 s.
-//   - Viewers at a steering node, except addresses that check its health: 50%. Closed after about: 1 s.
+//   - Commands, monitoring and health checks on the node port: 10%. They wait about 2 s.
+//   - Other nodes and publishers, which then wait up to 4 s: 10%; 1% at a shield. They wait about 2 s.
+//   - Viewers at an edge: 10%, and no idle time while its CPU is full. They wait about 0.5 s.
+//   - Viewers at a steering node, except addresses that check its health: 50%. They wait up to 0.7 s.
 //
 // A shield refuses transfers that keep queueing, and the edge avoids it for some seconds. An overloaded steering node sends no
 // first part, and answers up to half of the joins with overloaded. Its kernel drops those that it could not answer within 100 ms.

@@ -24,11 +24,14 @@ type TCPState struct {
 	DeliveredCount, LostCount uint32
 	// PacingRate is in bytes/s, and PayloadLength is that of a full packet.
 	PacingRate, PayloadLength int
+	// QueueDelay is the smoothed round trip less the shortest one.
+	QueueDelay time.Duration
 }
 
 // BurstSizer chooses how many bytes a TCP connection sends at one pacing timer. Each timer costs as much CPU time as encrypting
 // about 30 kB, and a burst that exceeds the path's queue is lost. So bursts grow while the path loses almost nothing,
-// shrink to the kernel's own while it is lossy, and never return to a duration that has overflowed. The zero value is ready for use.
+// shrink while it is lossy, and never return to a duration that has overflowed. Loss can also be random, as on a radio link,
+// so after the first sample a burst lasts at least half of the delay that the path's queue holds. The zero value is ready for use.
 type BurstSizer struct {
 	// duration is a time at the pacing rate. overflowDuration is 0 until a burst of at least firstProbeDuration has overflowed.
 	duration, overflowDuration time.Duration
@@ -43,7 +46,11 @@ func (s *BurstSizer) ChooseLength(state TCPState, maxLength int) int {
 		s.sampleStart = state
 	}
 	getLength := func(duration time.Duration) int { return int(float64(state.PacingRate) * duration.Seconds()) }
-	length := max(min(getLength(s.duration), maxLength), getLength(kernelBurstDuration))
+	duration := s.duration
+	if s.sampleStart != (TCPState{}) {
+		duration = max(duration, min(state.QueueDelay/2, longestBurstDuration))
+	}
+	length := max(min(getLength(duration), maxLength), getLength(kernelBurstDuration))
 	return max(length/state.PayloadLength, minBurstPacketCount) * state.PayloadLength
 }
 

@@ -3,6 +3,7 @@ package pacing
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // testPath paces 1,000 packets of 1,000 bytes in each second, so that a burst has one packet for each millisecond.
@@ -49,6 +50,25 @@ func TestBurstsFollowThePathsLoss(t *testing.T) {
 	} {
 		if actual := newTestPath().sendSamples(len(test.expected), test.maxLength, test.getLoss); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the bursts have %v packets, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestBurstsOfALossyPathFitItsQueue(t *testing.T) {
+	for _, test := range []struct {
+		queueDelay time.Duration
+		maxLength  int
+		expected   []int
+	}{
+		{4 * time.Millisecond, 1e6, []int{2, 2, 2}},
+		{24 * time.Millisecond, 1e6, []int{2, 12, 12}},
+		{24 * time.Millisecond, 5000, []int{2, 5, 5}},
+		{time.Second, 1e6, []int{2, 32, 32}},
+	} {
+		path := newTestPath()
+		path.state.QueueDelay = test.queueDelay
+		if actual := path.sendSamples(len(test.expected), test.maxLength, func(int) float64 { return 0.05 }); !slices.Equal(actual, test.expected) {
+			t.Errorf("with QueueDelay %s and maxLength %d, the bursts have %v packets, expected %v", test.queueDelay, test.maxLength, actual, test.expected)
 		}
 	}
 }

@@ -12,10 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const (
@@ -77,23 +79,12 @@ func Dial(ctx context.Context, client *http.Client, hostPort string) (*Conn, err
 // nothing for idleTimeout. The last rule also drops a viewer that stops reading.
 func NewHandler(idleTimeout time.Duration, serve func(*http.Request, *Conn)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Connection", "Upgrade")
-		writer.Header().Set("Upgrade", Protocol)
-		if request.Method != http.MethodGet || request.Proto != "HTTP/1.1" || !strings.EqualFold(request.Header.Get("Upgrade"), Protocol) {
-			http.Error(writer, "the request must be a GET of HTTP/1.1 whose Upgrade header is "+Protocol, http.StatusUpgradeRequired)
-			return
-		}
-		writer.WriteHeader(http.StatusSwitchingProtocols)
-		connection, buffers, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			return
-		}
-		defer connection.Close()
-		defer context.AfterFunc(request.Context(), func() { _ = connection.Close() })()
-		extendDeadline := func() error { return connection.SetDeadline(time.Now().Add(idleTimeout)) }
-		if extendDeadline() == nil {
-			serve(request, &Conn{stream: connection, reader: buffers.Reader, extendDeadline: extendDeadline})
-		}
+		httpcall.ServeUpgrade(writer, request, Protocol, func(connection net.Conn, reader *bufio.Reader) {
+			extendDeadline := func() error { return connection.SetDeadline(time.Now().Add(idleTimeout)) }
+			if extendDeadline() == nil {
+				serve(request, &Conn{stream: connection, reader: reader, extendDeadline: extendDeadline})
+			}
+		})
 	})
 }
 

@@ -64,6 +64,7 @@ func (c *viewerConnection) writeBursts(data []byte) (writtenLength int, err erro
 		WrittenLength: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes), AcknowledgedLength: info.Bytes_acked,
 		DeliveredCount: info.Delivered, LostCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss),
+		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 	}, maxLength)
 	if info.Notsent_bytes == 0 || state.openLength >= burstLength {
 		state.openLength = 0

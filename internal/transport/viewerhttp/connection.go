@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
@@ -55,7 +56,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		connection.meter.limitUnsentLength(connection, 0)
 	}
 	if l.options.ReceivesJoins {
-		return &frameBatcher{Conn: l.secure.NewConn(connection)}, nil
+		return &frameBatcher{Conn: l.secure.NewConn(connection), transport: connection}, nil
 	}
 	return l.secure.NewConn(connection), nil
 }
@@ -69,6 +70,8 @@ type viewerConnection struct {
 	duplication duplicationState
 	use         *connectionUse
 	bursts      *burstState
+	// framedLength counts the handshake and the HTTP/2 frames, including those that the kernel has yet to get. It omits the records' overhead.
+	framedLength atomic.Uint64
 
 	// meter is optional. isActive is set while the connection awaits its next reconciliation.
 	meter    *Meter
@@ -151,11 +154,4 @@ func (c *viewerConnection) Close() error {
 func (c *viewerConnection) SyscallConn() (syscall.RawConn, error) { return c.socket, nil }
 
 // getTCPInfo returns the zero value for a closed connection.
-func (c *viewerConnection) getTCPInfo() (info unix.TCPInfo) {
-	_ = c.socket.Control(func(descriptor uintptr) {
-		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *current
-		}
-	})
-	return info
-}
+func (c *viewerConnection) getTCPInfo() unix.TCPInfo { return rawsocket.GetTCPInfo(c.socket) }

@@ -27,6 +27,7 @@ var batchBuffers = sync.Pool{New: func() any { return new([maxBatchLength]byte) 
 // the header a packet of its own, and each DATA frame up to three system calls (journal/hls-join-floor.md).
 type frameBatcher struct {
 	*httpsconn.Conn
+	transport *viewerConnection
 
 	mutex               sync.Mutex
 	hasWritten, isHTTP2 bool
@@ -44,10 +45,12 @@ func (b *frameBatcher) Write(data []byte) (int, error) {
 	defer b.mutex.Unlock()
 	if !b.hasWritten && len(data) > 0 {
 		b.hasWritten, b.isHTTP2 = true, data[0] == 0 // The length of a SETTINGS frame begins with 0, and an HTTP/1 response with a letter.
+		b.transport.framedLength.Store(uint64(b.transport.duplication.writtenLength.Load()))
 	}
 	if !b.isHTTP2 {
 		return b.Conn.Write(data)
 	}
+	b.transport.framedLength.Add(uint64(len(data)))
 	isDue := b.scanner.scanFrames(data)
 	if len(b.batch)+len(data) > maxBatchLength {
 		if err := b.flushBatch(); err != nil {

@@ -77,7 +77,8 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		return
 	}
 	info := connection.getTCPInfo()
-	writtenLength := info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes)
+	// An HTTP/2 response reaches the kernel only after its handler has returned.
+	writtenLength := max(info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), connection.framedLength.Load())
 	// The join took 2.5 round trips to reach steering, and the last acknowledgement takes half of one to return.
 	beginTime := joinTime.Add(-2 * time.Duration(info.Min_rtt) * time.Microsecond)
 	go func() {

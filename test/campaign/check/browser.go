@@ -30,7 +30,7 @@ func (c *checker) checkBrowser(session *record.Session) {
 }
 
 // checkPageSeek requires that the first picture of period is at the position that seek asks for.
-// If it would be within gaps, it may start at their end, with a notice.
+// If no rendition has media there, or a track has a gap without filler, it may start after those entries, with a notice.
 func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 	starts, first := newPositions(c.timeline.acknowledgementsByChannel[period.Channel], c.run.SegmentDuration), period.Parts[0]
 	expected := starts.getStart(seek.Sequence) + seek.Offset - seek.Distance
@@ -42,7 +42,7 @@ func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 	latest, tolerance := expected, first.Distance+maxPictureStep
 	if notices := listEvents(period, record.EventJump, record.EventSkip); len(notices) > 0 && notices[0].Time <= first.Time {
 		for sequence := starts.findSequence(expected); starts.getStart(sequence) <= latest+tolerance; sequence++ {
-			if entry := (entryKey{period.Channel, sequence}); hasGap(c.timeline.firstAcknowledgements[entry]) || c.timeline.isEmpty(entry) {
+			if entry := (entryKey{period.Channel, sequence}); c.timeline.isEmpty(entry) || hasTrackGap(c.timeline.firstAcknowledgements[entry]) {
 				latest = starts.getStart(sequence + 1)
 			}
 		}
@@ -52,6 +52,13 @@ func (c *checker) checkPageSeek(period *record.Session, seek record.Event) {
 		c.addViolation(Seek, first.Time, "%s: a seek by %v from segment %d missed its position by %v",
 			describeSession(period), seek.Distance, seek.Sequence, position-expected)
 	}
+}
+
+// hasTrackGap reports whether a track of upload has neither media nor filler.
+func hasTrackGap(upload record.Upload) bool {
+	return slices.ContainsFunc(upload.Tracks, func(track record.Track) bool {
+		return track.Length == 0 && !track.IsFiller && !track.IsEmbedded && !track.IsDeferred
+	})
 }
 
 // hasGap reports whether upload lacks the segment of any rendition or track.

@@ -40,6 +40,15 @@ const (
 	Upgrade     = "upgrade"
 	OneHolder   = "one_holder"
 	Takeover    = "takeover"
+
+	Revocation     = "revocation"
+	RevocationList = "revocation_list"
+	SessionLimit   = "session_limit"
+	SessionLines   = "session_lines"
+	Billing        = "billing"
+	DASH           = "dash"
+	Rewind         = "dvr"
+	Filler         = "filler"
 )
 
 // Violation is one breach of a promise.
@@ -100,7 +109,7 @@ func (r *Result) FormatSummary() string {
 				violationCount++
 			}
 		}
-		fmt.Fprintf(&text, "\n%-12s %7d cases, %d violations, %d inconclusive", name, r.CaseCounts[name], violationCount, inconclusiveCount)
+		fmt.Fprintf(&text, "\n%-15s %7d cases, %d violations, %d inconclusive", name, r.CaseCounts[name], violationCount, inconclusiveCount)
 	}
 	return text.String() + r.formatHostCases()
 }
@@ -135,6 +144,9 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkUpgrade()
 	c.checkHolders()
 	c.checkTakeovers()
+	c.checkRevocationLists()
+	c.checkSessionLines()
+	c.checkFillerTimes()
 	for _, session := range run.Sessions {
 		c.checkSession(session)
 	}

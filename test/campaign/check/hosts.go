@@ -98,7 +98,13 @@ func (r *Result) ListMissingHostCases(withBrowsers bool) []string {
 // checkSession evaluates the promises of the session's host, and counts its cases.
 func (c *checker) checkSession(session *record.Session) {
 	previousCounts := maps.Clone(c.CaseCounts)
-	c.checkIntegrity(session)
+	c.checkRevocation(session)
+	c.checkSessionLimit(session)
+	c.checkRewind(session)
+	if session.Host != record.HostDASH {
+		c.checkIntegrity(session)
+		c.checkFillerMarks(session)
+	}
 	c.checkAudio(session)
 	c.checkSubtitles(session)
 	c.checkAbsence(session)
@@ -106,6 +112,9 @@ func (c *checker) checkSession(session *record.Session) {
 	switch {
 	case session.Host == record.HostBrowser:
 		c.checkBrowser(session)
+	case session.Host == record.HostDASH:
+		c.checkDASH(session)
+		c.checkProgress(session)
 	case session.ReadsSlowly:
 		c.checkOrder(session)
 	default:

@@ -209,11 +209,14 @@ func TestBrowser(t *testing.T) {
 			session.Events = slices.Insert(session.Events, 10, seek)
 		})
 	}
-	seekIntoGap := func(delay time.Duration) func(*record.Record) {
-		return applyAll(changeDelay(time.Second, delay+time.Second), seekBack(10500*time.Millisecond), killPublisher, func(run *record.Record) {
-			run.Uploads[4].Renditions = append(run.Uploads[4].Renditions, record.Rendition{Bitrate: 2 * bitrate})
-		})
+	seekIntoEntry := func(delay time.Duration, editEntry func(*record.Record)) func(*record.Record) {
+		return applyAll(changeDelay(time.Second, delay+time.Second), seekBack(10500*time.Millisecond), killPublisher, editEntry)
 	}
+	addRenditionGap := func(run *record.Record) {
+		run.Uploads[4].Renditions = append(run.Uploads[4].Renditions, record.Rendition{Bitrate: 2 * bitrate})
+	}
+	addTrackGap := func(run *record.Record) { run.Uploads[4].Tracks = []record.Track{{Language: "en"}} }
+	seekIntoGap := func(delay time.Duration) func(*record.Record) { return seekIntoEntry(delay, addTrackGap) }
 	seekIntoUnsentGap := func(delay time.Duration) func(*record.Record) {
 		return applyAll(seekIntoGap(delay), addNotice(record.EventJump), func(run *record.Record) {
 			run.Uploads, run.Readbacks = slices.Delete(run.Uploads, 4, 5), slices.Delete(run.Readbacks, 4, 5)
@@ -253,6 +256,7 @@ func TestBrowser(t *testing.T) {
 		{"seek", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(10*time.Second)), nil},
 		{"seek to another position", applyAll(changeDelay(time.Second, 11*time.Second), seekBack(8*time.Second)), []string{check.Seek}},
 		{"seek into a gap", applyAll(seekIntoGap(9*time.Second), addNotice(record.EventJump)), nil},
+		{"seek past a gap in one rendition", applyAll(seekIntoEntry(9*time.Second, addRenditionGap), addNotice(record.EventJump)), []string{check.Seek}},
 		{"seek into a gap without a notice", seekIntoGap(9 * time.Second), []string{check.Seek}},
 		{"seek beyond a gap", applyAll(seekIntoGap(7*time.Second), addNotice(record.EventJump)), []string{check.Seek}},
 		{"seek into a gap that no publisher has sent", seekIntoUnsentGap(9 * time.Second), nil},

@@ -60,7 +60,12 @@ type Record struct {
 	// StartTimestamps maps the digest of a clear video segment to the timestamp of its first frame.
 	StartTimestamps map[string]time.Duration `json:",omitempty"`
 	// Holdings is empty without service addresses.
-	Holdings []Holding `json:",omitempty"`
+	Holdings        []Holding        `json:",omitempty"`
+	Revocations     []Revocation     `json:",omitempty"`
+	RevocationLists []RevocationList `json:",omitempty"`
+	// SessionLines are those that the edges had logged at SessionLinesTime.
+	SessionLines     []SessionLine `json:",omitempty"`
+	SessionLinesTime time.Duration `json:",omitempty"`
 	// EdgeRegions maps the name of each edge to its region.
 	EdgeRegions map[string]string `json:",omitempty"`
 }

@@ -29,6 +29,11 @@ type Session struct {
 	ReusesStream bool `json:",omitempty"`
 	// ReadsSlowly is set if the application pauses between two reads. The times of its events then say nothing about their delivery.
 	ReadsSlowly bool `json:",omitempty"`
+	// Subject and MaxSessions are the claims sub and max_sessions of the viewer's token.
+	Subject     string `json:",omitempty"`
+	MaxSessions int    `json:",omitempty"`
+	// RewindDuration is the parameter dvr of a plain HTTP player.
+	RewindDuration time.Duration `json:",omitempty"`
 	// TokenExpiries holds the expiry of each token that the application's callback returned, if they are short-lived.
 	TokenExpiries []time.Duration `json:",omitempty"`
 	// Backgrounds are the periods in which a mobile application was not in the foreground.
@@ -51,6 +56,8 @@ const (
 	HostWatch Host = "watch"
 	// HostSteeredHLS is an HLS player that follows Content Steering.
 	HostSteeredHLS Host = "steered_hls"
+	// HostDASH is a plain HTTP player of an MPD. Its segments have no sequence number.
+	HostDASH Host = "dash"
 )
 
 // SourceSteering is the Event.Edge of a first segment that steering alone has delivered.
@@ -79,14 +86,18 @@ const (
 	EventSkipNotice EventType = "skip_notice"
 	// EventEnd is the end of the channel. The client package and the page wait for its restart, and the other hosts leave.
 	EventEnd EventType = "end"
-	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew.
+	// EventRestart is a browser's change to another engine or WebTransport session, which joins anew. For HostDASH, the MPD does not list the previous segment.
 	EventRestart EventType = "restart"
 	// EventPageSeek is a browser's seek by Distance backwards from Offset within Sequence. Without a Distance it returns to live.
 	EventPageSeek EventType = "page_seek"
 	// EventJoin is a placement of a steered HLS player. It names no region, so its home becomes that of the steering node, which is in Detail.
 	EventJoin EventType = "join"
-	// EventDiagnostic is an error that hls.js reports within a page. No check reads it.
+	// EventDiagnostic is an error that hls.js reports within a page, or its state before a restart. No check reads it.
 	EventDiagnostic EventType = "diagnostic"
+	// EventWindow is a playlist with dvr that lists Sequence to LastSequence.
+	EventWindow EventType = "window"
+	// EventDenied ends a session because of its Subject.
+	EventDenied EventType = "denied"
 	// EventFailure is an answer that no correct server gives to this viewer. It ends the session.
 	EventFailure EventType = "failure"
 )

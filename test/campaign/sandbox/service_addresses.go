@@ -3,13 +3,19 @@ package sandbox
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/system/lan"
 	"github.com/bolero-sports/spillway/test/campaign/record"
@@ -78,21 +84,37 @@ func (n *Node) recordSupervisedExits() error {
 
 // FindServingEdge returns the edge whose kernel has the other end of connection, or "".
 func (s *Sandbox) FindServingEdge(connection net.Conn) string {
-	const established = 1
-	client, server := connection.LocalAddr().(*net.TCPAddr), connection.RemoteAddr().(*net.TCPAddr)
 	for _, edge := range s.ListNodes(record.RoleEdge) {
-		files, err := procfs.NewFS(fmt.Sprint("/proc/", edge.GetProcessID()))
-		if err != nil {
-			continue
-		}
-		sockets, _ := files.NetTCP() //nolint:staticcheck // Netlink would need a thread in the namespace. A process that has just exited has none.
-		for _, socket := range sockets {
-			if socket.St == established && socket.RemPort == uint64(client.Port) && socket.RemAddr.Equal(client.IP) && socket.LocalAddr.Equal(server.IP) {
-				return edge.Name
-			}
+		if edge.GetProcessID() != 0 && edge.hasEstablishedSocket(connection.RemoteAddr().(*net.TCPAddr), connection.LocalAddr().(*net.TCPAddr)) {
+			return edge.Name
 		}
 	}
 	return ""
+}
+
+// hasEstablishedSocket looks up one IPv4 socket with sock_diag(7). /proc/net/tcp and netlink.SocketGet scan the table
+// of the whole machine instead, which takes 25 ms and saturates the campaign's cores during a surge.
+func (n *Node) hasEstablishedSocket(local, remote *net.TCPAddr) bool {
+	namespace, err := netns.GetFromName(n.Name)
+	if err != nil {
+		return false
+	}
+	defer namespace.Close()
+	socket, err := nl.GetNetlinkSocketAt(namespace, netns.None(), unix.NETLINK_INET_DIAG)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	// This is struct inet_diag_req_v2, with any state, interface and cookie.
+	query := []byte{unix.AF_INET, unix.IPPROTO_TCP, 0, 0, 0xff, 0xff, 0xff, 0xff}
+	query = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(query, uint16(local.Port)), uint16(remote.Port))
+	query = slices.Concat(query, local.IP.To4(), make([]byte, 12), remote.IP.To4(), make([]byte, 12+4), bytes.Repeat([]byte{0xff}, 8))
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
+	request.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_INET_DIAG: {Socket: socket}}
+	request.AddRawData(query)
+	// The second byte of a reply is the socket's state.
+	replies, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
+	return err == nil && len(replies) == 1 && replies[0][1] == netlink.TCP_ESTABLISHED
 }
 
 // RecordHolders records which machines answer ARP for each service address, until ctx ends.

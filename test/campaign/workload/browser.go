@@ -88,8 +88,7 @@ func (b *Browser) Close() {
 }
 
 // formatPageURL lists the steering nodes of the viewer's home region first.
-func (b *Browser) formatPageURL(viewer Viewer) (string, error) {
-	w := b.workload
+func (b *Browser) formatPageURL(w *Workload, viewer Viewer) (string, error) {
 	var steering []string
 	for index := range w.regions {
 		steering = append(steering, w.regions[(viewer.Choice+index)%len(w.regions)].Steering...)
@@ -102,8 +101,8 @@ func (b *Browser) formatPageURL(viewer Viewer) (string, error) {
 	return fmt.Sprintf("%s/?%d#%s", b.server.URL, w.recorder.GetTime(), url.PathEscape(string(options))), err
 }
 
-func (b *Browser) playPage(ctx context.Context, viewer Viewer, session *record.Session) error {
-	address, err := b.formatPageURL(viewer)
+func (b *Browser) playPage(ctx context.Context, w *Workload, viewer Viewer, session *record.Session) error {
+	address, err := b.formatPageURL(w, viewer)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,11 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
-const playlistPollInterval = time.Second
+const (
+	playlistPollInterval = time.Second
+	// rewoundEntryCount exceeds the 16 entries from which a viewer with dvr has a replay's priority.
+	rewoundEntryCount = 18
+)
 
 // errProtocol marks a response that no correct server sends.
 var errProtocol = errors.New("protocol violation")
@@ -34,6 +38,8 @@ type hlsPlayer struct {
 	audioURL *url.URL
 	// machine is set by traceMachine.
 	machine string
+	// canRewind is set if the player has joined with dvr.
+	canRewind bool
 }
 
 // formatJoinURL selects the steering node by choice.
@@ -43,8 +49,8 @@ func (w *Workload) formatJoinURL(channel string, choice int) string {
 	return fmt.Sprintf("https://%s/hls/%s/%s/index.m3u8", steering, w.hlsToken, channel)
 }
 
-func (w *Workload) joinHLS(ctx context.Context, httpClient *http.Client, channel string, choice int) ([]*url.URL, error) {
-	playlist, _, err := fetchURL(ctx, httpClient, w.formatJoinURL(channel, choice))
+func joinHLS(ctx context.Context, httpClient *http.Client, joinURL string) ([]*url.URL, error) {
+	playlist, _, err := fetchURL(ctx, httpClient, joinURL)
 	if err != nil {
 		return nil, err
 	}
@@ -68,12 +74,16 @@ func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url
 }
 
 func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
-	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent}
+	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent, canRewind: viewer.RewindDuration > 0}
+	var query string
+	if player.canRewind {
+		query = "?dvr=" + viewer.RewindDuration.String()
+	}
 	defer player.httpClient.CloseIdleConnections()
 	var variants []*url.URL
 	return player.repeatJoins(ctx, viewer.Choice, func(attempt int) (err error) {
 		if variants == nil || !viewer.KeepsURLs {
-			if variants, err = w.joinHLS(ctx, player.httpClient, viewer.Channel, attempt); err != nil {
+			if variants, err = joinHLS(ctx, player.httpClient, w.formatJoinURL(viewer.Channel, attempt)+query); err != nil {
 				return err
 			}
 		}
@@ -104,7 +114,7 @@ func (p *hlsPlayer) reportError(ctx context.Context, err error) error {
 		}
 		event.Type = record.EventRetryAfter
 	}
-	if errors.Is(err, errProtocol) || ctx.Err() != nil {
+	if errors.Is(err, errProtocol) || errors.Is(err, errChannelEnded) || ctx.Err() != nil {
 		return err
 	}
 	p.addEvent(event)
@@ -120,12 +130,8 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 		if err != nil {
 			return err
 		}
-		if p.nextSequence == 0 {
-			p.nextSequence = entries[len(entries)-1].sequence
-		} else if first := entries[0].sequence; p.nextSequence < first {
-			p.addEvent(record.Event{Type: record.EventSkip, Edge: edge, Sequence: p.nextSequence, LastSequence: first - 1, Detail: record.SkipWindow})
-			p.nextSequence = first
-		}
+		p.selectNextSequence(entries, edge)
+		hasEnded := entries[len(entries)-1].endsStream
 		for _, entry := range slices.DeleteFunc(entries, func(entry playlistEntry) bool { return entry.sequence < p.nextSequence }) {
 			event, err := p.fetchSegment(ctx, variants, index, entry)
 			if errors.Is(err, errAudioNotListed) {
@@ -141,9 +147,28 @@ func (p *hlsPlayer) followPlaylist(ctx context.Context, variants []*url.URL, ind
 			p.addEvent(event)
 			p.nextSequence++
 		}
+		// A playlist with dvr never continues with the next stream.
+		if p.canRewind && hasEnded {
+			return errChannelEnded
+		}
 		if !Sleep(ctx, playlistPollInterval) {
 			return ctx.Err()
 		}
+	}
+}
+
+// selectNextSequence keeps p.nextSequence within the playlist that edge has sent.
+func (p *hlsPlayer) selectNextSequence(entries []playlistEntry, edge string) {
+	first, startIndex := entries[0].sequence, len(entries)-1
+	if p.canRewind {
+		p.addEvent(record.Event{Type: record.EventWindow, Sequence: first, LastSequence: entries[startIndex].sequence})
+		startIndex = max(0, len(entries)-rewoundEntryCount)
+	}
+	if p.nextSequence == 0 {
+		p.nextSequence = entries[startIndex].sequence
+	} else if p.nextSequence < first {
+		p.addEvent(record.Event{Type: record.EventSkip, Edge: edge, Sequence: p.nextSequence, LastSequence: first - 1, Detail: record.SkipWindow})
+		p.nextSequence = first
 	}
 }
 

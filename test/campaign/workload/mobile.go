@@ -46,7 +46,7 @@ func (a *application) FetchToken() (string, error) {
 	a.mutex.Lock()
 	a.tokenExpiries = append(a.tokenExpiries, expiry)
 	a.mutex.Unlock()
-	return a.workload.runSpillway("token", "*", "--lifetime", record.ShortTokenLifetime.String())
+	return a.workload.runSpillway("token", "*", "--subject", a.workload.subject, "--lifetime", record.ShortTokenLifetime.String())
 }
 
 // OnEvent records received.

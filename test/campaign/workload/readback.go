@@ -98,7 +98,7 @@ func hasEntry(entries []playlistEntry, upload record.Upload) bool {
 func (w *Workload) fetchReplayPlaylist(ctx context.Context, channel string) ([]playlistEntry, error) {
 	httpClient := newHTTPClient(w.viewerTLS)
 	defer httpClient.CloseIdleConnections()
-	variants, err := w.joinHLS(ctx, httpClient, channel, 0)
+	variants, err := joinHLS(ctx, httpClient, w.formatJoinURL(channel, 0))
 	if err != nil {
 		return nil, err
 	}

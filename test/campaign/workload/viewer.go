@@ -38,6 +38,8 @@ type Viewer struct {
 	ReadPause time.Duration
 	// KeepsURLs makes a plain HTTP player retry the URLs of its first join after an error.
 	KeepsURLs bool
+	// RewindDuration makes a plain HTTP player join with dvr, and start rewoundEntryCount entries behind.
+	RewindDuration time.Duration
 	// IsPlacedByBackend makes a player of record.HostSteeredHLS join at an edge.
 	IsPlacedByBackend bool
 	// Executable plays a session of record.HostWatch.
@@ -52,7 +54,7 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
 		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
 		IsPlacedByBackend: viewer.IsPlacedByBackend, HomeRegion: w.newStreamOptions(viewer).RegionHint, ReadsSlowly: viewer.ReadPause > 0,
-		IsPinned: viewer.KeepsURLs && w.FindServingEdge != nil,
+		IsPinned: viewer.KeepsURLs && w.FindServingEdge != nil, Subject: w.subject, MaxSessions: w.maxSessions, RewindDuration: viewer.RewindDuration,
 	}
 	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
@@ -72,17 +74,22 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 	case viewer.Host == record.HostWatch:
 		err = w.runWatch(ctx, viewer, session)
 	case viewer.Host == record.HostBrowser:
-		err = viewer.Browser.playPage(ctx, viewer, session)
+		err = viewer.Browser.playPage(ctx, w, viewer, session)
 	case viewer.Host == record.HostSteeredHLS:
 		err = w.playSteeredHLS(ctx, viewer, addEvent)
+	case viewer.Host == record.HostDASH:
+		err = w.playDASH(ctx, viewer, addEvent)
 	case viewer.Transport == record.TransportHLS:
 		err = w.playHLS(ctx, viewer, addEvent)
 	default:
 		err = w.playStream(ctx, viewer, addEvent)
 	}
-	if errors.Is(err, errChannelEnded) {
+	switch denial := findDenial(err); {
+	case errors.Is(err, errChannelEnded):
 		addEvent(record.Event{Type: record.EventEnd})
-	} else if ctx.Err() == nil {
+	case denial == record.DenialRevoked || denial == record.DenialSessionLimit:
+		addEvent(record.Event{Type: record.EventDenied, Detail: denial})
+	case ctx.Err() == nil:
 		addEvent(record.Event{Type: record.EventFailure, Detail: err.Error()})
 	}
 	// A host that takes time to stop has set the end before it.

@@ -38,8 +38,12 @@ type Workload struct {
 	// edgeNames is keyed by viewer address, both with the host name of a playlist and with the IP address of the client.
 	edgeNames          map[string]string
 	udpToken, hlsToken string
-	viewerTLS          *tls.Config
-	adminClient        *http.Client
+	// subject and maxSessions are the claims of those tokens.
+	subject     string
+	maxSessions int
+	tokenKey    []byte
+	viewerTLS   *tls.Config
+	adminClient *http.Client
 	// getBackendToken mints on first use, because the version before an upgrade has no such token.
 	getBackendToken func() (string, error)
 }
@@ -79,6 +83,11 @@ func New(executable, configPath string, recorder *record.Recorder) (*Workload, e
 		return nil, err
 	}
 	w.getBackendToken = sync.OnceValues(func() (string, error) { return w.runSpillway("token", "*", "--protocol", "backend") })
+	tokenKeys, err := secrets.Directory(deployment.SecretsDirectory).ReadTokenKeys()
+	if err != nil {
+		return nil, err
+	}
+	w.tokenKey = tokenKeys[0]
 	authorities, err := secrets.Directory(deployment.SecretsDirectory).ReadTrustedAuthorities()
 	if err != nil {
 		return nil, err

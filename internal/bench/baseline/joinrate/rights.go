@@ -112,7 +112,7 @@ func newConstantLedger(edgeName string) (subjects constantLedger) {
 	return subjects
 }
 
-func (l constantLedger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, _ bool) []sessioncount.Record {
+func (l constantLedger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, _ time.Time, _ bool) []sessioncount.Record {
 	for index := range recordCopyCount * len(l) {
 		records = append(records, sessioncount.Record{Subject: l[index%len(l)], Limit: 1, Count: 1, ActivityTime: now})
 	}

@@ -1,5 +1,5 @@
-// Package wholecore measures how many viewers one core serves, with all of the kernel's work for them. Modelled players
-// watch a live channel over a scenario's links, from an edge or from nginx. journal/whole-core.md explains the method.
+// Package wholecore measures how many viewers one core serves, with all of the kernel's work for them. journal/whole-core.md
+// explains the method.
 //
 // # Method
 //

@@ -18,7 +18,8 @@ type Network struct {
 
 // EncodeDatabase returns a database for IPv4 and IPv6. Where two networks overlap, the later one wins.
 func EncodeDatabase(networks ...Network) ([]byte, error) {
-	tree, err := mmdbwriter.New(mmdbwriter.Options{DatabaseType: "Test", IncludeReservedNetworks: true})
+	// BuildEpoch defaults to the current second, which would make equal networks give different bytes.
+	tree, err := mmdbwriter.New(mmdbwriter.Options{BuildEpoch: 1, DatabaseType: "Test", IncludeReservedNetworks: true})
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ type State struct {
 	// Servers holds the destination of each bucket's packets, or zero for this machine. IsReturning exempts new connections.
 	Servers     [lease.BucketCount]HardwareAddress
 	IsReturning bool
-	// Replicas get a copy of each SYN-ACK.
+	// Replicas get a copy of each SYN-ACK, and the first openingReplicaCount also of the client's packets until the server's first write.
 	Replicas []HardwareAddress
 	// HoldsOrphans sends the packets of unknown connections to CaptureOrphans, instead of resetting them.
 	HoldsOrphans bool
@@ -40,9 +40,11 @@ type Binding struct {
 	batch   *nftables.Conn
 	table   *nftables.Table
 	// leases has an element with a timeout for each renewal. The rules look up that of generation.
-	leases, servers, newConnections, orphans *nftables.Set
-	generation                               uint32
-	state                                    State
+	leases, servers, newConnections, orphans, openings *nftables.Set
+	// copies counts the packets that the rules forward or mirror.
+	copies     *nftables.CounterObj
+	generation uint32
+	state      State
 }
 
 // formatTablePrefix returns what precedes the address in a table's name, which has "_" for each ":" so that the nft program can parse it.
@@ -59,17 +61,23 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 	connectionType := nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService)
 	// Without IDs, the library would number the sets with a global counter that has no lock.
 	b := &Binding{
-		link: link, address: address, batch: batch, table: table,
+		link: link, address: address, batch: batch, table: table, copies: &nftables.CounterObj{Table: table, Name: "copies"},
 		leases:  &nftables.Set{Table: table, ID: 1, Name: "leases", KeyType: nftables.TypeMark, HasTimeout: true},
 		servers: &nftables.Set{Table: table, ID: 2, Name: "servers", KeyType: nftables.TypeMark, IsMap: true, DataType: nftables.TypeEtherAddr},
 		newConnections: &nftables.Set{
 			Table: table, ID: 3, Name: "new_connections", Dynamic: true, Size: maxNewConnectionCount, HasTimeout: true, Timeout: newConnectionLifetime,
 			KeyType: connectionType,
 		},
-		orphans: &nftables.Set{Table: table, ID: 4, Name: "orphans", Dynamic: true, Size: maxOrphanCount, HasTimeout: true, Timeout: orphanLifetime, KeyType: connectionType},
+		orphans:  &nftables.Set{Table: table, ID: 4, Name: "orphans", Dynamic: true, Size: maxOrphanCount, HasTimeout: true, Timeout: orphanLifetime, KeyType: connectionType},
+		openings: &nftables.Set{Table: table, ID: 5, Name: "openings", Dynamic: true, Size: maxOpeningCount, HasTimeout: true, Timeout: openingLifetime, KeyType: connectionType},
 	}
 	b.addFence(isOwner)
-	if err = errors.Join(batch.AddSet(b.leases, nil), batch.AddSet(b.servers, nil), batch.AddSet(b.newConnections, nil), batch.AddSet(b.orphans, nil), batch.Flush()); err != nil {
+	for _, set := range []*nftables.Set{b.leases, b.servers, b.newConnections, b.orphans, b.openings} {
+		err = errors.Join(err, batch.AddSet(set, nil))
+	}
+	batch.AddObj(b.copies)
+	b.addOpeningRules()
+	if err = errors.Join(err, batch.Flush()); err != nil {
 		return nil, errors.Join(fmt.Errorf("add the nftables table %s, which needs Linux 5.16: %w", table.Name, err), batch.CloseLasting())
 	}
 	if err := errors.Join(setAddress(loopbackIndex, address.Addr(), true), setAddress(link.Index, address.Addr(), false)); err != nil {
@@ -134,6 +142,16 @@ func (b *Binding) addLease() error {
 		}
 		return nil
 	}
+}
+
+// TakeCopiedLength returns the bytes that the kernel has forwarded or mirrored since the previous call.
+func (b *Binding) TakeCopiedLength() (int64, error) {
+	object, err := b.batch.ResetObject(b.copies)
+	counter, isCounter := object.(*nftables.CounterObj)
+	if !isCounter {
+		return 0, errors.Join(fmt.Errorf("cannot read the counter of the nftables table %s", b.table.Name), err)
+	}
+	return int64(counter.Bytes), nil
 }
 
 // Close removes the address from the machine.

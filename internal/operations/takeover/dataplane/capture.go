@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// captureLength covers the longest IPv4 and TCP headers.
-	captureLength     = 60 + tcprepair.MaxHeaderLength
+	// MaxOpeningLength bounds the client's bytes that a replica keeps. A ClientHello with a post-quantum key and a ticket has about 2 kB.
+	MaxOpeningLength = 4 << 10
+	// headersLength covers the longest IPv4 and TCP headers.
+	headersLength     = 60 + tcprepair.MaxHeaderLength
 	captureBufferSize = 4 << 20
 	// maxRequestLength bounds the bytes before a captured packet that may have been lost. It is within the window that a NAT accepts.
 	maxRequestLength                       = 32 << 10
@@ -35,10 +37,30 @@ type Connection struct {
 	ServerSequence, ClientSequence uint32
 }
 
-// Capture reads the headers of TCP packets.
+// Packet is a captured TCP packet. Segment.Client is its source.
+type Packet struct {
+	tcprepair.Segment
+	// Header is the TCP header. Payload is truncated, unless the Capture is from CaptureMirrors.
+	Header, Payload []byte
+}
+
+// IsFromServer reports whether p is a SYN-ACK. A Capture has no other packet of a server.
+func (p *Packet) IsFromServer() bool {
+	return p.Flags&tcprepair.FlagSYN != 0 && p.Flags&tcprepair.FlagACK != 0
+}
+
+// GetConnection returns the connection of p.
+func (p *Packet) GetConnection() Connection {
+	if p.IsFromServer() {
+		return Connection{p.Client.Addr(), p.Server, p.Sequence + 1, p.Acknowledgment}
+	}
+	return Connection{p.Server.Addr(), p.Client, p.Acknowledgment, p.Sequence - maxRequestLength}
+}
+
+// Capture reads the first maxLength bytes of TCP packets.
 type Capture struct {
-	file         *os.File
-	isFromServer bool
+	file      *os.File
+	maxLength uint32
 }
 
 // CaptureRequests returns the last packet of each write that a client makes to address, except those that a Binding forwards.
@@ -64,14 +86,16 @@ func (l *Link) capturePort(address netip.AddrPort, condition []bpf.Instruction) 
 		word := binary.BigEndian.Uint32(address.Addr().AsSlice()[offset:])
 		program = append(program, requireValue(bpf.LoadAbsolute{Off: family.destination.offset + offset, Size: 4}, bpf.JumpEqual, word)...)
 	}
-	return l.openCapture(family.etherType, program)
+	return l.openCapture(family.etherType, program, headersLength)
 }
 
-// CaptureMirrors returns the SYN-ACKs of the machines that have this one among their State.Replicas.
-func (l *Link) CaptureMirrors() (*Capture, error) { return l.openCapture(mirrorEtherType, nil) }
+// CaptureMirrors returns the first packets of the connections of the machines that have this one among their State.Replicas.
+func (l *Link) CaptureMirrors() (*Capture, error) {
+	return l.openCapture(mirrorEtherType, nil, headersLength+MaxOpeningLength)
+}
 
-func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction) (*Capture, error) {
-	program, _ := bpf.Assemble(append(conditions, bpf.RetConstant{Val: captureLength})) // The instructions are valid.
+func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction, maxLength uint32) (*Capture, error) {
+	program, _ := bpf.Assemble(append(conditions, bpf.RetConstant{Val: maxLength})) // The instructions are valid.
 	var filter []unix.SockFilter
 	for _, instruction := range program {
 		filter = append(filter, unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K})
@@ -87,7 +111,7 @@ func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction) (*Cap
 	); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure a packet socket on %s: %w", l.Name, err), unix.Close(descriptor))
 	}
-	return &Capture{file: os.NewFile(uintptr(descriptor), l.Name), isFromServer: etherType == mirrorEtherType}, nil
+	return &Capture{os.NewFile(uintptr(descriptor), l.Name), maxLength}, nil
 }
 
 // setBufferSize exceeds the machine's limit with forcedOption, which the kernel refuses in a user namespace.
@@ -98,26 +122,16 @@ func setBufferSize(descriptor, forcedOption, limitedOption int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, limitedOption, captureBufferSize)
 }
 
-// ReadConnections is ReadSegments for the packets of either direction.
-func (c *Capture) ReadConnections(handle func(Connection)) {
-	c.ReadSegments(func(segment tcprepair.Segment) {
-		if c.isFromServer {
-			handle(Connection{segment.Client.Addr(), segment.Server, segment.Sequence, segment.Acknowledgment})
-		} else {
-			handle(Connection{segment.Server.Addr(), segment.Client, segment.Acknowledgment, segment.Sequence - maxRequestLength})
-		}
-	})
-}
-
-// ReadSegments calls handle for each packet, until Close. It continues while the link is down.
-func (c *Capture) ReadSegments(handle func(tcprepair.Segment)) {
-	for reader, buffer := rawsocket.NewReader(c.file), make([]byte, captureLength); ; {
+// ReadPackets calls handle for each packet, until Close. It continues while the link is down. handle must not retain packet.
+func (c *Capture) ReadPackets(handle func(packet *Packet)) {
+	var packet Packet
+	for reader, buffer := rawsocket.NewReader(c.file), make([]byte, c.maxLength); ; {
 		message, err := reader.ReadMessage(buffer, nil)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if segment, isValid := parsePacket(buffer[:message.Length]); isValid {
-			handle(segment)
+		if packet.parseHeaders(buffer[:message.Length]) {
+			handle(&packet)
 		}
 	}
 }
@@ -125,19 +139,22 @@ func (c *Capture) ReadSegments(handle func(tcprepair.Segment)) {
 // Close takes an RCU grace period.
 func (c *Capture) Close() error { return c.file.Close() }
 
-func parsePacket(packet []byte) (segment tcprepair.Segment, isValid bool) {
-	if len(packet) < ipv4.HeaderLen {
-		return segment, false
+func (p *Packet) parseHeaders(data []byte) (isValid bool) {
+	if len(data) < ipv4.HeaderLen {
+		return false
 	}
-	family, headerLength := &familyIPv6, ipv6.HeaderLen
-	if packet[0]>>4 == ipv4.Version {
-		family, headerLength = &familyIPv4, 4*int(packet[0]&15)
+	family, headerLength, totalLength := &familyIPv6, ipv6.HeaderLen, ipv6.HeaderLen+int(binary.BigEndian.Uint16(data[4:]))
+	if data[0]>>4 == ipv4.Version {
+		family, headerLength, totalLength = &familyIPv4, max(4*int(data[0]&15), ipv4.HeaderLen), int(binary.BigEndian.Uint16(data[2:]))
 	}
-	if len(packet) < headerLength {
-		return segment, false
+	if data = data[:min(len(data), totalLength)]; len(data) < headerLength { // Ethernet pads a short frame.
+		return false
 	}
 	// The fields have valid lengths.
-	source, _ := netip.AddrFromSlice(family.source.getBytes(packet))
-	destination, _ := netip.AddrFromSlice(family.destination.getBytes(packet))
-	return tcprepair.ParseSegment(source, destination, packet[headerLength:])
+	source, _ := netip.AddrFromSlice(family.source.getBytes(data))
+	destination, _ := netip.AddrFromSlice(family.destination.getBytes(data))
+	if p.Segment, isValid = tcprepair.ParseSegment(source, destination, data[headerLength:]); isValid {
+		p.Header, p.Payload = tcprepair.SplitHeader(data[headerLength:])
+	}
+	return isValid
 }

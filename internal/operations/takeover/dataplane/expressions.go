@@ -113,6 +113,11 @@ func lookUpValue(set *nftables.Set) statement {
 	return statement{&expr.Lookup{SourceRegister: valueRegister, SetName: set.Name, SetID: set.ID, DestRegister: valueRegister, IsDestRegSet: set.IsMap}}
 }
 
+// changeSet applies operation to the key in valueRegister.
+func changeSet(set *nftables.Set, operation uint32) statement {
+	return statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: set.Name, SetID: set.ID, Operation: operation}}
+}
+
 func hashField(f field) statement {
 	return append(f.loadInto(valueRegister), &expr.Hash{SourceRegister: valueRegister, DestRegister: valueRegister, Length: f.length, Modulus: lease.BucketCount, Seed: 1})
 }

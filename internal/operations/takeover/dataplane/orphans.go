@@ -31,17 +31,14 @@ func (b *Binding) addOrphanRules(holdsOrphans bool) {
 		return
 	}
 	family := getFamily(b.address.Addr())
-	changeSet := func(operation uint32) statement {
-		return statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.orphans.Name, Operation: operation}}
-	}
 	loadRecipient := loadAddressAndPort(family.destination, destinationPort)
 	b.addRule(orphanOutboundChain, matchMetadata(expr.MetaKeyPRIORITY, encodeUint32(senderPriority)...), applyVerdict(expr.VerdictReturn))
 	// The reset of an existing socket also has FlagACK.
 	b.addRule(orphanOutboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), tcpFlags.matchValue(tcprepair.FlagRST),
-		loadRecipient, changeSet(unix.NFT_DYNSET_OP_UPDATE), applyVerdict(expr.VerdictDrop))
-	b.addRule(orphanOutboundChain, loadRecipient, changeSet(dynsetDelete))
+		loadRecipient, changeSet(b.orphans, unix.NFT_DYNSET_OP_UPDATE), applyVerdict(expr.VerdictDrop))
+	b.addRule(orphanOutboundChain, loadRecipient, changeSet(b.orphans, dynsetDelete))
 	// A packet socket receives a packet for another host, and the IP stack drops it.
-	b.addRule(orphanInboundChain, matchTCPFlag(tcprepair.FlagACK), loadAddressAndPort(family.source, sourcePort), lookUpValue(b.orphans), changeSet(unix.NFT_DYNSET_OP_UPDATE),
+	b.addRule(orphanInboundChain, matchTCPFlag(tcprepair.FlagACK), loadAddressAndPort(family.source, sourcePort), lookUpValue(b.orphans), changeSet(b.orphans, unix.NFT_DYNSET_OP_UPDATE),
 		setMetadata(expr.MetaKeyMARK, encodeUint32(orphanMark)...), setMetadata(expr.MetaKeyPKTTYPE, unix.PACKET_OTHERHOST))
 }
 

@@ -19,6 +19,7 @@ const (
 	servingChain, holdingChain                 = "serving", "holding"
 	inboundChain, outboundChain, neighborChain = "inbound", "outbound", "neighbor"
 	forwardingChain, pathMTUChain, mirrorChain = "forwarding", "path_mtu", "mirror"
+	openingInboundChain, openingMirrorChain    = "openings_inbound", "openings_mirror"
 
 	// mirrorEtherType is for local use (IEEE 802). No IP stack takes a frame with it, so a machine that routes does not pass it on.
 	mirrorEtherType = 0x88b5
@@ -28,6 +29,10 @@ const (
 	maxNewConnectionCount = 1 << 20
 	// newConnectionLifetime after its last packet exceeds every timeout of a connection.
 	newConnectionLifetime = 2 * time.Minute
+	// maxOpeningCount bounds the connections whose packets are copied, each for at most openingLifetime after a SYN-ACK.
+	maxOpeningCount, openingLifetime = 1 << 16, 2 * time.Second
+	// openingReplicaCount lets a handshake continue after one further death. Each replica costs the server a ClientHello's length.
+	openingReplicaCount = 2
 )
 
 func (b *Binding) addRule(chain string, statements ...statement) {
@@ -44,7 +49,10 @@ func (b *Binding) flushChains(names ...string) {
 func (b *Binding) addFence(isOwner bool) {
 	b.batch.DelTable(b.batch.AddTable(b.table))
 	b.batch.AddTable(b.table)
-	for _, name := range []string{servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain, orphanInboundChain, orphanOutboundChain} {
+	for _, name := range []string{
+		servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain,
+		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain,
+	} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
 	}
 	for name, hook := range map[string]*nftables.ChainHook{"ingress": nftables.ChainHookIngress, "egress": nftables.ChainHookEgress} {
@@ -58,6 +66,7 @@ func (b *Binding) addFence(isOwner bool) {
 
 	b.addRule("ingress", isInbound, jumpToChain(inboundChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(servingChain))
+	b.addRule(inboundChain, isTCP, jumpToChain(openingInboundChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(forwardingChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(orphanInboundChain))
 	b.addRule(inboundChain, isICMP, icmpTypeAndCode.matchValue(family.packetTooBig...), limitRate(maxCopyRate), jumpToChain(pathMTUChain))
@@ -108,7 +117,7 @@ func (b *Binding) addForwarding(state *State) error {
 		}
 		elements = append(elements, nftables.SetElement{Key: encodeUint32(uint32(bucket)), Val: server[:]})
 		if state.IsHolder && !slices.Contains(state.Servers[:bucket], server) {
-			b.addRule(pathMTUChain, ethernetDestination.setValue(server[:]), ethernetSource.setValue(ownAddress), sendCopy(b.link))
+			b.addRule(pathMTUChain, ethernetDestination.setValue(server[:]), ethernetSource.setValue(ownAddress), b.sendCopy())
 		}
 	}
 	if len(elements) == 0 {
@@ -116,26 +125,46 @@ func (b *Binding) addForwarding(state *State) error {
 	}
 	if state.IsReturning {
 		loadClient := loadAddressAndPort(family.source, sourcePort)
-		recordClient := statement{&expr.Dynset{SrcRegKey: valueRegister, SetName: b.newConnections.Name, Operation: unix.NFT_DYNSET_OP_UPDATE}}
+		recordClient := changeSet(b.newConnections, unix.NFT_DYNSET_OP_UPDATE)
 		b.addRule(forwardingChain, matchTCPFlag(tcprepair.FlagSYN), loadClient, recordClient)
 		b.addRule(forwardingChain, loadClient, lookUpValue(b.newConnections), recordClient, applyVerdict(expr.VerdictAccept))
 	}
 	// A former holder still gets packets until the announcement. It only drops them: its kernel would reset them, and forwarding could loop.
 	var forward statement
 	if state.IsHolder {
-		forward = slices.Concat(ethernetDestination.storeFrom(valueRegister), ethernetSource.setValue(ownAddress), sendCopy(b.link))
+		forward = slices.Concat(ethernetDestination.storeFrom(valueRegister), ethernetSource.setValue(ownAddress), b.sendCopy())
 	}
 	// The port is not hashed, because all connections of a viewer must reach the edge that has admitted it.
 	b.addRule(forwardingChain, hashField(family.source), lookUpValue(b.servers), forward, applyVerdict(expr.VerdictDrop))
 	return b.batch.SetAddElements(b.servers, elements)
 }
 
-// addMirrors replaces the rules that copy each SYN-ACK to the replicas. A kernel accepts connections while its supervisor is paused too.
+func (b *Binding) sendCopy() statement {
+	return append(sendCopy(b.link), &expr.Objref{Type: unix.NFT_OBJECT_COUNTER, Name: b.copies.Name})
+}
+
+// addOpeningRules selects a client's packets from its SYN to the server's first write.
+func (b *Binding) addOpeningRules() {
+	family := getFamily(b.address.Addr())
+	loadRecipient, copyPacket := loadAddressAndPort(family.destination, destinationPort), slices.Concat(limitRate(maxCopyRate), jumpToChain(openingMirrorChain))
+	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagSYN), loadRecipient, changeSet(b.openings, unix.NFT_DYNSET_OP_UPDATE))
+	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagPSH), loadRecipient, changeSet(b.openings, dynsetDelete))
+	// The replicas would take a client's SYN-ACK for the server's.
+	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN|tcprepair.FlagACK), applyVerdict(expr.VerdictReturn))
+	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN), copyPacket)
+	b.addRule(openingInboundChain, loadAddressAndPort(family.source, sourcePort), lookUpValue(b.openings), copyPacket)
+}
+
+// addMirrors replaces the rules that copy packets to the replicas. A kernel accepts connections, and acknowledges their first bytes,
+// while its supervisor is paused too.
 func (b *Binding) addMirrors(replicas []HardwareAddress) {
-	b.flushChains(mirrorChain)
-	for _, replica := range replicas {
+	b.flushChains(mirrorChain, openingMirrorChain)
+	for index, replica := range replicas {
 		header := slices.Concat(replica[:], b.link.HardwareAddress[:], encodeUint16(mirrorEtherType))
-		b.addRule(mirrorChain, ethernetHeader.loadInto(savedRegister), ethernetHeader.setValue(header), sendCopy(b.link), ethernetHeader.storeFrom(savedRegister))
+		mirror := slices.Concat(ethernetHeader.loadInto(savedRegister), ethernetHeader.setValue(header), b.sendCopy(), ethernetHeader.storeFrom(savedRegister))
+		if b.addRule(mirrorChain, mirror); index < openingReplicaCount {
+			b.addRule(openingMirrorChain, mirror)
+		}
 	}
 }
 

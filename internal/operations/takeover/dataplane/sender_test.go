@@ -58,7 +58,7 @@ func TestProbeAcknowledgesNoPacketThatTheServerHasLost(t *testing.T) {
 	server := testutil.RequireValue(listener.AcceptTCP())
 	defer server.Close()
 	records := make(chan Connection, 100)
-	go capture.ReadConnections(func(connection Connection) { records <- connection })
+	go capture.ReadPackets(func(packet *Packet) { records <- packet.GetConnection() })
 
 	testutil.RequireSuccess(t, setDropping(server, true))
 	for _, text := range []string{"first", "second"} {

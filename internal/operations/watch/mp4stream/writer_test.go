@@ -15,9 +15,7 @@ import (
 )
 
 func encodeClip(t *testing.T, arguments string) *remux.Clip {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffmpeg")
 	arguments = "-v error -f lavfi -i " + arguments + " -strict -2 -t 1 -f mp4 -movflags delay_moov+default_base_moof -frag_duration 2000000 -"
 	return testutil.RequireValue(remux.ParseFMP4(remux.CutInitSection(testutil.RequireValue(exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output()))))
 }

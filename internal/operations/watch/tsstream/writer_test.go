@@ -33,9 +33,7 @@ func encodeRendition(t *testing.T, codec, segmentType, size string) string {
 }
 
 func TestEveryFrameDecodesAcrossRenditionChanges(t *testing.T) {
-	if _, err := exec.LookPath("ffprobe"); err != nil {
-		testutil.SkipOutsideCI(t, "ffmpeg is not installed")
-	}
+	testutil.SkipWithoutPrograms(t, "ffprobe")
 	for _, c := range [][2]string{{"libx264", "mpegts"}, {"libx264", "fmp4"}, {"libx265", "fmp4"}} {
 		t.Run(c[0]+" in "+c[1], func(t *testing.T) {
 			t.Parallel()

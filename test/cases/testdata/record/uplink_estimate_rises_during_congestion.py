@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An edge's estimate must stay near its narrowed uplink, which carries the lowest rendition of all viewers twice. Intermittent.
+"""An edge's estimate must stay near its narrowed uplink, which carries the lowest rendition of all viewers twice.
 
 16 viewers in one prefix, with a round trip of 20 ms, watch on one edge. Three have 25% loss. The uplink narrows to 14 Mbit/s (--control: 140).
 """

@@ -14,36 +14,36 @@ import (
 )
 
 const (
-	// streamProtocol is the Upgrade header of a connection that carries frames to a replica.
-	streamProtocol = "spillway-responses/1"
+	// linkProtocol is the Upgrade header of a connection that carries frames to a replica.
+	linkProtocol = "spillway-responses/1"
 	// maxPendingLength bounds the frames that wait for a write. Later ones are dropped.
 	maxPendingLength = 1 << 20
 	// maxFrameDelay is how long a frame that is not urgent waits for others.
 	maxFrameDelay = 100 * time.Millisecond
-	// writeTimeout ends the stream to a replica that has let its buffers fill. It is the longest that one response can wait.
+	// writeTimeout ends the link to a replica that has let its buffers fill. It is the longest that one response can wait.
 	writeTimeout = 100 * time.Millisecond
 	// maxWriteCount lets a response also write the frames that have arrived during its first write.
 	maxWriteCount                     = 2
 	upgradeTimeout, reconnectInterval = 5 * time.Second, 250 * time.Millisecond
 )
 
-// stream sends frames to one replica. Its callers write them, because to wake another goroutine costs more than the write.
+// replicaLink sends frames to one replica. Its callers write them, because to wake another goroutine costs more than the write.
 // It is safe for concurrent use.
-type stream struct {
+type replicaLink struct {
 	cancel func()
 
 	mutex sync.Mutex
-	// connection is nil until the replica has accepted the stream. disconnect closes it without blocking.
+	// connection is nil until the replica has accepted the link. disconnect closes it without blocking.
 	connection             net.Conn
 	disconnect             context.CancelCauseFunc
 	pending, spare         []byte
 	isWriting, isScheduled bool
 }
 
-// startStream connects with dial until ctx ends or stream.cancel is called.
-func startStream(ctx context.Context, dial func(context.Context) (net.Conn, error), reportError func(error)) *stream {
+// startLink connects with dial until ctx ends or link.cancel is called.
+func startLink(ctx context.Context, dial func(context.Context) (net.Conn, error), reportError func(error)) *replicaLink {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &stream{cancel: cancel}
+	s := &replicaLink{cancel: cancel}
 	go func() {
 		for {
 			err := s.runConnection(ctx, dial)
@@ -57,7 +57,7 @@ func startStream(ctx context.Context, dial func(context.Context) (net.Conn, erro
 }
 
 // addFrame returns false if it drops frame. With isUrgent it writes frame before it returns, unless another call is writing.
-func (s *stream) addFrame(frame []byte, isUrgent bool) bool {
+func (s *replicaLink) addFrame(frame []byte, isUrgent bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.connection == nil || len(s.pending)+len(frame) > maxPendingLength {
@@ -72,7 +72,7 @@ func (s *stream) addFrame(frame []byte, isUrgent bool) bool {
 }
 
 // scheduleWrite requires s.mutex.
-func (s *stream) scheduleWrite() {
+func (s *replicaLink) scheduleWrite() {
 	if s.isScheduled {
 		return
 	}
@@ -86,7 +86,7 @@ func (s *stream) scheduleWrite() {
 }
 
 // writePending requires s.mutex, and releases it during each write.
-func (s *stream) writePending() {
+func (s *replicaLink) writePending() {
 	for writeCount := 0; !s.isWriting && s.connection != nil && len(s.pending) > 0; writeCount++ {
 		if writeCount == maxWriteCount {
 			s.scheduleWrite()
@@ -105,13 +105,13 @@ func (s *stream) writePending() {
 	}
 }
 
-func (s *stream) setConnection(connection net.Conn, disconnect context.CancelCauseFunc) {
+func (s *replicaLink) setConnection(connection net.Conn, disconnect context.CancelCauseFunc) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connection, s.disconnect, s.pending = connection, disconnect, nil
 }
 
-func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
+func (s *replicaLink) runConnection(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	connection, err := dial(ctx)
@@ -134,7 +134,7 @@ func (s *stream) runConnection(ctx context.Context, dial func(context.Context) (
 
 func upgradeConnection(connection net.Conn) error {
 	_ = connection.SetDeadline(time.Now().Add(upgradeTimeout)) // After Close, the write fails too.
-	if _, err := io.WriteString(connection, "GET "+Path+" HTTP/1.1\r\nHost: edge\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n\r\n"); err != nil {
+	if _, err := io.WriteString(connection, "GET "+Path+" HTTP/1.1\r\nHost: edge\r\nConnection: Upgrade\r\nUpgrade: "+linkProtocol+"\r\n\r\n"); err != nil {
 		return err
 	}
 	reply, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // The caller closes the connection.

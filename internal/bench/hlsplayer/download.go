@@ -25,8 +25,8 @@ const (
 	minBufferGoal, maxBufferGoal = 30 * time.Second, 600 * time.Second
 )
 
-// streamState is the download of segments, one at a time, and the buffer that they fill.
-type streamState struct {
+// downloadState is the download of segments, one at a time, and the buffer that they fill.
+type downloadState struct {
 	// nextSequence is valid once hasPosition is set. Playback of that segment begins at startOffset.
 	hasPosition, hasStarted bool
 	nextSequence            uint64
@@ -56,11 +56,11 @@ type pendingEvent struct {
 }
 
 // getBufferDuration returns that of the video.
-func (s *streamState) getBufferDuration() time.Duration {
+func (s *downloadState) getBufferDuration() time.Duration {
 	return max(0, time.Until(s.bufferEndTime)) + s.pendingDuration
 }
 
-func (s *streamState) abortDownload() {
+func (s *downloadState) abortDownload() {
 	s.request.abort()
 	s.request = nil
 }
@@ -151,7 +151,7 @@ func (p *player) loadNextSegment() {
 	}
 }
 
-func (s *streamState) addRange(ctx context.Context) context.Context {
+func (s *downloadState) addRange(ctx context.Context) context.Context {
 	switch {
 	case s.segment.headLength == 0:
 		return ctx
@@ -224,7 +224,7 @@ func (p *player) deliverSegments() {
 	}
 }
 
-func (s *streamState) extendBuffer(duration time.Duration) {
+func (s *downloadState) extendBuffer(duration time.Duration) {
 	if now := time.Now(); now.After(s.bufferEndTime) {
 		if s.bufferEndTime = now; s.hasStarted {
 			s.stallCount++

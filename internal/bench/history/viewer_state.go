@@ -12,9 +12,9 @@ const (
 	maxFlightTime = 500 * time.Millisecond
 )
 
-// Session is the state that follows from one viewer's events. Its size does
+// ViewerState is the state that follows from one viewer's events. Its size does
 // not grow with their number. The zero value is ready for a KindJoin.
-type Session struct {
+type ViewerState struct {
 	Profile
 	JoinTime time.Duration
 	// LastEdge is the viewer's current or most recent edge, or NoEdge before the first.
@@ -61,7 +61,7 @@ type Failover struct {
 // Step is one event with its consequences. Apply reuses its memory.
 type Step struct {
 	Event   *Event
-	Session *Session
+	Session *ViewerState
 	// Intervals covers the playhead from the viewer's previous event to this one.
 	Intervals []Interval
 	// HeldEdge is the edge that the viewer has had since HeldEdgeSince and
@@ -83,10 +83,10 @@ type Step struct {
 }
 
 // Apply advances the session by event and describes the consequences in step.
-func (s *Session) Apply(run *Run, event *Event, step *Step) {
+func (s *ViewerState) Apply(run *Run, event *Event, step *Step) {
 	*step = Step{Event: event, Session: s, Intervals: step.Intervals[:0], MovedFrom: NoEdge}
 	if event.Kind == KindJoin {
-		*s = Session{Profile: event.Profile, JoinTime: event.Time, edge: NoEdge, LastEdge: NoEdge}
+		*s = ViewerState{Profile: event.Profile, JoinTime: event.Time, edge: NoEdge, LastEdge: NoEdge}
 	}
 	step.FormerEdge = s.LastEdge
 	s.detectOutage(run, event.Time)
@@ -98,9 +98,9 @@ func (s *Session) Apply(run *Run, event *Event, step *Step) {
 }
 
 // GetLastSegmentTime returns the time of the latest segment or, before the first, of the start of playback.
-func (s *Session) GetLastSegmentTime() time.Duration { return s.lastSegmentTime }
+func (s *ViewerState) GetLastSegmentTime() time.Duration { return s.lastSegmentTime }
 
-func (s *Session) detectOutage(run *Run, now time.Duration) {
+func (s *ViewerState) detectOutage(run *Run, now time.Duration) {
 	if s.edge == NoEdge {
 		return
 	}
@@ -113,14 +113,14 @@ func (s *Session) detectOutage(run *Run, now time.Duration) {
 }
 
 // startFailover restarts the clock of a failover in progress, unless that one is already over the limit.
-func (s *Session) startFailover(run *Run, outage *Fault) {
+func (s *ViewerState) startFailover(run *Run, outage *Fault) {
 	s.lastOutage = outage
 	if earlier := s.failover.Fault; earlier == nil || !earlier.IsDeath() || outage.At-earlier.At <= FailoverLimit {
 		s.failover = Failover{Fault: outage, Edge: s.edge, WaitsForRegion: run.WaitsForRegion(&s.Profile, s.edge, outage.At, outage.At)}
 	}
 }
 
-func (s *Session) updateEdge(run *Run, step *Step) {
+func (s *ViewerState) updateEdge(run *Run, step *Step) {
 	event := step.Event
 	edge := event.Edge
 	switch event.Kind {
@@ -147,7 +147,7 @@ func (s *Session) updateEdge(run *Run, step *Step) {
 	s.Reference, s.edgeConfirmedAt = event.Reference, event.Time
 }
 
-func (s *Session) changeEdge(run *Run, step *Step, edge int) {
+func (s *ViewerState) changeEdge(run *Run, step *Step, edge int) {
 	if s.edge != NoEdge {
 		// A failed edge's load lasts until the fault. Before it, the edge still counts in its region's capacity.
 		loadEnd := s.edgeConfirmedAt
@@ -168,7 +168,7 @@ func (s *Session) changeEdge(run *Run, step *Step, edge int) {
 	}
 }
 
-func (s *Session) updateFailover(step *Step) {
+func (s *ViewerState) updateFailover(step *Step) {
 	event, failover := step.Event, &s.failover
 	if failover.Fault == nil {
 		return

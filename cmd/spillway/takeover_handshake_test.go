@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// sendFirstRequest returns nil if connection gets a response of any status. It never connects again, like libavformat on a new connection.
+func sendFirstRequest(connection *tls.Conn) error {
+	defer connection.Close()
+	_, writeErr := io.WriteString(connection, "GET / HTTP/1.1\r\nHost: edge\r\n\r\n")
+	if writeErr != nil {
+		return fmt.Errorf("from %s to %s: %w", connection.LocalAddr(), connection.RemoteAddr(), writeErr)
+	}
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil {
+		return fmt.Errorf("from %s to %s: %w", connection.LocalAddr(), connection.RemoteAddr(), err)
+	}
+	return response.Body.Close()
+}
+
+// With six edges, the first packets of a connection are unknown to most of the successors.
+func TestTakeoverContinuesConnectionsBeforeTheirHandshake(t *testing.T) {
+	const connectionCount = 16
+	for _, name := range []string{"pause", "dead link"} {
+		t.Run(name, func(t *testing.T) {
+			d := startLinkDeployment(t, 6, 100)
+			d.startViewers(2, "edge-1")
+			openConnection := func(index int, nodeName string) *tls.Conn {
+				connection := testutil.RequireValue(d.dialNode(t.Context(), index, nodeName))
+				testutil.RequireSuccess(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+				return tls.Client(connection, d.newTLSConfig())
+			}
+			established := openConnection(0, "edge-1")
+			d.requireUnlessStarved(established.Handshake())
+			var connections []*tls.Conn
+			for index := range connectionCount {
+				connections = append(connections, openConnection(index, "edge-1"), openConnection(index, "steering-1"))
+			}
+
+			machineFaults[name](d, 1)
+			// The kernel of a paused machine acknowledges each ClientHello. Behind a dead link, no replica gets a copy of it.
+			errs := make([]error, len(connections))
+			var group sync.WaitGroup
+			for index, connection := range connections {
+				group.Go(func() { errs[index] = sendFirstRequest(connection) })
+			}
+			group.Wait()
+			if name == "pause" {
+				d.requireUnlessStarved(errors.Join(errs...))
+			} else {
+				testutil.ExpectFailure(t, "takeover-resets-unanswered-handshake", "reset by peer|broken pipe", func() error { return errors.Join(errs...) })
+			}
+			testutil.ExpectFailure(t, "takeover-resets-unanswered-handshake", "reset by peer|broken pipe", func() error { return sendFirstRequest(established) })
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package takeover
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+)
+
+// The client's sequence numbers wrap within its first bytes.
+const testClientSequence, testServerSequence uint32 = 1<<32 - 100, 5000
+
+var (
+	testServer, testClient = netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("198.51.100.1:40000")
+	unansweredConnection   = dataplane.Connection{Server: testServer.Addr(), Client: testClient, ServerSequence: testServerSequence}
+)
+
+func buildHeader(options ...byte) []byte {
+	header := append(make([]byte, tcprepair.HeaderLength), options...)
+	header[12] = byte(len(header) / 4 << 4)
+	return header
+}
+
+func (t *openingTable) addSYN() {
+	t.addPacket(&dataplane.Packet{
+		Segment: tcprepair.Segment{Server: testServer, Client: testClient, Sequence: testClientSequence - 1, Flags: tcprepair.FlagSYN},
+		Header:  buildHeader(2, 4, 5, 0, 1, 3, 3, 6),
+	})
+}
+
+func (t *openingTable) addSYNACK() {
+	t.addPacket(&dataplane.Packet{
+		Segment: tcprepair.Segment{
+			Server: testClient, Client: testServer, Sequence: testServerSequence - 1, Acknowledgment: testClientSequence, Flags: tcprepair.FlagSYN | tcprepair.FlagACK,
+		},
+		Header: buildHeader(1, 3, 3, 9, 1, 1, 4, 2),
+	})
+}
+
+func (t *openingTable) addData(offset int, data []byte) {
+	t.addPacket(&dataplane.Packet{
+		Segment: tcprepair.Segment{Server: testServer, Client: testClient, Sequence: testClientSequence + uint32(offset), Flags: tcprepair.FlagACK}, Payload: data,
+	})
+}
+
+func TestOpeningReachesAnotherServerDespiteReordering(t *testing.T) {
+	hello, replica, server := bytes.Repeat([]byte("0123456"), 400), newOpeningTable(), newOpeningTable()
+	replica.addSYN()
+	replica.addSYNACK()
+	replica.addData(1280, hello[1280:])
+	replica.addSYN()
+	if found, _ := replica.findOpening(unansweredConnection); len(found.assembleInput()) > 0 {
+		t.Fatal("the input includes bytes after a hole")
+	}
+	replica.addData(0, hello[:1280])
+	replica.addData(0, hello[:1500])
+	replica.addData(len(hello), make([]byte, dataplane.MaxOpeningLength))
+	found, _ := replica.findOpening(unansweredConnection)
+	payloads := found.encodeDatagrams()
+	for index := range 4 * len(payloads) {
+		server.addDatagram(payloads[len(payloads)-1-index%len(payloads)])
+	}
+	found, isUnanswered := server.findOpening(unansweredConnection)
+	if !isUnanswered || found.ClientSequence != testClientSequence || !bytes.Equal(found.assembleInput(), hello) {
+		t.Errorf("got %t, %+v and %d of %d bytes", isUnanswered, found.Connection, len(found.assembleInput()), len(hello))
+	}
+	if expected := (tcprepair.Parameters{MSS: 1280, Options: 6, WindowScales: 9<<4 | 6}); found.parameters != expected {
+		t.Errorf("got %+v, expected %+v", found.parameters, expected)
+	}
+}
+
+func TestOpeningNeedsTheSYNACKAndNoLaterByteOfTheServer(t *testing.T) {
+	table := newOpeningTable()
+	table.addSYN()
+	if _, isUnanswered := table.findOpening(dataplane.Connection{Server: testServer.Addr(), Client: testClient}); isUnanswered {
+		t.Error("a client that has not proven its address would get a handshake")
+	}
+	table.addSYNACK()
+	answered := unansweredConnection
+	answered.ServerSequence++
+	if _, isUnanswered := table.findOpening(answered); isUnanswered {
+		t.Error("a client with a byte of the former machine would get another handshake")
+	}
+}
+
+func TestOpeningWithALostCopyIsIncomplete(t *testing.T) {
+	table, sequence := newOpeningTable(), testClientSequence
+	table.addSYN()
+	table.addSYNACK()
+	table.addData(0, make([]byte, 1280))
+	if found, _ := table.findOpening(unansweredConnection); !found.hasInputBefore(sequence+1280) || found.hasInputBefore(sequence+1281) {
+		t.Error("expected exactly the 1280 copied bytes to be known")
+	}
+}
