@@ -62,4 +62,10 @@ require (
 	go4.org/netipx v0.0.0-20231129151722-fdeea329fbba // indirect
 )
 
-ignore ./node_modules
+// Builds and linters replace these directories while other commands walk the module.
+ignore (
+	./bin
+	./dist
+	./node_modules
+	./web/dist
+)
