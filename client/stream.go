@@ -156,7 +156,7 @@ func (s *Stream) finishUpdate(now time.Duration) {
 	// Most datagrams postpone the deadline. Letting the timer fire early is cheaper than resetting it for each.
 	if deadline := s.viewer.GetDeadline(); deadline < s.timerTime {
 		s.timerTime = deadline
-		s.timer.Reset(deadline - time.Since(s.epoch))
+		s.timer.Reset(max(deadline, now) - time.Since(s.epoch)) // The difference from a deadline far in the past would overflow.
 	}
 }
 

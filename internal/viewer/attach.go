@@ -31,9 +31,10 @@ const (
 
 // ticket is the content of an accepted join reply.
 type ticket struct {
-	sealed     []byte
-	secret     [auth.SecretSize]byte
-	candidates []candidate
+	sealed []byte
+	secret [auth.SecretSize]byte
+	// candidates are the edges that an attempt asks. A reused ticket has only some of issuedCandidates.
+	candidates, issuedCandidates []candidate
 	// tokenExpiryTime is that of the token for which the ticket was issued.
 	tokenExpiryTime time.Time
 	// renewal is the value of wire.Attach.Renewal.
@@ -50,7 +51,7 @@ func (v *Viewer) resolveTicket(result *auth.JoinResult) ticket {
 	for index := range candidates {
 		candidates[index] = candidate{id: result.Candidates[index].ID, peer: v.host.ResolveEdge(&result.Candidates[index])}
 	}
-	return ticket{sealed: result.Ticket, secret: result.Secret, candidates: candidates, tokenExpiryTime: v.token.credential.GetExpiryTime()}
+	return ticket{sealed: result.Ticket, secret: result.Secret, candidates: candidates, issuedCandidates: candidates, tokenExpiryTime: v.token.credential.GetExpiryTime()}
 }
 
 func (t *ticket) findCandidate(peer PeerID) int {
@@ -193,6 +194,7 @@ func (v *Viewer) abandonTicket(now time.Duration) {
 		return
 	case !slices.Contains(a.hasRefused[:], true):
 		v.search.unansweredCount++
+		v.restoreFailedSession()
 	case v.search.failureCount > immediateRetryCount:
 		v.waitForRetry(now, a.retryAfter)
 		return
@@ -212,16 +214,24 @@ func (v *Viewer) reuseTicket(now time.Duration) bool {
 	if !v.hasEdgeFailed() || v.isReliablePath && now < v.attempt.startTime+reliableTicketReuseDelay {
 		return false
 	}
-	spare := failed.ticket
-	spare.candidates = slices.DeleteFunc(slices.Clone(spare.candidates), func(c candidate) bool { return c == failed.edge })
-	if len(spare.candidates) == 0 {
+	spares := slices.DeleteFunc(slices.Clone(failed.ticket.issuedCandidates), func(c candidate) bool { return c == failed.edge })
+	if len(spares) == 0 {
 		return false
 	}
-	v.releaseAttempt()
-	v.attempt = &attempt{id: failed.id, reason: wire.ReasonFailover}
-	v.attempt.beginHandshake(spare)
-	v.setPhase(now, phaseAttaching)
+	v.attachWithTicket(now, &attempt{id: failed.id, reason: wire.ReasonFailover}, failed.ticket, spares)
 	return true
+}
+
+// attachWithTicket replaces the attempt by next, which asks candidates for a session with an earlier ticket.
+func (v *Viewer) attachWithTicket(now time.Duration, next *attempt, earlier ticket, candidates []candidate) {
+	v.releaseAttempt()
+	v.attempt, earlier.candidates = next, candidates
+	next.beginHandshake(earlier)
+	if v.phase == phaseAttaching { // setPhase takes a first step only in a new phase.
+		v.continueAttach(now)
+	} else {
+		v.setPhase(now, phaseAttaching)
+	}
 }
 
 // reopenSession returns to the edge that Select has left, after a change of tracks or when steering places the viewer
@@ -231,10 +241,7 @@ func (v *Viewer) reopenSession(now time.Duration) bool {
 	if closed == nil {
 		return false
 	}
-	closed.ticket.candidates = []candidate{closed.edge}
-	v.releaseAttempt()
-	v.attempt, v.search.closed = &attempt{id: closed.id, reason: wire.ReasonJoin, closed: closed}, nil
-	v.attempt.beginHandshake(closed.ticket)
-	v.setPhase(now, phaseAttaching)
+	v.search.closed = nil
+	v.attachWithTicket(now, &attempt{id: closed.id, reason: wire.ReasonJoin, closed: closed}, closed.ticket, []candidate{closed.edge})
 	return true
 }

@@ -24,3 +24,11 @@ func (v *Viewer) returnAfterOutage(now time.Duration) bool {
 	v.search.excluded, v.search.failureCount, v.search.unansweredCount = nil, 0, 0
 	return v.reopenSession(now)
 }
+
+// restoreFailedSession undoes returnAfterOutage if the edge has not answered, because the session's ticket is the only way to the
+// other edges while steering is down.
+func (v *Viewer) restoreFailedSession() {
+	if closed := v.attempt.closed; closed != nil && v.search.reason == wire.ReasonFailover {
+		v.session, closed.missCount = closed, failedMissCount
+	}
+}

@@ -148,15 +148,20 @@ type testEdge struct {
 
 func newTestEdge(s *simulation, peer PeerID) *testEdge {
 	e := &testEdge{simulation: s, peer: peer, wakeTime: NoDeadline}
+	e.startEngine()
+	s.scheduleEvent(s.now, e.supervise)
+	return e
+}
+
+// startEngine forgets all sessions, as a restart does.
+func (e *testEdge) startEngine() {
 	e.shared = &delivery.Shared{
-		EdgeID: wire.EdgeID(peer), Catalog: edgeCatalog{e}, Epoch: testEpoch, ObserveJoin: func(time.Duration) {},
+		EdgeID: wire.EdgeID(e.peer), Catalog: edgeCatalog{e}, Epoch: testEpoch, ObserveJoin: func(time.Duration) {},
 		Ledger: admission.NewLedger(edgeCapacity, 10), Pacer: pacing.NewPacer(edgeCapacity),
 	}
 	e.shared.Settings.Store(&config.EdgeSettings{Repair: config.RepairTail, SharedBudget: true})
 	e.shared.Tickets.Store(testTicketCipher)
 	e.engine = delivery.NewEngine(e.shared, e)
-	s.scheduleEvent(s.now, e.supervise)
-	return e
 }
 
 func (e *testEdge) getAdmissionCount() int {

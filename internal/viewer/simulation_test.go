@@ -54,6 +54,8 @@ type simulation struct {
 	filterDownstream func(datagram []byte) bool
 	// observeDownstream, if set, receives each datagram that enters the link, with an arrival time of 0 if it is dropped.
 	observeDownstream func(datagram []byte, arrival time.Duration)
+	// observeDeadline, if set, receives the viewer's deadline after each call.
+	observeDeadline func(deadline time.Duration)
 
 	events      []Event
 	sentCounts  map[wire.Type]int
@@ -137,6 +139,9 @@ func (s *simulation) scheduleEvent(at time.Duration, run func()) {
 func (s *simulation) runFor(duration time.Duration) {
 	end := s.now + duration
 	for repeatCount := 0; ; repeatCount++ {
+		if s.observeDeadline != nil {
+			s.observeDeadline(s.viewer.GetDeadline())
+		}
 		deadline := max(s.now, s.viewer.GetDeadline())
 		switch {
 		case s.actions.HasDueEvent(min(deadline, end)):
