@@ -211,6 +211,7 @@ func TestViewerAndEdgeShareAFreshSecret(t *testing.T) {
 	var responder auth.JoinResponder
 	result := testutil.RequireValue(join.OpenReply(answerJoin(&responder, nil, join.AppendCopy(nil, 0, 0), 20)))
 	expected := newTicket()
+	expected.HasSharedSecret = true
 	expected.Secret = result.Secret
 	if ticket := testutil.RequireValue(ticketCipher.Open(result.Ticket)); !reflect.DeepEqual(ticket, expected) {
 		t.Errorf("got ticket %+v, expected %+v", ticket, expected)

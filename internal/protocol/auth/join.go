@@ -232,7 +232,7 @@ func (r *JoinResponder) AppendAcceptance(buffer []byte, ticketCipher *TicketCiph
 	candidates []wire.Candidate, firstPart *wire.Announcement,
 ) []byte {
 	r.ticket = ticketCipher.appendHeader(r.ticket[:0])
-	ticket.Secret = r.keys.deriveValue(&r.signature, labelSecret, r.tag[:], r.ticket)
+	ticket.Secret, ticket.HasSharedSecret = r.keys.deriveValue(&r.signature, labelSecret, r.tag[:], r.ticket), true
 	r.ticket = ticketCipher.appendSealedFields(r.ticket, ticket)
 
 	start := len(buffer)

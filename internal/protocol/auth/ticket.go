@@ -39,6 +39,9 @@ const (
 	maxPriorPlayTime  = math.MaxUint8 * priorPlayTimeUnit
 )
 
+// sharedSecretFlag marks HasSharedSecret in the byte of a sealed Reason.
+const sharedSecretFlag = 0x80
+
 // ErrInvalidTicket is returned for a ticket that no configured key opens.
 var ErrInvalidTicket = errors.New("ticket is malformed or sealed with an unknown key")
 
@@ -46,8 +49,10 @@ var ErrInvalidTicket = errors.New("ticket is malformed or sealed with an unknown
 type Ticket struct {
 	Session wire.SessionID
 	// Secret is shared by the viewer and the edge, which derive their session keys from it.
-	Secret  [SecretSize]byte
-	Channel string
+	Secret [SecretSize]byte
+	// HasSharedSecret says that the viewer knows Secret, which therefore cannot authenticate anything on behalf of steering.
+	HasSharedSecret bool
+	Channel         string
 	// Address is the viewer's IP address as steering saw it, never IPv4-mapped.
 	Address netip.Addr
 	// IssuedAt is the steering node's wall clock, to the millisecond.
@@ -194,6 +199,9 @@ func (c *TicketCipher) appendSealedFields(buffer []byte, ticket *Ticket) []byte 
 	buffer = binary.AppendUvarint(buffer, uint64(ticket.Demand))
 	buffer = binary.AppendUvarint(wire.AppendPrefixed(buffer, ticket.Subject), uint64(max(ticket.ExpiresAt.Unix(), 0)))
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(ticket.HomeRegion)), byte(ticket.Reason))
+	if ticket.HasSharedSecret {
+		buffer[len(buffer)-1] |= sharedSecretFlag
+	}
 	// Each optional field needs those before it.
 	sessionEndTime, hasLimits := ticket.SessionExpiresAt, ticket.hasLimits()
 	if hasLimits {
@@ -246,6 +254,7 @@ func parseTicketFields(fields []byte) (Ticket, error) {
 		ticket.ExpiresAt = time.Unix(int64(expiry), 0)
 	}
 	ticket.HomeRegion, ticket.Reason = wire.RegionID(reader.ReadUint32()), wire.JoinReason(reader.ReadUint8())
+	ticket.HasSharedSecret, ticket.Reason = ticket.Reason&sharedSecretFlag != 0, ticket.Reason&^sharedSecretFlag
 	if reader.GetRemainingLength() > 0 {
 		ticket.HandshakeDelay = time.Duration(reader.ReadUvarint(math.MaxUint16)) * time.Millisecond
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A ticket in a URL is followed by its Player in one byte, its expiry in seven, in Unix seconds, and a tag under its session secret.
-// UDP viewers' tickets travel in the clear, and without the tag an observer could use one here.
+// No viewer knows that secret. A UDP viewer knows the secret of its ticket, which is therefore refused here whatever its tag.
 const (
 	ticketExpirySize = 8
 	ticketTagSize    = 16
@@ -40,11 +40,15 @@ func OpenTicket(cipher *auth.TicketCipher, text string, now time.Time) (auth.Tic
 	sealed, trailer := data[:len(data)-TicketTrailerSize], data[len(data)-TicketTrailerSize:]
 	expiry, tag := trailer[:ticketExpirySize], trailer[ticketExpirySize:]
 	ticket, err := cipher.Open(sealed)
-	if err != nil || !hmac.Equal(tag, computeTicketTag(&ticket, expiry)) {
+	if err != nil || ticket.HasSharedSecret || !hmac.Equal(tag, computeTicketTag(&ticket, expiry)) {
 		return auth.Ticket{}, auth.ErrInvalidTicket
 	}
 	ticket.Player, expiry[0] = expiry[0], 0
-	if now.Unix() > int64(binary.BigEndian.Uint64(expiry)) || ticket.HasSessionEnded(now) {
+	expiryTime := int64(binary.BigEndian.Uint64(expiry))
+	if !ticket.ExpiresAt.IsZero() {
+		expiryTime = min(expiryTime, ticket.GetSessionEndTime().Unix())
+	}
+	if now.Unix() > expiryTime || ticket.HasSessionEnded(now) {
 		return auth.Ticket{}, auth.ErrExpiredToken
 	}
 	return ticket, nil
