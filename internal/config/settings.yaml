@@ -41,8 +41,9 @@ steering:
   spill_utilization: 90%
   # Joins per second at which one steering node lets refused viewers return.
   retry_rate: 20000
-  # Rate at which one steering node may send the first picture with its tickets. Beyond it, joins take a round trip more.
-  media_budget: 1Gbps
+  # Rate at which one steering node may send media: a third for the first picture with its tickets, and the rest for the
+  # start pathway of HLS. Beyond it, joins start on their edges, which takes longer.
+  media_budget: 3Gbps
   # Spread a small channel over one ring per rendition. Useful only if viewers keep one rendition.
   draw_rendition: false
 

@@ -46,7 +46,7 @@ type SteeringSettings struct {
 	SpillUtilization units.Percentage `yaml:"spill_utilization"`
 	// RetryRate is the number of joins per second at which one node lets refused viewers return.
 	RetryRate int `yaml:"retry_rate"`
-	// MediaBudget is the rate at which one node may send first parts with its tickets. 0 turns them off.
+	// MediaBudget is the rate at which one node may send media: first parts with its tickets, and the start pathways of HLS. 0 turns both off.
 	MediaBudget units.Rate `yaml:"media_budget"`
 	// DrawRendition gives a viewer without a bitrate limit the ring of a rendition drawn from the region's mix.
 	// It spreads a cold channel over up to one edge per rendition, so that an edge failure hits fewer of its viewers.
@@ -62,7 +62,7 @@ func newDefaultSteeringSettings() SteeringSettings {
 		RingFactor:       4,
 		NetworkQuality:   true,
 		SpillUtilization: 0.9,
-		MediaBudget:      1e9,
+		MediaBudget:      3e9,
 		RetryRate:        20_000,
 	}
 }

@@ -31,7 +31,7 @@ func (f *firstFiles) addFile(path string, data []byte) {
 // of the query's audio, and their files in the entry before the newest. It reports false if it has sent nothing.
 func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.Request, playlist *hlsformat.Multivariant) bool {
 	now, entries := time.Now(), presentation.SelectLive(playlist.Recent).Entries
-	if len(entries) < 2 || entries[len(entries)-1].IsEnd || !s.canStartViewer(now) {
+	if len(entries) < 2 || entries[len(entries)-1].IsEnd || !s.canStartViewer(now, entries[len(entries)-2]) {
 		return false
 	}
 	entry, files := entries[len(entries)-2].RestoreFiller(), firstFiles{}
@@ -58,13 +58,15 @@ func (s *startServer) sendFirstFiles(writer http.ResponseWriter, request *http.R
 		return false
 	}
 	body := slices.Concat(files.parts...)
-	s.budget.ReserveN(now, len(body))
+	if !s.server.startBudget.limiter.AllowN(now, len(body)) {
+		return false
+	}
 	header := writer.Header()
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Spillway-Files", strings.Join(files.names, "&"))
 	hlsformat.SetProgramHeaders(header, entries[len(entries)-1])
 	header.Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(s.server.relay.GetSavedTime(entries[len(entries)-1])).Milliseconds(), 10))
-	writeBody(writer, request, body)
+	s.sendMedia(writer, request, body)
 	if ticket, err := hlsformat.OpenTicket(s.server.getKeys().ticketCipher, playlist.Ticket, now); err == nil {
 		s.measureStart(now, request, &ticket)
 	}

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
@@ -20,12 +18,6 @@ import (
 )
 
 const (
-	// startByteRate bounds the media of all start pathways, in bytes/s: 800 joins/s with three segments of 100 kB.
-	startByteRate = 250_000_000
-	// minBudgetFraction of a second's budget stays for players that have begun.
-	minBudgetFraction = 0.5
-	// climbByteRate is the part of startByteRate for the renditions above the lowest: one segment for about 60 joins/s.
-	climbByteRate = 40_000_000
 	// maxStartBitrate lets a player get its second segment on its warm connection, while its buffer is too short for a cold one.
 	maxStartBitrate = 3_000_000
 	// From minColdStepUpRTT on, a player that steps up with one segment in its buffer can wait longer than that for its first playlist from an edge.
@@ -37,8 +29,7 @@ const (
 // startServer serves the tracks and the lowest renditions on the connection of a join, until the steering manifest moves the
 // player to its edge. That saves a TCP and a TLS handshake before the first frame (journal/hls-join.md).
 type startServer struct {
-	server              *server
-	budget, climbBudget *rate.Limiter
+	server *server
 
 	playlists hlsformat.Cache[viewerhttp.Text]
 	// started holds the sessions that have had a segment, and steered those of Media3 that have had a steering manifest.
@@ -83,18 +74,16 @@ func (s *startServer) fixStart(ticket *auth.Ticket, player hlsformat.Player, pla
 	return start
 }
 
-func newStartServer(s *server) *startServer {
-	return &startServer{server: s, budget: rate.NewLimiter(startByteRate, startByteRate), climbBudget: rate.NewLimiter(climbByteRate, climbByteRate)}
-}
+func newStartServer(s *server) *startServer { return &startServer{server: s} }
 
-// canStartViewer reports whether the timeline is current and the budget has room for another join.
-func (s *startServer) canStartViewer(now time.Time) bool {
-	return !s.server.relay.GetStatus().IsStale(now) && s.budget.TokensAt(now) >= minBudgetFraction*startByteRate
+// canStartViewer reports whether the timeline is current and the budget has room for another join that begins with entry.
+func (s *startServer) canStartViewer(now time.Time, entry *media.Entry) bool {
+	return !s.server.relay.GetStatus().IsStale(now) && s.server.startBudget.hasRoom(now, entry.Renditions[0].Length)
 }
 
 // canOfferPathway reports whether playlist should have the start pathway.
 func (s *startServer) canOfferPathway(now time.Time, playlist *hlsformat.Multivariant) bool {
-	if _, isConfigured := (*s.server.configuredPeers.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now) {
+	if _, isConfigured := (*s.server.configuredPeers.Load())[playlist.Edges[0].ID]; !isConfigured || len(playlist.Recent) == 0 || !s.canStartViewer(now, playlist.Recent[len(playlist.Recent)-1]) {
 		return false
 	}
 	// Only an edge lists more entries than the origin pushes.
@@ -154,8 +143,8 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		return
 	}
 	if now.Sub(ticket.IssuedAt) < hlsformat.StartLifetime && s.server.maySendMedia(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
-		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.budget.AllowN(now, len(body)) {
-			writeBody(writer, request, body)
+		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.server.startBudget.chargeFile(now, ticket.Session, request, len(body)) {
+			s.sendMedia(writer, request, body)
 			s.recordStart(now, request, &ticket)
 			return
 		}
@@ -188,7 +177,7 @@ func (s *startServer) findBody(header http.Header, request *http.Request, ticket
 	file.ReadVersion(request.URL)
 	entry = file.SelectRevision(entry)
 	location, isFound := file.Locate(entry)
-	if !isFound || location.IsGap() || file.RenditionIndex > 0 && !s.climbBudget.AllowN(time.Now(), location.End-location.Start) {
+	if !isFound || location.IsGap() || file.RenditionIndex > 0 && !s.server.startBudget.climbLimiter.AllowN(time.Now(), location.End-location.Start) {
 		return nil
 	}
 	segment, err := s.getSegment(request.Context(), entry, location.SegmentIndex)
@@ -236,6 +225,13 @@ func (s *startServer) getSegment(ctx context.Context, entry *media.Entry, segmen
 	ctx, cancel := context.WithTimeout(ctx, startFetchTimeout)
 	defer cancel()
 	return s.server.relay.GetSegment(ctx, entry, segmentIndex, feed.Live)
+}
+
+func (s *startServer) sendMedia(writer http.ResponseWriter, request *http.Request, body []byte) {
+	if request.Method != http.MethodHead {
+		s.server.counters.mediaBytes.Add(uint64(len(body)))
+	}
+	writeBody(writer, request, body)
 }
 
 // writeBody sends body, or the requested ranges of it.

@@ -12,7 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
-// maxRecentSessionCount is above the joins that startByteRate allows in hlsformat.StartLifetime with segments of 25 kB.
+// maxRecentSessionCount is above the joins that the default startBudget allows in hlsformat.StartLifetime with segments of 25 kB.
 const maxRecentSessionCount = 1 << 17
 
 // recentSessions remembers a value for each session for at least hlsformat.StartLifetime, in two generations.

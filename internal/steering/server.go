@@ -59,8 +59,9 @@ type server struct {
 	subjects    *subjects.Counter
 	// peerIndexes maps a region's name to the index of its steering node that last sent a summary.
 	peerIndexes sync.Map
-	// mediaBudget limits that media.
+	// mediaBudget limits that media, and startBudget the media of HLS joins.
 	mediaBudget  *pacing.Pacer
+	startBudget  startBudget
 	startCatalog *startCatalog
 
 	// mutex guards the fields below.
@@ -155,7 +156,8 @@ func (s *server) applyConfig(deployment *config.Config) error {
 		return err
 	}
 	s.keys.Store(&keySet{verifier: verifier, ticketCipher: ticketCipher})
-	s.mediaBudget.SetCapacity(max(float64(deployment.Steering.MediaBudget), 1))
+	s.mediaBudget.SetCapacity(max((1-startBudgetFraction)*float64(deployment.Steering.MediaBudget), 1))
+	s.startBudget.setMediaBudget(time.Now(), float64(deployment.Steering.MediaBudget))
 
 	peers := map[wire.EdgeID]loadreport.Peer{}
 	for _, region := range deployment.Regions {

@@ -41,7 +41,7 @@ type counters struct {
 	rebalanced, stayed atomic.Uint64
 
 	reports atomic.Uint64
-	// firstParts counts the joins that got media with their ticket, and mediaBytes the IP bytes of that media.
+	// firstParts counts the joins that got media with their ticket, and mediaBytes the IP bytes of that media and the files of start pathways.
 	firstParts, mediaBytes atomic.Uint64
 }
 
@@ -97,7 +97,7 @@ func (s *server) registerMetrics(sockets []*udp.Socket) {
 		registerCounter("joins_total", "Join requests by outcome.", prometheus.Labels{"outcome": outcome}, counter.Load)
 	}
 	registerCounter("first_parts_total", "Joins that got their first part with the ticket.", nil, c.firstParts.Load)
-	registerCounter("media_bytes_total", "IP bytes of first parts.", nil, c.mediaBytes.Load)
+	registerCounter("media_bytes_total", "IP bytes of first parts, and bytes of the files of HLS start pathways.", nil, c.mediaBytes.Load)
 	registerCounter("load_reports_total", "Load reports accepted.", nil, c.reports.Load)
 	registerCounter("receive_drops_total", "Datagrams that the kernel dropped before steering read them.", nil,
 		func() (dropCount uint64) {
