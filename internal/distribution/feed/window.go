@@ -143,7 +143,7 @@ func (w *Window) getOrAddChannel(name string) *channelWindow {
 		if len(w.channels) == MaxChannelCount {
 			w.removeChannel(w.findOldestChannel())
 		}
-		channel = &channelWindow{name: name, epoch: time.Now(), changed: make(chan struct{})}
+		channel = &channelWindow{firstPosition: w.status.Position, name: name, epoch: time.Now(), changed: make(chan struct{})}
 		channel.element = w.recency.PushFront(channel)
 		w.channels[name] = channel
 	}
@@ -310,10 +310,12 @@ func (w *Window) GetUpdate(known Status) Update {
 
 // channelWindow holds contiguous records of one channel.
 type channelWindow struct {
-	name    string
-	element *list.Element
-	changed chan struct{}
-	records []Record
+	// firstPosition is the position of the update that has added the channel.
+	firstPosition uint64
+	name          string
+	element       *list.Element
+	changed       chan struct{}
+	records       []Record
 	// entries mirrors records. It is replaced, never modified, because readers keep it.
 	entries []*media.Entry
 	// revisions holds revised entries that precede records, and is replaced like entries. revisionCount counts its additions.

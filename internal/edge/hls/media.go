@@ -112,11 +112,11 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		if r.player.IsPinned() && route.LiveEnd > 0 {
 			r.clipToPlayhead(&playlist, route)
 		} else {
-			playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
+			playlist.Reload = h.buildReload(r, offersBlocking)
 		}
 	}
 	if playlist.Kind == hlsformat.RewindPlaylist {
-		playlist.Reload = hlsformat.NewReload(r.URL.Query(), offersBlocking)
+		playlist.Reload = h.buildReload(r, offersBlocking)
 		text, err = h.getRewindPlaylist(ctx, r, &playlist)
 		r.session.recordListing(&playlist)
 		return h.getStartTag(r, &playlist, route), text, err

@@ -134,10 +134,10 @@ func (h *Handler) getPulledPlaylist(ctx context.Context, r *mediaRequest) (text 
 			return text, err
 		}
 		if r.file.Epoch == 0 {
-			playlist.Reload = hlsformat.NewReload(r.URL.Query(), false)
+			playlist.Reload = h.buildReload(r, false)
 		}
 	} else if playlist = h.buildLivePlaylist(ctx, r); r.file.Playlist == hlsformat.RewindPlaylist {
-		playlist.Reload, playlist.HasSegmentVersions = hlsformat.NewReload(r.URL.Query(), false), true
+		playlist.Reload, playlist.HasSegmentVersions = h.buildReload(r, false), true
 		return h.getRewindPlaylist(ctx, r, &playlist)
 	} else if r.file.Profile == hlsformat.ProfileScript {
 		if playlist.KeepBacklog(); slices.ContainsFunc(r.getNewestEntry().Tracks, func(track media.Track) bool { return track.Kind == media.TrackSubtitles }) {

@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -51,6 +52,22 @@ func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *
 		playlist.Options = live.Options
 		return h.store.renderText(&playlist), nil
 	})
+}
+
+// buildReload returns the Reload of the replay or rewind playlist of r. A delta update skips only
+// entries that this edge had when the player can have loaded its previous playlist.
+func (h *Handler) buildReload(r *mediaRequest, isBlocking bool) hlsplaylist.Reload {
+	reload, newest := hlsformat.NewReload(r.URL.Query(), isBlocking), r.getNewestEntry()
+	if !reload.IsDelta {
+		return reload
+	}
+	newDuration := time.Duration(math.MaxInt64)
+	baseTime := time.Now().Add(-hlsplaylist.MaxDeltaBaseTargetCount * newest.TargetDuration)
+	if known := h.options.Timeline.GetWindow().FindNewestAt(newest.Channel, baseTime); known != nil {
+		newDuration = newest.GetEnd() - known.GetEnd()
+	}
+	reload.KeepNewMedia(newDuration, newest.TargetDuration)
+	return reload
 }
 
 // findEarlierEnd returns the end of the stream that the rewind playlist of r names, or nil if that is the newest stream.

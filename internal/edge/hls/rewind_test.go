@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -122,7 +123,7 @@ func TestDeltaUpdateKeepsDateRangesAndRepeatsTheMapAndKeys(t *testing.T) {
 				source.Append(entry, []byte("video"))
 				entry.Tags = ""
 			}
-			synctest.Wait()
+			time.Sleep(5 * time.Second) // A player can lack newer entries.
 			return edge.getText(edge.issueTicket(), "0/dvr-1.m3u8?_HLS_skip=YES")
 		}
 		entry.Tags = dateRange + "#EXT-X-CUE-OUT\n"
@@ -134,6 +135,45 @@ func TestDeltaUpdateKeepsDateRangesAndRepeatsTheMapAndKeys(t *testing.T) {
 			t.Errorf("the key of the skipped segments stays in effect in\n%s", delta)
 		}
 	})
+}
+
+func TestDeltaUpdateSkipsOnlyWhatThePreviousPlaylistHad(t *testing.T) {
+	for _, backlogLength := range []int{1, 7, 12, 40} {
+		// The origin has saved the backlog in time if only the edge was cut off.
+		for _, wasSavedInTime := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				source := newLongSource(time.Minute)
+				edge := startEdgeWithCDN(t, source)
+				ticket, entry := edge.issueTicket(), *source.GetWindow().ListRecent(testChannel)[0]
+				loaders := []func(query string) string{
+					func(query string) string { return edge.getText(ticket, "0/dvr-5.m3u8?"+query) },
+					func(query string) string { return edge.getText(ticket, "0/replay.m3u8?replay=30s&"+query) },
+					func(query string) string {
+						return edge.sendVersionedPull(testChannel + "/0/dvr-5.m3u8?" + query).Body.String()
+					},
+				}
+				time.Sleep(time.Duration(backlogLength) * feedtest.SegmentDuration)
+				knownCount := len(parsePlaylist(loaders[0]("")).files)
+				for index := range backlogLength {
+					if entry.SavedAt = time.Now(); wasSavedInTime {
+						entry.SavedAt = entry.SavedAt.Add(time.Duration(index+1-backlogLength) * feedtest.SegmentDuration)
+					}
+					source.Append(entry, []byte("video"))
+				}
+				time.Sleep(3 * feedtest.SegmentDuration)
+				for index, loadPlaylist := range loaders {
+					delta := loadPlaylist("_HLS_skip=YES")
+					checkDelta(t, loadPlaylist(""), delta)
+					if firstNumber := parsePlaylist(delta).firstNumber; len(parsePlaylist(delta).files) < backlogLength || firstNumber != 1 {
+						t.Errorf("playlist %d: the player has %d segments, and lacks %d, but got\n%s", index, knownCount, backlogLength, delta)
+					}
+					if backlogLength < feed.WindowLength && !skipPattern.MatchString(delta) {
+						t.Errorf("playlist %d: nothing is skipped after a backlog of %d entries", index, backlogLength)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestOnlyRepeatedWholePlaylistsCountInTheGrant(t *testing.T) {

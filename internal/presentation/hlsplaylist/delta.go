@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// skipTargetCount target durations are the shortest skip boundary that HLS allows.
-const skipTargetCount = 6
+const (
+	// skipTargetCount target durations are the shortest skip boundary that HLS allows.
+	skipTargetCount = 6
+	// MaxDeltaBaseTargetCount target durations bound the age of the playlist that a player completes with a delta update.
+	// HLS allows half of the skip boundary, and a cache adds less than one more.
+	MaxDeltaBaseTargetCount = skipTargetCount/2 + 1
+)
 
 // Reload describes the delta updates of a long playlist (draft-pantos-hls-rfc8216bis, section 6.2.5.1).
 type Reload struct {
@@ -18,6 +23,16 @@ type Reload struct {
 	// KeepsDiscontinuities leaves the EXT-X-DISCONTINUITY tags of the skipped segments in a delta
 	// update. video.js numbers its timelines by the tags that it sees, and stalls when one disappears.
 	KeepsDiscontinuities bool
+	// newDuration is 0 unless it exceeds the skip boundary, so that the usual delta updates share one text.
+	newDuration time.Duration
+}
+
+// KeepNewMedia makes a delta update list the last newDuration of media, which the player's previous playlist may lack.
+// After a backlog that is more than the skip boundary.
+func (r *Reload) KeepNewMedia(newDuration, targetDuration time.Duration) {
+	if r.IsDelta && newDuration > skipTargetCount*targetDuration {
+		r.newDuration = newDuration
+	}
 }
 
 func (p *Playlist) appendServerControl(text []byte) []byte {
@@ -35,7 +50,7 @@ func (p *Playlist) countSkippedItems() int {
 		return 0
 	}
 	count := len(p.Items)
-	for listed := time.Duration(0); count > 0 && listed <= skipTargetCount*p.TargetDuration; count-- {
+	for listed := time.Duration(0); count > 0 && listed <= max(skipTargetCount*p.TargetDuration, p.newDuration); count-- {
 		listed += p.Items[count-1].Duration
 	}
 	return count
