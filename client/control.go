@@ -92,7 +92,7 @@ func (s *Stream) refreshToken() {
 	}
 	s.isRefreshing = true
 	s.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(s.lifetime, tokenTimeout)
+		ctx, cancel := context.WithTimeout(s.lifetime, viewer.TokenTimeout)
 		defer cancel()
 		token, err := s.fetchToken(ctx)
 		s.updateViewer(time.Now(), func(now time.Duration) {
@@ -106,6 +106,3 @@ func (s *Stream) refreshToken() {
 		})
 	})
 }
-
-// tokenTimeout bounds one call of Options.RefreshToken.
-const tokenTimeout = 30 * time.Second

@@ -14,6 +14,7 @@ import (
 	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
+	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
 const (
@@ -165,8 +166,8 @@ func (g *Gateway) startServer() error {
 		return fmt.Errorf("start the gateway: %w", err)
 	}
 	g.options.Address = netip.MustParseAddrPort(listener.Addr().String())
-	// ReadTimeout also covers a body, which no player sends.
-	server := &http.Server{Handler: g.newHandler(), ReadTimeout: headerTimeout, IdleTimeout: idleTimeout, WriteTimeout: idleTimeout}
+	// ReadTimeout also covers a body, which no player sends. A write has no timeout, because a paused player stops reading in mid-segment.
+	server := &http.Server{Handler: g.newHandler(), ReadTimeout: headerTimeout, IdleTimeout: idleTimeout}
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		select {
 		case g.accepted <- struct{}{}:
@@ -203,6 +204,8 @@ func (g *Gateway) Close() {
 
 // refreshToken keeps the result of fetchToken for later streams.
 func (g *Gateway) refreshToken(ctx context.Context, fetchToken func(context.Context) (string, error)) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, viewer.TokenTimeout)
+	defer cancel()
 	token, err := fetchToken(ctx)
 	if err == nil {
 		g.mutex.Lock()

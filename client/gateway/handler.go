@@ -123,7 +123,7 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 		p.failPlayback(errReplaced)
 		return nil, &httpError{status: http.StatusFound, message: "no edge has room", location: overflowURL}
 	}
-	if failure := p.getFailure(); failure != nil {
+	if failure := p.getFailure(localhls.MediaPlaylistName); failure != nil {
 		return nil, failure
 	}
 	return p.window.RenderMultivariant(strconv.Itoa(p.number) + "/"), nil
@@ -192,7 +192,7 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 		nextIndex := p.window.GetNextIndex(name)
 		return nextIndex == 0 || nextIndex > expectedIndex && !p.isStale && p.retryAfter.Cause == nil
 	})
-	if failure := p.getFailure(); failure != nil {
+	if failure := p.getFailure(name); failure != nil {
 		return nil, failure
 	}
 	playlist := p.window.BuildPlaylist(name)
@@ -206,9 +206,11 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 	return playlist.Render(), nil
 }
 
-// getFailure returns why the playback has no playlist, or nil.
-func (p *playback) getFailure() *httpError {
+// getFailure returns why the playback does not have the playlist with name, or nil.
+func (p *playback) getFailure(name string) *httpError {
 	switch {
+	case errors.Is(p.err, errFormatChanged) && p.IsReplay() && p.hasUnfetchedFiles(name):
+		return nil // A replay is read ahead of the player, which first gets all that precedes the change.
 	case auth.IsDenial(p.err):
 		denial, _ := errors.AsType[client.DenialError](p.err)
 		return &httpError{status: http.StatusForbidden, message: p.err.Error(), denial: denial}

@@ -72,6 +72,8 @@ type playback struct {
 	trackNames map[client.TrackKind]string
 	// dateRangeEntries holds the numbers and tags of the latest segments with an EXT-X-DATERANGE.
 	dateRangeEntries []*media.Entry
+	// passedEnd is the end of a stream after which no segment has been listed, or nil.
+	passedEnd *client.End
 	// retryAfter is the last refusal, or zero once an edge has admitted the viewer.
 	retryAfter client.RetryAfter
 	err        error
@@ -126,6 +128,11 @@ func (p *playback) isAtStartPosition() bool {
 
 // getEntryCount returns the number of segments that the window has ever held.
 func (p *playback) getEntryCount() uint64 { return p.window.GetNextIndex(localhls.MediaPlaylistName) }
+
+// hasUnfetchedFiles reports whether the player has yet to request a listed file of the video, or of the playlist with name.
+func (p *playback) hasUnfetchedFiles(name string) bool {
+	return p.fetchedCounts[localhls.MediaPlaylistName] < p.getEntryCount() || p.fetchedCounts[name] < p.window.GetNextIndex(name)
+}
 
 // keepStreaming resumes a suspended stream, and postpones the idle timeout.
 func (p *playback) keepStreaming() {
@@ -292,6 +299,7 @@ func (p *playback) applyEvent(event client.Event) {
 	case client.End:
 		p.listSegments(p.aligner.flushSegment()...)
 		if event.HasRestarted { // No player continues after EXT-X-ENDLIST.
+			p.passedEnd = &event
 			p.window.AddSkip(localhls.Skip{First: event.Sequence, Last: event.Sequence, Reason: endSkipReason})
 		} else {
 			p.window.MarkEnded(event.Tags)

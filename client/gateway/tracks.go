@@ -18,10 +18,17 @@ import (
 // listSegments ends the playback if one of segments cannot continue the playlists.
 func (p *playback) listSegments(segments ...client.Segment) {
 	for _, segment := range segments {
-		if err := p.addSegment(&segment); err != nil {
+		switch err := p.addSegment(&segment); {
+		case err == nil:
+			p.passedEnd = nil
+			continue
+		case p.passedEnd != nil && p.IsReplay():
+			p.stopStream()
+			p.window.MarkEnded(p.passedEnd.Tags)
+		default:
 			p.failPlayback(fmt.Errorf("%w: %w", err, errFormatChanged))
-			return
 		}
+		return
 	}
 }
 

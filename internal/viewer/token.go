@@ -6,6 +6,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
+// TokenTimeout bounds a host's wait for one token from its application.
+const TokenTimeout = 30 * time.Second
+
 const (
 	// A new token is requested when half of the old one's lifetime remains, or maxTokenLead if that is less.
 	maxTokenLead = 5 * time.Minute
