@@ -166,7 +166,7 @@ func (p *playhead) getPartTime() time.Duration {
 // deliverPrefix emits the undelivered bytes of prefix, which is the verified beginning of the next segment.
 func (p *playhead) deliverPrefix(now time.Duration, segment *wire.Announcement, prefix []byte) {
 	offset := p.partial.length
-	if len(prefix) <= offset {
+	if len(prefix) <= offset || p.precedesStartTime(segment) {
 		return
 	}
 	if !p.isStarted && len(prefix) < segment.Length {
@@ -193,7 +193,11 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		return
 	}
 	var event Event
-	if p.config.PlaysParts && !segment.IsGap() {
+	if segment.IsGap() && p.config.IsReplay() && !p.isStarted && !p.wasStarted {
+		// Nothing plays yet, so the gap takes no time.
+		event, p.bufferEnd = p.describeSegment(segment), segment.Start+segment.Duration
+		event.PlayAt = max(now, p.bufferEndTime)
+	} else if p.config.PlaysParts && !segment.IsGap() {
 		p.deliverPrefix(now, segment, data)
 		event = p.describeSegment(segment)
 		event.PlayAt, event.StartOffset = p.partial.playAt, p.partial.startOffset
@@ -210,6 +214,12 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		p.skipReason = SkipLate
 	}
 	p.emitEvent(now, event)
+}
+
+// precedesStartTime reports whether segment ends before the date at which the replay begins. An edge resolves a date in the future to its newest segment.
+func (p *playhead) precedesStartTime(segment *wire.Announcement) bool {
+	return !p.hasDelivered() && !p.config.StartTime.IsZero() && !segment.Expired && !segment.EndsStream &&
+		!time.UnixMilli(segment.ProgramTime).Add(segment.Duration).After(p.config.StartTime)
 }
 
 // deliverEnd emits the end of a stream. A live viewer that is on its way to the live point of a later stream skips it.

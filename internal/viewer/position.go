@@ -65,9 +65,10 @@ func (p *playhead) continueReplay(previous *playhead) {
 }
 
 // GetSelection returns what the viewer plays. Once an edge has resolved the start of a replay, its position is the next sequence number.
+// A date stays until something has been delivered, because it may not have come yet.
 func (v *Viewer) GetSelection() Selection {
 	selection := v.config.Selection
-	if selection.IsReplay() && v.playhead.nextSequence != selection.StartSequence {
+	if selection.IsReplay() && v.playhead.nextSequence != selection.StartSequence && (selection.StartTime.IsZero() || v.playhead.hasDelivered()) {
 		selection.ClearPosition()
 		selection.StartSequence = v.playhead.nextSequence
 	}

@@ -99,6 +99,7 @@ func (l *testTimeline) appendSegment(sequence uint64) {
 		previous = l.segments[sequence-2]
 		entry.Start = previous.Start + previous.Duration
 	}
+	entry.ProgramTime = testEpoch.Add(entry.Start)
 	if l.getTags != nil {
 		entry.Tags = l.getTags(sequence)
 	}
@@ -146,7 +147,7 @@ func (c edgeCatalog) GetOlder(sequence uint64) (*delivery.Segment, error) {
 }
 
 func (c edgeCatalog) FindAt(programTime time.Time) (*delivery.Segment, error) {
-	return c.GetOlder(uint64(programTime.Sub(testEpoch)/segmentDuration) + 1)
+	return c.GetOlder(min(uint64(programTime.Sub(testEpoch)/segmentDuration)+1, c.getNewestSequence(c.now)))
 }
 
 func (c edgeCatalog) FindByPosition(position time.Duration) (*delivery.Segment, error) {

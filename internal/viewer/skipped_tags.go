@@ -100,7 +100,7 @@ func (t *skippedTags) handleAnnouncement(announcement *wire.Announcement) {
 // handleEvent records a skip, and sets the SkippedTags of media and of an end.
 func (t *skippedTags) handleEvent(event *Event) {
 	switch {
-	case event.Kind == EventSkip && (event.SkipReason == SkipLate || event.SkipReason == SkipSuspended):
+	case event.Kind == EventSkip && event.SkipReason != SkipGap && event.SkipReason != SkipExpired:
 		t.abortDownload()
 		t.addMissing(sequenceRange{max(event.Sequence, t.partSequence+1), event.LastSequence})
 	case event.Kind == EventPart && event.Offset == 0:

@@ -175,6 +175,10 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 			s.skipHoldTime, s.dueTime, s.corruptCount = now, max(now+p.live.targetDuration, s.nextSendTime), 0
 			v.recordProgress(now)
 		}
+		if p.precedesStartTime(&segment.Announcement) {
+			p.moveToSequence(segment.Sequence + 1)
+			continue
+		}
 		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))
 	}
 }

@@ -1,0 +1,59 @@
+package viewer
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestReplayFromAFutureDateWaitsForIt(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.config.StartTime = testEpoch.Add(startTime + 13*second)
+		s.start()
+		s.runFor(25 * second)
+		const expectedSequence = uint64((startTime+13*second)/segmentDuration) + 1
+		for _, kind := range []EventKind{EventSegment, EventPart} {
+			if events := s.listEvents(kind); len(events) > 0 && events[0].Sequence != expectedSequence {
+				t.Errorf("expected the segment %d first, got%s", expectedSequence, formatEvents(events))
+			}
+		}
+		if len(s.listEvents(EventSegment)) < 4 || s.getTotalStall() > 0 {
+			t.Errorf("expected smooth playback, got%s", formatEvents(s.events))
+		}
+		s.finish()
+	})
+}
+
+func TestReplayThatBeginsInAGapStartsAtOnce(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.isGap = func(sequence uint64) bool { return sequence >= 10 && sequence < 25 }
+		s.config.StartSequence = 11
+		s.start()
+		s.runFor(10 * second)
+		s.expectCounts(map[EventKind]int{EventSkip: 14})
+		if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[0].Sequence != 25 || segments[0].PlayAt > startTime+2*second || s.getTotalStall() > 0 {
+			t.Errorf("expected the segment 25 to play within 2 s, got%s", formatEvents(s.events))
+		}
+		s.finish()
+	})
+}
+
+func TestReturnToLiveDeliversTheSkippedTags(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.getTags = func(sequence uint64) string { return fmt.Sprintf("#CUE:%d\n", sequence) }
+		s.config.ReplayOffset = 80 * second
+		s.start()
+		s.runFor(7 * second)
+		s.viewer.ReturnToLive(s.now)
+		s.runFor(20 * second)
+		testutil.RequireSuccess(t, s.checkSkippedTags())
+		s.finish()
+	})
+}

@@ -1,0 +1,11 @@
+# A native replay began too early, or not at all, and a return to live lost tags
+
+- **Found by** a model that tested the clients independently.
+- **How it showed.** A clip that was to begin in 12 s recorded 6 segments from before its start, and exited with 0. A gateway's replay that began in a dropout of 16 s got status 503,
+  and ffmpeg, mpv and GStreamer exited. `ReturnToLive` from inside an advertisement break never delivered `EXT-X-CUE-IN`.
+- **Causes.** An edge resolves a future date to its newest segment, and the viewer played that. The playhead started at a gap, and so waited for its duration.
+  Only skips for lag and suspension were recorded as missing tags.
+- **Fix.** All three are in the viewer, so `watch`, the gateway and the `client` package share them. It discards segments that end before its date, and a gap takes no time before the first picture.
+  Every skip of entries that exist has its tags delivered.
+- **Not changed.** A gap in a replay that is playing still takes its duration.
+- **Tests.** `TestReplayFromAFutureDateWaitsForIt`, `TestReplayThatBeginsInAGapStartsAtOnce`, `TestReturnToLiveDeliversTheSkippedTags`.
