@@ -41,6 +41,7 @@ func newRevokeCommand() *cobra.Command {
 		case *duration < time.Second || *duration > revocation.MaxDuration:
 			return newUsageError("--for must be between 1s and %.0fh, got %v", revocation.MaxDuration.Hours(), *duration)
 		}
+		*duration = max(*duration, revocation.MinDuration)
 		deployment, err := configFile.loadConfig()
 		if err != nil {
 			return err

@@ -222,6 +222,11 @@ func TestRevocationEndsOnlyItsSubjectAndSurvivesRestarts(t *testing.T) {
 	if output := d.requireCommand("revoke", "thief"); !strings.Contains(output, "keep their expiry: 1") || d.requireCommand("revoke", "--list") != longRevocation {
 		t.Errorf("a command without --for must keep %q, and printed %q", longRevocation, output)
 	}
+	startTime := time.Now()
+	output := d.requireCommand("revoke", "thief", "--for", "1s")
+	if expiryTime, err := time.Parse("Revoked thief until "+time.RFC3339+".", output); err != nil || expiryTime.Sub(startTime) < 5*time.Second {
+		t.Errorf("a revocation must last the 5 s in which it ends a session, got %q and the error %v", output, err)
+	}
 	// Any two replicas include one with the newest version.
 	version := max(d.getStatus("origin-1").Revocations.Version, d.getStatus("origin-2").Revocations.Version)
 	d.requireCommand("revoke", "--undo", "thief")

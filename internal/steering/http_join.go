@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +65,11 @@ func (s *server) servePlacement(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "Authorization: "+err.Error(), http.StatusUnauthorized)
 		return
 	}
+	if denial := s.checkRights(time.Now(), backend.Subject, &backend.Limits, viewerhttp.GetRemoteAddress(request).Addr()); denial != 0 {
+		s.counters.denied.Add(1)
+		viewerhttp.WriteForbidden(writer, fmt.Errorf("the backend's token: %w", denial))
+		return
+	}
 	viewerhttp.SetOwner(request, backend.Subject)
 	address, err := netip.ParseAddr(request.URL.Query().Get("address"))
 	if err != nil {
@@ -104,7 +110,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	if playlist = s.describeStream(writer, request, join, replayOffset); playlist == nil {
 		return nil, false
 	}
-	now, sessionEndTime := time.Now(), handler.ticket.GetSessionEndTime()
+	now, sessionEndTime, prefixes := time.Now(), handler.ticket.GetSessionEndTime(), handler.ticket.ClientPrefixes
 	cdns, prefersCDN := s.chooseCDNs(join, query, address)
 	var retryAfter time.Duration
 	if !prefersCDN && !isContinued {
@@ -133,7 +139,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	}
 	if isContinued {
 		playlist.Ticket, playlist.Edges = query.Get("ticket"), handler.candidates
-		if endTime := handler.ticket.GetSessionEndTime(); endTime.After(sessionEndTime) {
+		if endTime := handler.ticket.GetSessionEndTime(); endTime.After(sessionEndTime) || !slices.Equal(prefixes, grant.ClientPrefixes) {
 			playlist.Ticket = hlsformat.SealTicket(keys.ticketCipher, &handler.ticket, endTime)
 		}
 		return playlist, true

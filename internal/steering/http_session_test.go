@@ -4,9 +4,11 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,5 +197,28 @@ func TestMembershipCoversOnlyKnownEdges(t *testing.T) {
 		if status, body := testutil.SendRequest(f.deployment.NewClient(pki.RoleEdge), request); strings.TrimSpace(body) != expected {
 			t.Errorf("%s: got status %d and %q, expected %s", name, status, body, expected)
 		}
+	}
+}
+
+func TestContinuedSessionGetsTheClientPrefixesOfItsNewToken(t *testing.T) {
+	f := startHLSFixture(t)
+	ticket := f.fetchTicket(http.MethodGet, "index.m3u8?start=edge")
+	claims := auth.Claims{ExpiresAt: f.tokenExpiry, Limits: auth.Limits{ClientPrefixes: auth.ClientPrefixes{netip.MustParsePrefix("127.0.0.0/8")}}}
+	_, body := f.sendJoinWithClaims(http.MethodGet, "index.m3u8?edge="+hlsformat.FormatPathwayID(wire.ComputeEdgeID("edge-1"))+"&ticket="+ticket, claims)
+	cipher := testutil.RequireValue(auth.NewTicketCipher(f.target.GetTicketKeys()))
+	previous := testutil.RequireValue(hlsformat.OpenTicket(cipher, ticket, time.Now()))
+	renewed := testutil.RequireValue(hlsformat.OpenTicket(cipher, ticketPattern.FindStringSubmatch(body)[1], time.Now()))
+	if renewed.Session != previous.Session || !slices.Equal(renewed.ClientPrefixes, claims.ClientPrefixes) {
+		t.Errorf("got the session %d with the prefixes %v, expected %d with %v", renewed.Session, renewed.ClientPrefixes, previous.Session, claims.ClientPrefixes)
+	}
+}
+
+func TestPlacementChecksTheRightsOfTheBackend(t *testing.T) {
+	f := startHLSFixture(t)
+	f.fetchTicket(http.MethodPost, "placement?address=192.0.2.1")
+	// Both tokens have these claims, which allow the viewer's address and not the backend's.
+	claims := auth.Claims{ExpiresAt: f.tokenExpiry, Limits: auth.Limits{ClientPrefixes: auth.ClientPrefixes{netip.MustParsePrefix("192.0.2.0/24")}}}
+	if status, body := f.sendJoinWithClaims(http.MethodPost, "placement?address=192.0.2.1", claims); status != http.StatusForbidden || !strings.Contains(body, "backend") {
+		t.Errorf("got status %d and %q, expected 403 for the backend's token", status, body)
 	}
 }

@@ -56,6 +56,9 @@ func (c *Client) ExtendRevoked(ctx context.Context, subjects []string, now time.
 	return longerCount, err
 }
 
+// MinDuration outlasts the 5 s in which a revocation ends every session, although its expiry is rounded down to a second.
+const MinDuration = 6 * time.Second
+
 // writeRecords calls upload with each batch of the records of subjects.
 func (c *Client) writeRecords(ctx context.Context, subjects []string, now time.Time, duration time.Duration, upload func(context.Context, []byte) error) error {
 	states, err := callQuorum(ctx, c.Replicas, func(ctx context.Context, baseURL string) (state State, err error) {

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -175,6 +176,20 @@ func TestSubjectFilesParseAsPeopleSaveThem(t *testing.T) {
 	for _, line := range []string{"b\xff", "b\x00", "b\tc", "b\rc", `""`, strings.Repeat("b", 70_000)} {
 		if _, err := ReadSubjects(strings.NewReader("a\n" + line)); err == nil || !strings.HasPrefix(err.Error(), "line 2") {
 			t.Errorf("%.20q: expected an error for line 2, got %v", line, err)
+		}
+	}
+}
+
+func TestTextThatWouldRevokeNobodyIsRefused(t *testing.T) {
+	cdnURL := (&overflow.CDN{Address: "cdn.test"}).SignBaseURL("final", time.Now()) + "0/live.m3u8"
+	for _, line := range []string{cdnURL, "thief # from a forum", "# thieves", "thief,", "thief;"} {
+		if subjects, err := ReadSubjects(strings.NewReader(line)); err == nil {
+			t.Errorf("%q is read as %q, expected an error", line, subjects)
+		}
+	}
+	for _, subject := range []string{"thief # 2", "#1", "thief,", "thief#2"} {
+		if subjects, err := ReadSubjects(strings.NewReader(FormatSubject(subject))); !slices.Equal(subjects, []string{subject}) {
+			t.Errorf("the formatted subject %q is read as %q, with the error %v", subject, subjects, err)
 		}
 	}
 }

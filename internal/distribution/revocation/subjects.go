@@ -21,8 +21,11 @@ import (
 
 var (
 	// tokenPattern also matches a truncated token. It begins with the base64url of "{" and a quotation mark or white space.
-	tokenPattern     = regexp.MustCompile(`e(yJ|y[AB]|wo[gJi]|w0K)[\w-]+\.e[\w-]+(\.[\w-]+)?`)
-	ticketURLPattern = regexp.MustCompile(`/hls/[\w-]{32,}/`)
+	tokenPattern = regexp.MustCompile(`e(yJ|y[AB]|wo[gJi]|w0K)[\w-]+\.e[\w-]+(\.[\w-]+)?`)
+	// ticketURLPattern matches the URL of an edge, and a CDN's signed URL.
+	ticketURLPattern = regexp.MustCompile(`/hls/([\w-]{32,}|\d+\.[\w-]{16,}\.[^/]+)/`)
+	// annotationPattern matches a comment, or the separator of a table's next column.
+	annotationPattern = regexp.MustCompile(`^#|\s#|[,;]$`)
 )
 
 // ReadSubjects reads one subject per line, in the form of ParseSubject. It ignores empty lines and surrounding white space.
@@ -35,6 +38,9 @@ func ReadSubjects(input io.Reader) (subjects []string, err error) {
 			continue
 		}
 		subject, err := ParseSubject(line)
+		if err == nil && subject == auth.ShortenSubject(line) && annotationPattern.MatchString(line) {
+			err = fmt.Errorf("a line must have only a subject, without a comment or a final separator; if that is part of the subject, write %.100q with the quotation marks", line)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
@@ -59,13 +65,16 @@ func ParseSubject(text string) (string, error) {
 	if text == "" {
 		return "", errors.New("subject must not be empty")
 	}
+	if ticketURLPattern.MatchString(text) && !tokenPattern.MatchString(text) {
+		return "", errors.New("URL must contain a token, got one with a ticket or a CDN's signature; find its subject in `spillway status` or the session records")
+	}
 	if len(text) <= auth.MaxSubjectLength { // Every valid token is longer.
 		return text, nil
 	}
 	return parseLongSubject(text)
 }
 
-// parseLongSubject refuses a damaged token or a ticket, whose hash would be revoked without any effect.
+// parseLongSubject refuses a damaged token, whose hash would be revoked without any effect.
 func parseLongSubject(text string) (subject string, err error) {
 	for _, token := range tokenPattern.FindAllString(text, -1) {
 		credential, err := auth.ParseCredential(token)
@@ -79,15 +88,12 @@ func parseLongSubject(text string) (subject string, err error) {
 		}
 		subject = credential.GetSubject()
 	}
-	if subject == "" && ticketURLPattern.MatchString(text) {
-		return "", errors.New("URL must contain a token, got one with a ticket; find its subject in `spillway status` or the session records")
-	}
 	return cmp.Or(subject, auth.ShortenSubject(text)), nil
 }
 
 // FormatSubject is the inverse of ParseSubject. It quotes a subject that a terminal or a list could misrepresent.
 func FormatSubject(subject string) string {
-	if quoted := strconv.Quote(subject); quoted[1:len(quoted)-1] != subject || strings.Contains(subject, " ") {
+	if quoted := strconv.Quote(subject); quoted[1:len(quoted)-1] != subject || strings.Contains(subject, " ") || annotationPattern.MatchString(subject) {
 		return quoted
 	}
 	return subject

@@ -263,6 +263,9 @@ func (r *mediaRequest) beginSegment() error {
 
 // recordTrackRequest notes the request for a segment of a track. One of DASH has no number before resolveDASHSegment.
 func (r *mediaRequest) recordTrackRequest() {
+	if r.file.IsAudio() { // A player can take only the sound.
+		r.session.recordActivity(r.getNewestEntry().TargetDuration)
+	}
 	if r.session.hasRequestedTrack.Store(true); r.file.IsAudio() && r.file.Number != 0 {
 		r.session.requestedAudio.Store(new(r.file))
 	}

@@ -25,7 +25,7 @@ func (h *Handler) openRequestTicket(request *http.Request) (auth.Ticket, error) 
 	return ticket, nil
 }
 
-// recordActivity counts a request for a rendition's segment toward the subject's session limit.
+// recordActivity counts a request for a segment of video or audio toward the subject's session limit.
 func (s *session) recordActivity(targetDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -129,13 +129,14 @@ func TestPrefixFileAsPeopleSaveIt(t *testing.T) {
 
 func TestBadPrefixFileIsRejected(t *testing.T) {
 	for content, expected := range map[string]string{
-		"10.9.0.0/16\n10.9.0.0/33":  `input: line 2 must be one IPv4 or IPv6 prefix such as 192.0.2.0/24, got "10.9.0.0/33"`,
-		"::ffff:10.9.0.0/112":       "line 1 must be one",
-		"10.9.0.0/16, 10.8.0.0/16":  "line 1 must be one",
-		"# nothing\n":               "input has no prefix",
-		"10.1.2.3/16":               "client prefix 10.1.0.0/16 must be in one region only, but is in south and isp",
-		"2001:db8::/48":             "client prefix 2001:db8::/48 must be in one region only",
-		strings.Repeat("1", 70_000): "line 1: bufio.Scanner: token too long",
+		"10.9.0.0/16\n10.9.0.0/33":       `input: line 2 must be one IPv4 or IPv6 prefix such as 192.0.2.0/24, got "10.9.0.0/33"`,
+		"::ffff:10.9.0.0/112":            "line 1 must be one",
+		"10.9.0.0/16, 10.8.0.0/16":       "line 1 must be one",
+		"# nothing\n":                    "input has no prefix",
+		"10.9.0.0/16 # a\r10.8.0.0/16\r": "line 1 has a carriage return",
+		"10.1.2.3/16":                    "client prefix 10.1.0.0/16 must be in one region only, but is in south and isp",
+		"2001:db8::/48":                  "client prefix 2001:db8::/48 must be in one region only",
+		strings.Repeat("1", 70_000):      "line 1: bufio.Scanner: token too long",
 	} {
 		deployment := newDeployment(t)
 		deployment.Regions[2].ClientPrefixFile = writeFile(t, content)

@@ -42,6 +42,9 @@ func readPrefixFile(path string, table *prefixTable, value uint32) error {
 	defer file.Close()
 	lines, lineNumber, initialCount := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop))), 1, table.countPrefixes()
 	for ; lines.Scan(); lineNumber++ {
+		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
+			return fmt.Errorf("%s: line %d has a carriage return without a line feed; save the file with LF or CRLF line ends", path, lineNumber)
+		}
 		text, _, _ := strings.Cut(lines.Text(), "#")
 		if text = strings.TrimSpace(text); text == "" {
 			continue
