@@ -193,15 +193,15 @@ func (p *playhead) deliverSegment(now time.Duration, segment *wire.Announcement,
 		return
 	}
 	var event Event
-	if segment.IsGap() && p.config.IsReplay() && !p.isStarted && !p.wasStarted {
-		// Nothing plays yet, so the gap takes no time.
+	switch {
+	case segment.IsGap() && p.config.IsReplay() && !p.isStarted && !p.wasStarted: // Nothing plays yet, so the gap takes no time.
 		event, p.bufferEnd = p.describeSegment(segment), segment.Start+segment.Duration
 		event.PlayAt = max(now, p.bufferEndTime)
-	} else if p.config.PlaysParts && !segment.IsGap() {
+	case p.config.PlaysParts && !segment.IsGap():
 		p.deliverPrefix(now, segment, data)
 		event = p.describeSegment(segment)
 		event.PlayAt, event.StartOffset = p.partial.playAt, p.partial.startOffset
-	} else {
+	default:
 		event = p.scheduleMedia(now, segment, segment.Length)
 	}
 	p.moveToSequence(segment.Sequence + 1)
