@@ -10,7 +10,10 @@ from late_rendition import *
 
 def replay_entry(group):
     test.deployment.start_viewers(group, 1, "-start-sequence", test.sequence)
-    find_event = lambda: next((event for event in read_json_lines(f"{group}.viewers") if event.get("sequence") == test.sequence), None)
+
+    def find_event():
+        return next((event for event in read_json_lines(f"{group}.viewers") if event.get("sequence") == test.sequence), None)
+
     wait_until(find_event, 4)
     test.deployment.stop_viewers()
     return find_event().get("cause", "segment")
