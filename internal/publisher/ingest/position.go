@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/publisher/ingest/pull"
 )
 
 // playlistVersion is one upload of a media playlist.
@@ -100,6 +101,9 @@ func (s *encoderSession) canContinue(version *playlistVersion, files []upload) b
 	step, elapsed := position.measureStep(version), version.arrivalTime.Sub(position.Time)
 	mayBeOvertaken := version.arrivalTime.Sub(position.FirstTime) <= reorderWindow && !s.catalog.hasFirstVersion(version.path)
 	switch {
+	case s.id == pullID && (step > 0 && !position.IsEnded || !pull.IsSameGeneration(position.Path, newest.path)):
+		// The pull has told an outage from a restart by the segments' content.
+		return pull.IsSameGeneration(position.Path, newest.path)
 	case step > 0 && first.sequence <= position.Sequence && len(version.segments) > 1:
 		return (position.Path == "" || version.findPath(position.Path) >= 0) && (!position.isRestored || !position.IsEnded)
 	case step > 0:

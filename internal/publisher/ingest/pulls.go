@@ -2,10 +2,14 @@ package ingest
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"os"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/publisher/ingest/pull"
@@ -15,8 +19,12 @@ import (
 // DefaultPullRenditionDeadline also covers the polls and downloads of a pull, which end at different times for each rendition.
 const DefaultPullRenditionDeadline = 2 * time.Second
 
-// pullID is the @ID of the files that a pull has fetched.
-const pullID = "@pull"
+const (
+	// pullID is the @ID of the files that a pull has fetched.
+	pullID          = "@pull"
+	pullStatePrefix = "pull"
+	pullPingTimeout = 2 * time.Second
+)
 
 // Pull is an HLS origin that the publisher follows.
 type Pull struct {
@@ -28,6 +36,8 @@ type Pull struct {
 // NewPullClient returns a client that keeps a connection for each track, and the cookies with which a CDN continues a token.
 func NewPullClient() *http.Client {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 2 * maxTrackCount, IdleConnTimeout: idleTimeout}
+	// A cancelled request leaves its HTTP/2 connection in use, so only a ping ends one that has fallen silent.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pullPingTimeout, PingTimeout: pullPingTimeout}
 	jar, _ := cookiejar.New(nil) // It returns no error.
 	return &http.Client{Transport: transport, Jar: jar}
 }
@@ -65,4 +75,18 @@ func (t pullTarget) FindLastSequence(playlistPath string) (sequence uint64, isFo
 		}
 	}
 	return sequence, isFound
+}
+
+func (t pullTarget) SaveState(key string, state any) { t.writeFormatState(pullStatePrefix, key, state) }
+
+func (t pullTarget) RemoveState(key string) { t.removeFormatState(pullStatePrefix, key) }
+
+func (t pullTarget) LoadState(key string, state any) {
+	data, err := os.ReadFile(t.getFormatStatePath(pullStatePrefix, key))
+	if err == nil {
+		err = json.Unmarshal(data, state)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		t.ReportError(fmt.Errorf("the saved position of the pull is unreadable, so it continues by the origin's numbers: %w", err))
+	}
 }

@@ -16,8 +16,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
-// maxTrackCount bounds the media playlists that are followed. It exceeds what a channel carries.
-const maxTrackCount = 48
+const (
+	defaultTargetDuration = 2 * time.Second
+	dateTag               = "#EXT-X-PROGRAM-DATE-TIME"
+	// mapTagPrefix precedes segment.initName in segment.tags.
+	mapTagPrefix                    = "#EXT-X-MAP:"
+	wholeFileMethod, identityFormat = "AES-128", "identity"
+	maxKeyCount                     = 16
+)
 
 var (
 	uriAttribute     = regexp.MustCompile(`URI="[^"]*"`)
@@ -38,30 +44,53 @@ type resource struct {
 // segment is what a media playlist says about one.
 type segment struct {
 	resource
+	// name stands for the URL's path and the byte range. The host and the query can differ between two versions of the playlist.
+	name string
+	// sequence is the origin's number.
 	sequence uint64
 	duration time.Duration
+	// date is zero if the playlist has none up to the segment.
+	date time.Time
 	// initSection has no address if there is none.
 	initSection resource
-	// name and initName are those in the local playlist, whose text lists the segment up to textLength.
-	name, initName         string
-	textLength             int
+	initName    string
+	// keys are the EXT-X-KEY lines in effect, and tags the lines since the previous segment.
+	keys, tags             []string
 	isDiscontinuity, isGap bool
 }
 
-// mediaPlaylist is an origin's playlist, and its text with local names.
+// mediaPlaylist is one version of an origin's playlist.
 type mediaPlaylist struct {
-	text           []byte
 	segments       []segment
+	trailingTags   []string
 	targetDuration time.Duration
 	isEnded        bool
 }
 
-// renderUpTo returns the local playlist that ends with the segment at index.
-func (p *mediaPlaylist) renderUpTo(index int) []byte {
-	if p.isEnded && index == len(p.segments)-1 {
-		return slices.Clone(p.text)
+func (p *mediaPlaylist) getNewest() *segment { return &p.segments[len(p.segments)-1] }
+
+// measureRange returns the duration of the segments from firstIndex up to endIndex, which is excluded.
+func (p *mediaPlaylist) measureRange(firstIndex, endIndex int) (duration time.Duration) {
+	for index := firstIndex; index < endIndex; index++ {
+		duration += p.segments[index].duration
 	}
-	return slices.Clone(p.text[:p.segments[index].textLength])
+	return duration
+}
+
+// findName returns the index of the segment with name and sequence, or else of the only one of several with name, or -1.
+func (p *mediaPlaylist) findName(name string, sequence uint64) int {
+	found, count := -1, 0
+	for index := range p.segments {
+		if listed := &p.segments[index]; listed.name == name && listed.sequence == sequence {
+			return index
+		} else if listed.name == name {
+			found, count = index, count+1
+		}
+	}
+	if count > 1 || len(p.segments) == 1 {
+		return -1
+	}
+	return found
 }
 
 // listLines returns the lines of a playlist without their white space.
@@ -120,90 +149,6 @@ func formatLocalName(address *url.URL, suffix string) string {
 	return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(address.Path+suffix)))
 }
 
-// trackName is the local directory of a media playlist, and its URI without the query.
-type trackName struct{ directory, uri string }
-
-// trackNames is keyed by what the multivariant playlist declares of a track, and its index among equal declarations.
-type trackNames map[string]trackName
-
-// parseMultivariant returns the playlist with local names, and the URL of each media playlist by its directory. Only the first pathway is followed.
-// It updates names: a track keeps its directory if only its URI changes, because an origin can put a new session ID there with each reload.
-func (names *trackNames) parseMultivariant(base *url.URL, lines []string) (text []byte, tracks map[string]*url.URL, err error) {
-	previous, current, directories, counts := *names, trackNames{}, map[string]string{}, map[string]int{}
-	tracks = map[string]*url.URL{}
-	addTrack := func(uri, declaration string) string {
-		address, resolveErr := resolveURI(base, uri)
-		if err = cmp.Or(err, resolveErr); resolveErr != nil {
-			return ""
-		}
-		if directory := directories[address.RequestURI()]; directory != "" { // A later host is a backup of the first.
-			return directory + "/" + playlistName
-		}
-		counts[declaration]++
-		key, name := fmt.Sprint(declaration, " ", counts[declaration]), trackName{directory: formatLocalName(address, "")}
-		name.uri, _, _ = strings.Cut(uri, "?")
-		if old, isKnown := previous[key]; isKnown && (old.uri == name.uri || !slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, old.uri) })) {
-			name.directory = old.directory
-		}
-		if tracks[name.directory] != nil {
-			name.directory = formatLocalName(address, "?"+address.RawQuery)
-		}
-		current[key], directories[address.RequestURI()], tracks[name.directory] = name, name.directory, address
-		return name.directory + "/" + playlistName
-	}
-	resolution := ""
-	kept := selectFirstPathway(lines)
-	for _, line := range kept {
-		switch name, value, _ := strings.Cut(line, ":"); {
-		case line[0] != '#':
-			line = addTrack(line, resolution)
-		case name == "#EXT-X-STREAM-INF":
-			resolution = attribute.ParseList(value).GetValue("RESOLUTION")
-		case name == "#EXT-X-MEDIA" && uriAttribute.MatchString(line):
-			attributes := attribute.ParseList(value)
-			line = replaceURI(line, addTrack(attributes.GetValue("URI"), attributes.GetValue("GROUP-ID")+" "+attributes.GetValue("NAME")))
-		case name == "#EXT-X-SESSION-KEY":
-			line = resolveExternalURI(base, line)
-		case name == "#EXT-X-I-FRAME-STREAM-INF", name == "#EXT-X-IMAGE-STREAM-INF":
-			line = replaceURI(line, "omitted.m3u8") // Ingest then names the tag as not carried.
-		}
-		text = append(text, line+"\n"...)
-	}
-	if len(tracks) > maxTrackCount {
-		err = fmt.Errorf("multivariant playlist must name at most %d media playlists, got %d", maxTrackCount, len(tracks))
-	}
-	if err == nil {
-		*names = current
-	}
-	return text, tracks, err
-}
-
-// selectFirstPathway omits the variants of other pathways, and the groups that only those use.
-func selectFirstPathway(lines []string) (kept []string) {
-	var pathway *string
-	isUsed, isSkipping := map[string]bool{}, false
-	for _, line := range lines {
-		if value, isVariant := strings.CutPrefix(line, "#EXT-X-STREAM-INF:"); isVariant {
-			attributes := attribute.ParseList(value)
-			pathway = cmp.Or(pathway, new(attributes.GetValue("PATHWAY-ID")))
-			isSkipping = attributes.GetValue("PATHWAY-ID") != *pathway
-			for _, mediaType := range []string{"AUDIO", "SUBTITLES"} {
-				key := mediaType + attributes.GetValue(mediaType)
-				isUsed[key] = isUsed[key] || !isSkipping
-			}
-		}
-		if !isSkipping {
-			kept = append(kept, line)
-		}
-		isSkipping = isSkipping && line[0] == '#'
-	}
-	return slices.DeleteFunc(kept, func(line string) bool {
-		attributes := attribute.ParseList(line)
-		isGroupUsed, isNamed := isUsed[attributes.GetValue("TYPE")+attributes.GetValue("GROUP-ID")]
-		return strings.HasPrefix(line, "#EXT-X-MEDIA:") && isNamed && !isGroupUsed
-	})
-}
-
 // parseResource reads uri and an optional byte range, whose offset defaults to the end of previous.
 func parseResource(base *url.URL, uri, byteRange string, previous resource) (parsed resource, err error) {
 	if parsed.address, err = resolveURI(base, uri); err != nil || byteRange == "" {
@@ -221,49 +166,55 @@ func parseResource(base *url.URL, uri, byteRange string, previous resource) (par
 	return parsed, nil
 }
 
-// parseMediaPlaylist names each segment by its number, and keeps all other tags.
+// parseMediaPlaylist keeps the tags that it does not interpret.
 func parseMediaPlaylist(base *url.URL, lines []string) (*mediaPlaylist, error) {
 	parsed, next, byteRange := &mediaPlaylist{}, segment{}, ""
 	for _, line := range lines {
 		var err error
 		switch name, value, _ := strings.Cut(line, ":"); {
+		case name == "#EXTM3U", name == "#EXT-X-MEDIA-SEQUENCE" && len(parsed.segments) > 0:
 		case name == "#EXT-X-BYTERANGE":
 			byteRange = strings.TrimSpace(value)
-			continue
-		case name == "#EXT-X-MEDIA-SEQUENCE" && len(parsed.segments) == 0:
+		case name == "#EXT-X-MEDIA-SEQUENCE":
 			if next.sequence, err = strconv.ParseUint(strings.TrimSpace(value), 10, 63); err != nil {
 				return nil, fmt.Errorf("EXT-X-MEDIA-SEQUENCE must be a whole number, got %.32q", value)
 			}
 		case name == "#EXT-X-TARGETDURATION":
 			parsed.targetDuration = parseSeconds(value)
+		case name == "#EXT-X-ENDLIST":
+			parsed.isEnded = true
 		case name == "#EXT-X-MAP":
 			attributes := attribute.ParseList(value)
 			if next.initSection, err = parseResource(base, attributes.GetValue("URI"), attributes.GetValue("BYTERANGE"), resource{}); err != nil {
 				return nil, fmt.Errorf("EXT-X-MAP: %w", err)
 			}
-			next.initName = "init-" + formatLocalName(next.initSection.address, next.initSection.address.RawQuery+attributes.GetValue("BYTERANGE")) + ".mp4"
-			line = `#EXT-X-MAP:URI="` + next.initName + `"`
+			next.initName = formatLocalName(next.initSection.address, next.initSection.address.RawQuery+attributes.GetValue("BYTERANGE"))
+			next.tags = append(next.tags, mapTagPrefix+next.initName)
 		case name == "#EXT-X-KEY":
-			line = resolveExternalURI(base, line)
+			if err = next.addKey(resolveExternalURI(base, line)); err != nil {
+				return nil, err
+			}
 		case line[0] == '#':
-			next.readTag(name, value)
-			parsed.isEnded = parsed.isEnded || name == "#EXT-X-ENDLIST"
+			next.readTag(line)
 		default:
 			if next.resource, err = parseResource(base, line, byteRange, next.resource); err != nil {
 				return nil, fmt.Errorf("segment %d: %w", next.sequence, err)
 			}
-			next.name = strconv.FormatUint(next.sequence, 10) + next.getExtension()
-			line, next.textLength = next.name, len(parsed.text)+len(next.name)+1
+			next.name = formatLocalName(next.address, fmt.Sprint(" ", next.offset, " ", next.length))
 			parsed.segments, byteRange = append(parsed.segments, next), ""
-			next.sequence, next.duration, next.isDiscontinuity, next.isGap = next.sequence+1, 0, false, false
+			if !next.date.IsZero() {
+				next.date = next.date.Add(next.duration)
+			}
+			next.sequence, next.duration, next.tags, next.isDiscontinuity, next.isGap = next.sequence+1, 0, nil, false, false
 		}
-		parsed.text = append(parsed.text, line+"\n"...)
 	}
+	parsed.trailingTags, parsed.targetDuration = next.tags, max(cmp.Or(parsed.targetDuration, defaultTargetDuration), time.Second)
 	return parsed, nil
 }
 
-func (s *segment) readTag(name, value string) {
-	switch name {
+func (s *segment) readTag(line string) {
+	s.tags = append(s.tags, line)
+	switch name, value, _ := strings.Cut(line, ":"); name {
 	case "#EXTINF":
 		seconds, _, _ := strings.Cut(value, ",")
 		s.duration = parseSeconds(seconds)
@@ -271,7 +222,28 @@ func (s *segment) readTag(name, value string) {
 		s.isDiscontinuity = true
 	case "#EXT-X-GAP":
 		s.isGap = true
+	case dateTag:
+		s.date = cmp.Or(attribute.ParseList("DATE="+value).GetDate("DATE"), s.date)
 	}
+}
+
+// addKey replaces the key of the same format, or all of them with the method NONE.
+func (s *segment) addKey(line string) error {
+	getFormat := func(key string) string { return cmp.Or(attribute.ParseList(key).GetValue("KEYFORMAT"), identityFormat) }
+	s.tags = append(s.tags, line)
+	s.keys = append(slices.DeleteFunc(slices.Clone(s.keys), func(earlier string) bool { return getFormat(earlier) == getFormat(line) }), line)
+	if attribute.ParseList(line).GetValue("METHOD") == "NONE" {
+		s.keys = nil
+	}
+	if len(s.keys) > maxKeyCount {
+		return fmt.Errorf("a segment must have at most %d key formats, got %d", maxKeyCount, len(s.keys))
+	}
+	return nil
+}
+
+// isOpaque reports whether the file is encrypted as a whole.
+func (s *segment) isOpaque() bool {
+	return slices.ContainsFunc(s.keys, func(key string) bool { return attribute.ParseList(key).GetValue("METHOD") == wholeFileMethod })
 }
 
 // getExtension returns that of the origin, which tells the container of an encrypted file.

@@ -36,6 +36,11 @@ type Target interface {
 	ReadBody(body io.Reader) ([]byte, error)
 	// FindLastSequence returns the number of the last segment that the playlist at path has listed, also to an earlier process.
 	FindLastSequence(playlistPath string) (sequence uint64, isFound bool)
+	// SaveState stores state under key for a later process, whose LoadState decodes it. Without one, that leaves state as it is.
+	SaveState(key string, state any)
+	LoadState(key string, state any)
+	// RemoveState undoes SaveState.
+	RemoveState(key string)
 	ReportError(err error)
 }
 
@@ -48,6 +53,8 @@ type origin struct {
 
 	mutex  sync.Mutex
 	tracks map[string]*track
+	// restartTime is when a track has first noticed the origin's last restart.
+	restartTime time.Time
 }
 
 // Follow passes on the stream at address until ctx is done. It reports each failure to target, and tries again.
@@ -55,37 +62,47 @@ func Follow(ctx context.Context, client *http.Client, address *url.URL, target T
 	o := &origin{client: client, target: target, tracks: map[string]*track{}}
 	var followers sync.WaitGroup
 	defer followers.Wait()
+	target.LoadState(multivariantName, &o.names)
 	var declared []byte
 	for interval := time.Duration(0); wait.Sleep(ctx, interval) == nil; {
-		text, addresses, err := o.fetchMultivariant(ctx, address)
-		if interval = multivariantInterval; err == nil && text != nil && !bytes.Equal(text, declared) {
-			err = target.AddFiles(translate.File{Path: multivariantName, Body: text})
+		playlist, err := o.fetchMultivariant(ctx, address)
+		if interval = multivariantInterval; err == nil && playlist.text != nil && !bytes.Equal(playlist.text, declared) {
+			target.SaveState(multivariantName, playlist.names)
+			err = target.AddFiles(translate.File{Path: multivariantName, Body: playlist.text})
 		}
 		if err != nil {
 			o.reportError(ctx, err)
 			interval = retryInterval
 			continue
 		}
-		declared = text
-		o.setTracks(ctx, addresses, &followers)
+		declared, o.names = playlist.text, playlist.names
+		o.setTracks(ctx, playlist.tracks, &followers)
 	}
 }
 
 // fetchMultivariant returns no text if address is that of a media playlist.
-func (o *origin) fetchMultivariant(ctx context.Context, address *url.URL) (text []byte, tracks map[string]*url.URL, err error) {
+func (o *origin) fetchMultivariant(ctx context.Context, address *url.URL) (playlist *multivariantPlaylist, err error) {
+	defer recoverError(&err)
 	lines, base, err := o.fetchPlaylist(ctx, address)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if !isMultivariant(lines) {
-		return nil, map[string]*url.URL{"media": address}, nil
+		return &multivariantPlaylist{tracks: map[string][]*url.URL{"media": {address}}}, nil
 	}
-	text, tracks, err = o.names.parseMultivariant(base, lines)
-	return text, tracks, describeError(address, err)
+	playlist, err = parseMultivariant(base, lines, o.names)
+	return playlist, describeError(address, err)
+}
+
+// recoverError keeps a defect that one origin's files expose from ending the other channels. It must be deferred.
+func recoverError(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("internal error: %v", value)
+	}
 }
 
 // setTracks starts and stops followers, and gives the others their current URLs.
-func (o *origin) setTracks(ctx context.Context, addresses map[string]*url.URL, followers *sync.WaitGroup) {
+func (o *origin) setTracks(ctx context.Context, addresses map[string][]*url.URL, followers *sync.WaitGroup) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	maps.DeleteFunc(o.tracks, func(directory string, followed *track) bool {
@@ -94,14 +111,18 @@ func (o *origin) setTracks(ctx context.Context, addresses map[string]*url.URL, f
 		}
 		return addresses[directory] == nil
 	})
-	for directory, address := range addresses {
+	for directory, trackAddresses := range addresses {
 		if o.tracks[directory] == nil {
 			trackContext, stop := context.WithCancel(ctx)
-			added := &track{origin: o, directory: directory, stop: stop, backlog: unknownBacklog}
+			added := &track{origin: o, directory: directory, stop: stop, trackStatus: trackStatus{backlog: unknownBacklog}}
 			o.tracks[directory] = added
-			followers.Go(func() { added.followPlaylist(trackContext) })
+			followers.Go(func() {
+				if added.followPlaylist(trackContext); ctx.Err() == nil {
+					o.target.RemoveState(directory)
+				}
+			})
 		}
-		o.tracks[directory].address = address
+		o.tracks[directory].addresses = trackAddresses
 	}
 }
 
@@ -127,7 +148,10 @@ func (o *origin) fetchPlaylist(ctx context.Context, address *url.URL) (lines []s
 func (o *origin) fetchResource(ctx context.Context, source resource) (body []byte, base *url.URL, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(silenceTimeout, func() { cancel(fmt.Errorf("the origin has sent nothing for %v", silenceTimeout)) })
+	silence := time.AfterFunc(silenceTimeout, func() {
+		cancel(fmt.Errorf("the origin has sent nothing for %v", silenceTimeout))
+		o.client.CloseIdleConnections() // They have probably failed too, and each would cost another timeout.
+	})
 	defer silence.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source.address.String(), nil)
 	if err != nil {

@@ -3,6 +3,7 @@ package pull
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"time"
@@ -15,178 +16,329 @@ import (
 const (
 	// A playlist is polled every pollFraction of a target duration, from firstPollFraction of a segment after its last change on.
 	pollFraction, firstPollFraction = 0.1, 0.7
-	defaultTargetDuration           = 2 * time.Second
-	// startSegmentCount segments let a viewer start at once.
-	startSegmentCount = media.MaxLiveLagSegments
-	// A playlist that is at most maxStaleCount segments behind an earlier version, for at most that many target durations, comes from a cache.
-	maxStaleCount = 3
-	// unknownBacklog is that of a track before its first playlist.
-	unknownBacklog = time.Hour
-	// pacingInterval separates two checks of the other tracks' backlogs.
-	pacingInterval = 10 * time.Millisecond
+	// A track without a new segment for reportedStallCount target durations reports an error.
+	reportedStallCount = 3
+	// maxCacheLength bounds track.contents.
+	maxCacheLength = 64
 )
+
+// errTimestampJump ends a poll that has trusted the origin's names.
+var errTimestampJump = errors.New("the timestamps do not continue the previous segment's")
 
 // track follows one media playlist.
 type track struct {
 	origin    *origin
 	directory string
 	stop      func()
-	// The origin's mutex guards address, and backlog: the listed media that the track has yet to pass on, or 0 while it fails.
-	address *url.URL
-	backlog time.Duration
+	// The origin's mutex guards addresses, which are those in the newest multivariant playlist, and trackStatus.
+	addresses []*url.URL
+	trackStatus
 
-	// nextSequence is valid once isPositioned is set.
-	nextSequence uint64
-	isPositioned bool
-	// initName is that of the last initialization section that was passed on.
-	initName string
-	isEnded  bool
-	// staleTime is when the playlist first lacked the last segment, and failureTime when the next one first failed. Each is zero otherwise.
-	staleTime, failureTime time.Time
+	history
+	// address is the playlist's URL, which is kept while it works. It has been the one at addressIndex since addressTime.
+	address      *url.URL
+	addressIndex int
+	addressTime  time.Time
+	// isTrusted means that address has continued the history, and that nothing has put its names in doubt since.
+	isTrusted      bool
+	targetDuration time.Duration
+	// initSection is the one with InitName, or nil if it must be fetched again.
+	initSection []byte
+	// contents and sightings are cleared by each segment that is passed on. sightings is keyed by addressIndex.
+	contents  map[string]content
+	sightings map[int]sighting
+	// failureTime is when the next segment first failed, or zero. reportTime is that of the last report of a stall, or of the start.
+	failureTime, reportTime time.Time
 }
 
 func (t *track) getPlaylistPath() string { return t.directory + "/" + playlistName }
 
+// getStallTime returns when the next segment is overdue.
+func (t *track) getStallTime() time.Time { return t.ProgressTime.Add(t.targetDuration * 3 / 2) }
+
 func (t *track) followPlaylist(ctx context.Context) {
-	if sequence, isFound := t.origin.target.FindLastSequence(t.getPlaylistPath()); isFound {
-		t.nextSequence, t.isPositioned = sequence+1, true
-	}
+	t.origin.target.LoadState(t.directory, &t.history)
+	t.contents, t.sightings, t.targetDuration, t.reportTime = map[string]content{}, map[int]sighting{}, defaultTargetDuration, time.Now()
+	t.selectAddress(0)
 	for pollTime := time.Now(); wait.Sleep(ctx, time.Until(pollTime)) == nil; {
 		pollTime = time.Now()
 		interval, err := t.pollPlaylist(ctx)
-		if t.setBacklog(0); err != nil {
-			t.origin.reportError(ctx, err)
+		t.updateStatus(func() { t.backlog, t.stallTime = 0, t.getStallTime() })
+		isStalled := !t.IsEnded && time.Now().After(t.getStallTime())
+		switch {
+		case errors.Is(err, errTimestampJump):
+			t.isTrusted, interval = false, 0
+		case err != nil:
+			// The URL can have had a token that has expired, which is no error if the multivariant playlist has another.
+			if index := t.addressIndex; !t.selectAddress(index+1) || t.addressIndex != index || isStalled {
+				t.origin.reportError(ctx, err)
+			}
+		case isStalled && time.Since(t.addressTime) > t.targetDuration*3/2:
+			t.selectAddress(t.addressIndex + 1)
+		}
+		if err == nil && isStalled {
+			t.reportStall(ctx)
 		}
 		pollTime = pollTime.Add(interval)
 	}
 }
 
+// selectAddress takes the newest URL of the server at index, and reports whether that differs from the current one.
+func (t *track) selectAddress(index int) (isChanged bool) {
+	previous := t.address
+	t.updateStatus(func() { t.addressIndex, t.address = index%len(t.addresses), t.addresses[index%len(t.addresses)] })
+	isChanged = previous == nil || previous.String() != t.address.String()
+	t.addressTime, t.isTrusted = time.Now(), t.isTrusted && !isChanged
+	return isChanged
+}
+
+func (t *track) reportStall(ctx context.Context) {
+	if timeout := reportedStallCount * t.targetDuration; time.Since(t.ProgressTime) > timeout && time.Since(t.reportTime) > timeout {
+		t.reportTime = time.Now()
+		t.origin.reportError(ctx, describeError(t.address, fmt.Errorf("the playlist has listed no new segment for over %v", timeout)))
+	}
+}
+
 // pollPlaylist passes on the new segments, and returns the time until the next poll.
 func (t *track) pollPlaylist(ctx context.Context) (interval time.Duration, err error) {
-	t.origin.mutex.Lock()
-	address := t.address
-	t.origin.mutex.Unlock()
-	lines, base, err := t.origin.fetchPlaylist(ctx, address)
+	interval = retryInterval / 2
+	defer recoverError(&err)
+	pollTime := time.Now()
+	lines, base, err := t.origin.fetchPlaylist(ctx, t.address)
 	if err != nil {
-		return retryInterval / 2, err
+		return interval, err
 	}
 	playlist, err := parseMediaPlaylist(base, lines)
 	if err != nil || len(playlist.segments) == 0 {
-		return retryInterval / 2, describeError(address, err)
+		return interval, describeError(t.address, err)
 	}
-	playlist.targetDuration = max(cmp.Or(playlist.targetDuration, defaultTargetDuration), time.Second)
-	interval = time.Duration(pollFraction * float64(playlist.targetDuration))
-	firstIndex, lastIndex := t.findNextIndex(playlist), len(playlist.segments)-1
-	for index := firstIndex; index <= lastIndex; index++ {
-		if err := t.passSegment(ctx, playlist, index); err != nil {
+	t.targetDuration, interval = playlist.targetDuration, time.Duration(pollFraction*float64(playlist.targetDuration))
+	next, err := t.findNextSegment(ctx, playlist, pollTime)
+	if next == nil {
+		return interval, err
+	}
+	firstIndex, lastIndex := next.index, len(playlist.segments)-1
+	for ; next.index <= lastIndex; next.index, next.number = next.index+1, next.number+1 {
+		if err := t.passSegment(ctx, next); err != nil {
 			return interval, err
 		}
 	}
 	switch {
-	case playlist.isEnded && !t.isEnded && t.staleTime.IsZero():
-		t.isEnded = true
-		return interval, t.origin.target.AddFiles(translate.File{Path: t.getPlaylistPath(), Body: playlist.renderUpTo(lastIndex)})
+	case playlist.isEnded && !t.IsEnded:
+		t.IsEnded = true
+		return interval, t.addFiles(translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, lastIndex, t.getLast().Number)})
 	case playlist.isEnded:
 		return playlist.targetDuration / 2, nil
 	case firstIndex == lastIndex:
 		// After a backlog or a first poll, the age of the newest segment is unknown.
-		return max(interval, time.Duration(firstPollFraction*float64(playlist.segments[lastIndex].duration))), nil
+		return max(interval, time.Duration(firstPollFraction*float64(playlist.getNewest().duration))), nil
 	default:
 		return interval, nil
 	}
 }
 
-// findNextIndex returns the index of the first segment of playlist that is new, which can be the number of its segments.
-func (t *track) findNextIndex(playlist *mediaPlaylist) int {
-	count, first := len(playlist.segments), playlist.segments[0].sequence
-	end := first + uint64(count)
-	if t.isPositioned && end >= t.nextSequence {
-		if t.staleTime = (time.Time{}); first > t.nextSequence {
-			// The origin can have restarted with higher numbers, and replaced its initialization section.
-			t.initName = ""
-			t.origin.target.ReportError(fmt.Errorf("pull: the origin has removed the segments %d to %d of %s before they were fetched", t.nextSequence, first-1, t.getPlaylistPath()))
-		}
-		return int(max(first, t.nextSequence) - first)
-	}
-	if t.staleTime = cmp.Or(t.staleTime, time.Now()); t.isPositioned && !t.isEnded && end+maxStaleCount >= t.nextSequence && time.Since(t.staleTime) < maxStaleCount*playlist.targetDuration {
-		return count
-	}
-	// The origin has started again, or this is its first playlist.
-	index := max(0, count-startSegmentCount)
-	if t.isPositioned && count <= 2*maxStaleCount {
-		index = 0
-	}
-	t.nextSequence, t.isPositioned, t.initName, t.staleTime = first+uint64(index), true, "", time.Time{}
-	return index
+// cursor is the next segment of a playlist that was requested at pollTime.
+type cursor struct {
+	playlist *mediaPlaylist
+	pollTime time.Time
+	// index can be the number of segments. number is the local one.
+	index  int
+	number uint64
+	// isVerified means that content has shown the position, and isRestart that the segment begins a generation.
+	isVerified, isRestart bool
 }
 
-// passSegment fetches the segment at index. It gives that up, which leaves a gap, once it has failed for a target duration and has a successor.
-func (t *track) passSegment(ctx context.Context, playlist *mediaPlaylist, index int) error {
-	listed := &playlist.segments[index]
-	var backlog time.Duration
-	for _, later := range playlist.segments[index+1:] {
-		backlog += later.duration
+// findNextSegment returns nil if playlist does not continue the history.
+func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, pollTime time.Time) (*cursor, error) {
+	next := &cursor{playlist: playlist, pollTime: pollTime, isVerified: !t.isTrusted || time.Now().After(t.getStallTime())}
+	if len(t.Records) == 0 {
+		next.index, next.isRestart = t.findFirstIndex(playlist)
+		next.number = playlist.segments[0].sequence + uint64(next.index)
+		return next, nil
 	}
-	t.setBacklog(backlog + listed.duration)
-	files, err := t.fetchFiles(ctx, listed)
+	l := &locator{&t.history, playlist, t.address.Host, pollTime, func(index int) (content, error) { return t.readContent(ctx, playlist, index) }}
+	found := l.locateByName()
+	if isIdle := found.nextIndex == len(playlist.segments) && !playlist.isEnded; isIdle || !next.isVerified {
+		next.isVerified = false
+	} else {
+		var err error
+		if found, err = l.locateByContent(); err != nil {
+			return nil, err
+		}
+	}
+	if t.decideRestart(ctx, l, found, next.isVerified) {
+		next.index, next.isRestart = l.findStartIndex(), true
+		next.number = playlist.segments[next.index].sequence
+		return next, nil
+	} else if found.verdict != verdictContinues {
+		return nil, nil
+	}
+	next.index, next.number = found.nextIndex, t.getLast().Number+1+found.missedCount
+	if found.missedCount > 0 && t.failureTime.IsZero() {
+		t.origin.reportError(ctx, describeError(t.address, fmt.Errorf("the origin has removed %d segments before they were fetched", found.missedCount)))
+	}
+	return next, nil
+}
+
+// findFirstIndex returns where a track without a history begins. Ingest has its number if a publisher that kept no history has followed it.
+func (t *track) findFirstIndex(playlist *mediaPlaylist) (index int, isRestart bool) {
+	sequence, isFound := t.origin.target.FindLastSequence(t.getPlaylistPath())
+	if first := playlist.segments[0].sequence; isFound && sequence <= playlist.getNewest().sequence {
+		// Ingest ignores the repeated segment.
+		return int(max(sequence, first) - first), false
+	}
+	return max(0, len(playlist.segments)-startSegmentCount), isFound
+}
+
+// decideRestart reports whether the origin has restarted the track. One that has stalled follows the others, because its own
+// bytes can be the same as before. No answer counts before the stall, because another server may still continue the stream.
+func (t *track) decideRestart(ctx context.Context, l *locator, found location, isVerified bool) bool {
+	first, isSighted := t.sightings[t.addressIndex]
+	if found.verdict == verdictContinues {
+		delete(t.sightings, t.addressIndex)
+	} else if !isSighted || l.playlist.getNewest().sequence < first.newest.sequence {
+		first = sighting{*l.playlist.getNewest(), len(l.playlist.segments)}
+		t.sightings[t.addressIndex] = first
+	}
+	isStalled := time.Now().After(t.getStallTime())
+	isRestart := isStalled && isVerified && found.verdict != verdictContinues && l.confirmsRestart(found, first)
+	t.updateStatus(func() {
+		if t.decisionTime = time.Now(); isRestart && t.getLast().Container != media.ContainerWebVTT && !t.origin.restartTime.After(t.ProgressTime) {
+			t.origin.restartTime = time.Now()
+		}
+	})
+	if isRestart || !isStalled || !isVerified || found.nextIndex == len(l.playlist.segments) {
+		return isRestart
+	}
+	if found.verdict == verdictContinues {
+		t.origin.waitForTracks(ctx, retryInterval, func(other *trackStatus) bool { return other.isUndecided(l.now) })
+	}
+	t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) })
+	return isRestart
+}
+
+// readContent fetches the segment at index, once for each version of the playlist.
+func (t *track) readContent(ctx context.Context, playlist *mediaPlaylist, index int) (content, error) {
+	listed, newest := &playlist.segments[index], playlist.getNewest()
+	key := fmt.Sprint(t.addressIndex, listed.name, listed.sequence, newest.name, newest.sequence, playlist.isEnded)
+	if found, isCached := t.contents[key]; isCached {
+		return found, nil
+	}
+	body, _, err := t.origin.fetchResource(ctx, listed.resource)
+	var initSection []byte
+	if err == nil && listed.initName != "" {
+		initSection, _, err = t.origin.fetchResource(ctx, listed.initSection)
+	}
 	if err != nil {
-		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < playlist.targetDuration || ctx.Err() != nil {
+		return content{}, err
+	}
+	if len(t.contents) >= maxCacheLength {
+		clear(t.contents)
+	}
+	t.contents[key] = identifyContent(listed, initSection, body)
+	return t.contents[key], nil
+}
+
+// passSegment fetches the segment at next. It gives that up, which leaves a gap, once it has failed for a target duration and has a successor.
+func (t *track) passSegment(ctx context.Context, next *cursor) error {
+	playlist, listed := next.playlist, &next.playlist.segments[next.index]
+	backlog := playlist.measureRange(next.index+1, len(playlist.segments))
+	t.updateStatus(func() { t.backlog = backlog + listed.duration })
+	fetched, err := t.fetchSegment(ctx, next)
+	if err != nil {
+		if errors.Is(err, errTimestampJump) || ctx.Err() != nil {
+			return err
+		}
+		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < playlist.targetDuration {
 			return err
 		}
 		t.origin.reportError(ctx, fmt.Errorf("the segment is skipped: %w", err))
 	}
-	t.waitForOtherTracks(ctx, backlog+listed.duration*3/2, playlist.targetDuration)
-	t.nextSequence, t.failureTime, t.isEnded = listed.sequence+1, time.Time{}, playlist.isEnded && index == len(playlist.segments)-1
-	if len(files) == 0 && !t.isEnded {
-		return nil
+	// In a backlog, a small rendition would otherwise run ahead, and the entries that it opens would pass their deadlines without the large ones.
+	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *trackStatus) bool { return other.backlog > backlog+listed.duration*3/2 })
+	if next.isRestart {
+		t.localNames, t.InitName, next.isRestart = localNames{Generation: t.Generation + 1}, "", false
+		if t.hasTimedContent(fetched.content) {
+			t.Records = nil // The encoder repeats its bytes, which would all look stale.
+		}
 	}
-	return t.origin.target.AddFiles(append(files, translate.File{Path: t.getPlaylistPath(), Body: playlist.renderUpTo(index)})...)
+	t.addRecord(record{fetched.content, next.number, listed.name, listed.sequence, listed.duration, listed.date})
+	t.Host, t.LiveTime, t.failureTime = t.address.Host, next.pollTime.Add(-backlog), time.Time{}
+	t.IsEnded = playlist.isEnded && next.index == len(playlist.segments)-1
+	if err == nil {
+		t.ProgressTime, t.isTrusted = time.Now(), true
+		clear(t.contents)
+		clear(t.sightings)
+	}
+	files := t.listFiles(listed, next.number, fetched)
+	if len(files) > 0 || t.IsEnded {
+		files = append(files, translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, next.index, next.number)})
+	}
+	return t.addFiles(files...)
 }
 
-// fetchFiles returns a segment, after its initialization section if that can be new.
-func (t *track) fetchFiles(ctx context.Context, listed *segment) (files []translate.File, err error) {
-	if listed.isDiscontinuity {
-		t.initName = "" // This also applies to the next segment, if listed is a gap or is skipped.
+// fetchedSegment has no body for a gap, and no initSection unless that was fetched with it.
+type fetchedSegment struct {
+	content
+	body, initSection []byte
+}
+
+// fetchSegment also fetches the initialization section if that can be new.
+func (t *track) fetchSegment(ctx context.Context, next *cursor) (fetched fetchedSegment, err error) {
+	listed := &next.playlist.segments[next.index]
+	if listed.isDiscontinuity || next.isRestart || listed.initName != t.InitName || next.isVerified && time.Now().After(t.getStallTime()) {
+		t.initSection = nil // This also applies to the next segment, if listed is a gap or is skipped.
 	}
 	if listed.isGap {
-		return nil, nil
+		return fetchedSegment{}, nil
 	}
-	body, _, err := t.origin.fetchResource(ctx, listed.resource)
-	if err != nil {
-		return nil, err
+	if fetched.body, _, err = t.origin.fetchResource(ctx, listed.resource); err != nil {
+		return fetchedSegment{}, err
 	}
-	if listed.initName != "" && listed.initName != t.initName {
-		section, _, err := t.origin.fetchResource(ctx, listed.initSection)
-		if err != nil {
-			return nil, err
+	initSection := t.initSection
+	if initSection == nil && listed.initName != "" {
+		if initSection, _, err = t.origin.fetchResource(ctx, listed.initSection); err != nil {
+			return fetchedSegment{}, err
 		}
-		files, t.initName = append(files, translate.File{Path: t.directory + "/" + listed.initName, Body: section}), listed.initName
+		fetched.initSection = initSection
 	}
-	return append(files, translate.File{Path: t.directory + "/" + listed.name, Body: body}), nil
+	fetched.content = identifyContent(listed, initSection, fetched.body)
+	switch {
+	case listed.isDiscontinuity || next.isRestart || !t.hasTimestampJump(fetched.content):
+		return fetched, nil
+	case !next.isVerified:
+		t.initSection = nil
+		return fetchedSegment{}, errTimestampJump
+	case t.hasTimedContent(fetched.content):
+		return fetchedSegment{}, describeError(listed.address, errors.New("the segment repeats an earlier one without EXT-X-DISCONTINUITY"))
+	default:
+		return fetched, nil
+	}
 }
 
-func (t *track) setBacklog(backlog time.Duration) {
-	t.origin.mutex.Lock()
-	defer t.origin.mutex.Unlock()
-	t.backlog = backlog
+// listFiles returns the files of fetched with their local paths, and makes its initialization section the current one.
+func (t *track) listFiles(listed *segment, number uint64, fetched fetchedSegment) (files []translate.File) {
+	if fetched.initSection != nil {
+		// Ingest keeps a section until a discontinuity, so a changed one needs another name.
+		digest := computeDigest(fetched.initSection)
+		if listed.initName == t.InitName && digest != t.InitDigest && !listed.isDiscontinuity {
+			t.InitRevision++
+		}
+		t.initSection, t.InitName, t.InitDigest = fetched.initSection, listed.initName, digest
+		files = append(files, translate.File{Path: t.formatInitPath(listed.initName), Body: fetched.initSection})
+	}
+	if fetched.body != nil {
+		files = append(files, translate.File{Path: t.formatSegmentPath(listed, number), Body: fetched.body})
+	}
+	return files
 }
 
-// waitForOtherTracks blocks for up to timeout while another track has more than maxBacklog. In a backlog, a small
-// rendition would otherwise run ahead, and the entries that it opens would pass their deadlines without the large ones.
-func (t *track) waitForOtherTracks(ctx context.Context, maxBacklog, timeout time.Duration) {
-	isAhead := func() bool {
-		t.origin.mutex.Lock()
-		defer t.origin.mutex.Unlock()
-		for _, other := range t.origin.tracks {
-			if other.backlog > maxBacklog {
-				return true
-			}
-		}
-		return false
+// addFiles passes on files, whose paths are relative to the track's directory, and then saves the
+// history. After a crash between the two, they are passed on again with the same paths, which ingest ignores.
+func (t *track) addFiles(files ...translate.File) error {
+	for index := range files {
+		files[index].Path = t.directory + "/" + files[index].Path
 	}
-	for deadline := time.Now().Add(timeout); isAhead() && time.Now().Before(deadline); {
-		if wait.Sleep(ctx, pacingInterval) != nil {
-			return
-		}
-	}
+	defer t.origin.target.SaveState(t.directory, &t.history)
+	return t.origin.target.AddFiles(files...)
 }

@@ -1,0 +1,54 @@
+package pull
+
+import (
+	"context"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+const (
+	// unknownBacklog is that of a track before its first playlist.
+	unknownBacklog = time.Hour
+	// pacingInterval separates two checks of the other tracks.
+	pacingInterval = 10 * time.Millisecond
+)
+
+// trackStatus is what the other tracks of a pull read of one.
+type trackStatus struct {
+	// backlog is the listed media that the track has yet to pass on, or 0 while it fails.
+	backlog time.Duration
+	// stallTime is when its next segment is overdue, and decisionTime when it last compared a playlist with its history.
+	stallTime, decisionTime time.Time
+}
+
+// isUndecided reports whether the track has stalled, and has seen no playlist since pollTime.
+func (s *trackStatus) isUndecided(pollTime time.Time) bool {
+	return s.stallTime.Before(pollTime) && s.decisionTime.Before(pollTime)
+}
+
+// updateStatus calls update with the origin's mutex.
+func (t *track) updateStatus(update func()) {
+	t.origin.mutex.Lock()
+	defer t.origin.mutex.Unlock()
+	update()
+}
+
+// waitForTracks blocks for up to timeout while isAwaited is true for a track.
+func (o *origin) waitForTracks(ctx context.Context, timeout time.Duration, isAwaited func(*trackStatus) bool) {
+	hasAwaitedTrack := func() bool {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		for _, other := range o.tracks {
+			if isAwaited(&other.trackStatus) {
+				return true
+			}
+		}
+		return false
+	}
+	for deadline := time.Now().Add(timeout); hasAwaitedTrack() && time.Now().Before(deadline); {
+		if wait.Sleep(ctx, pacingInterval) != nil {
+			return
+		}
+	}
+}

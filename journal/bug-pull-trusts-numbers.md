@@ -1,0 +1,27 @@
+# A pull trusted the origin's sequence numbers
+
+- **Found by** models that tested ingest independently, tried other operators' published faults, and read `net/http`.
+- **Symptoms.**
+
+  | Trigger | Result |
+  |---|---|
+  | One playlist that is four segments old | One rendition repeated 500 pictures, and the others got 22 s of filler. |
+  | The encoder restarts after three segments, or while the publisher is down | The old initialization section stayed, and 650 of 650 pictures were absent or damaged. |
+  | Three segments leave the playlists during an outage | Ingest saw a restart, and shifted all later timestamps by 4 s. |
+  | Each session numbers from 1, or a sliding playlist keeps its number | The channel stopped without an error. |
+  | Two servers with different numbers | 570 s were saved for 32 s of media. |
+  | The primary of a redundant stream fails | The channel stopped, or the backup was a second rendition. |
+  | An HTTP/2 connection falls silent | The channel was off air for 209 s. |
+
+- **Cause.** A track kept only its next number, and took a playlist up to three behind for a cache's and any other for a restart. Ingest then guessed again from the translated playlist.
+  The transport sent no pings, so it reused a dead connection.
+- **Fix.** A track keeps and saves a history of digests, timestamps and dates (`pull/history.go`), and gives ingest its own numbers. `pull/locate.go` compares a playlist with that history.
+  A restart needs a stall, so that no single answer can cause one, and gets a new local directory, which ingest takes as the decision. HTTP/2 is pinged after 2 s of silence.
+- **Options.**
+  - Fetching the previous segment again for every new one would need no trust in names, but doubles the download. Names are trusted while one URL is on time, and each segment's timestamp checks them.
+  - Timestamps alone cannot show a restart: ffmpeg begins at the same timestamp and number each time. Bytes alone cannot either: a backup encoder has other bytes for the same time. A restarted encoder reaches the time late, which tells the two apart.
+  - Tracks cannot decide alone. Silence or a test tone has the same bytes after a restart, so the audio would stay in the old session. A stalled track follows another's restart.
+  - With its own numbers, the pull must state the IV of AES-128, which defaults to the origin's number.
+- **Cost.** One synced file of at most 25 KB for each segment of each track. A restart is noticed no earlier than 1.5 target durations after the last segment.
+- **Limit.** Without dates, an encoder that repeats the bytes of the last minute looks like a lagging server, unless the pull sees its first short playlists. The pull then waits until that passes its position.
+- **Tests.** `pull_content_test.go`. Nine of its twelve tests fail without the fix.
