@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
 // writeChannels names each channel's encoder sessions, its missed media, and what its publisher cannot carry.
@@ -23,13 +24,8 @@ func writeChannels(output io.Writer, statuses []NodeStatus) error {
 		}
 	}
 	var text strings.Builder
-	for _, channel := range slices.Sorted(maps.Keys(newest.Missed)) {
-		missed := newest.Missed[channel]
-		fmt.Fprintf(&text, "\nChannel %s lacks %s of media that arrived too late. Play it as channel %s:\n", channel, missed.Duration.Round(time.Millisecond), missed.Channel)
-		for _, stream := range missed.Streams {
-			fmt.Fprintf(&text, "  %s from sequence %d, or replay=%s\n", stream.Duration.Round(time.Millisecond), stream.FirstSequence, stream.ReplayOffset.Truncate(time.Millisecond))
-		}
-	}
+	writeMissedMedia(&text, "\nChannel %s lacks %s of media that arrived too late. Play it as channel %s:\n", newest.Missed)
+	writeMissedMedia(&text, "\nChannel %s keeps %s of other encoders' copies from around its takeovers. Play them as channel %s:\n", newest.Copies)
 	for _, channel := range slices.Sorted(maps.Keys(newest.Omissions)) {
 		fmt.Fprintf(&text, "\nChannel %s does not carry:\n  %s\n", channel, strings.Join(newest.Omissions[channel], "\n  "))
 	}
@@ -38,6 +34,17 @@ func writeChannels(output io.Writer, statuses []NodeStatus) error {
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// writeMissedMedia takes the format of each channel's heading, which has its name, a duration and the name of its missed media.
+func writeMissedMedia(text *strings.Builder, format string, channels map[string]timeline.MissedMedia) {
+	for _, channel := range slices.Sorted(maps.Keys(channels)) {
+		missed := channels[channel]
+		fmt.Fprintf(text, format, channel, missed.Duration.Round(time.Millisecond), missed.Channel)
+		for _, stream := range missed.Streams {
+			fmt.Fprintf(text, "  %s from sequence %d, or replay=%s\n", stream.Duration.Round(time.Millisecond), stream.FirstSequence, stream.ReplayOffset.Truncate(time.Millisecond))
+		}
+	}
 }
 
 func writeSessions(output io.Writer, status *origin.Status) error {

@@ -41,16 +41,22 @@ type Status struct {
 	Sessions map[string][]selection.SessionStatus `json:"sessions,omitempty"`
 	// Missed holds, by channel, the media that was saved after the timeline had passed its time.
 	Missed map[string]timeline.MissedMedia `json:"missed,omitempty"`
+	// Copies holds, by channel, the media that is kept beside it because only an estimate shows that the channel has it.
+	Copies map[string]timeline.MissedMedia `json:"copies,omitempty"`
 }
 
 func (s *Status) describeSelections(timelines *timeline.State) {
 	s.Sessions, s.Missed = make(map[string][]selection.SessionStatus), make(map[string]timeline.MissedMedia)
+	s.Copies = make(map[string]timeline.MissedMedia)
 	for _, name := range slices.Sorted(maps.Keys(timelines.Selections)) {
 		if sessions := timelines.Selections[name].ListSessions(timelines.Clock); len(sessions) > 0 && len(s.Sessions) < maxSessionChannelCount {
 			s.Sessions[name] = sessions
 		}
 		if missed := timelines.DescribeMissedMedia(name); len(missed.Streams) > 0 {
 			s.Missed[name] = missed
+		}
+		if copies := timelines.DescribeCopies(name); len(copies.Streams) > 0 && len(s.Copies) < maxSessionChannelCount {
+			s.Copies[name] = copies
 		}
 	}
 }

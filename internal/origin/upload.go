@@ -182,6 +182,11 @@ func (s *server) getHoldDuration(entries []upload.Entry) time.Duration {
 		if end == newest.GetEnd() {
 			return 0
 		}
+		holdDuration := s.window.GetHoldDuration(time.Now(), newest.Channel, end)
+		s.updateReplica(func() {
+			holdDuration = cmp.Or(s.replica.GetServedTimelines(), &timeline.State{}).LimitHold(newest.Channel, holdDuration)
+		})
+		return holdDuration
 	}
 	for index := range entries {
 		if entry := &entries[index]; entry.Channel == newest.Channel && entry.Sequence > newest.Sequence {

@@ -42,7 +42,7 @@ func newCandidate(stored, next *record, kind upload.CandidateKind, now time.Time
 		latestTime = selectLatest(latestTime, getLatestSourceTime(stored, next)).Add(stored.Shortfall)
 	}
 	candidate.Kind, candidate.Name, candidate.HasSharedTimestamps = kind, stored.SessionName, stored.HasSharedTimestamps
-	candidate.HasEndList, candidate.HasStoppedTrack = stored.HasEndList, stored.HasStoppedTrack
+	candidate.HasEndList, candidate.HasStoppedTrack, candidate.HasRestoredAges = stored.HasEndList, stored.HasStoppedTrack, stored.isRestored
 	candidate.MinEndAge, candidate.MaxEndAge, candidate.Lag = getAge(latestTime), getAge(stored.SourceTime), min(getSignificantLag(stored), maxRecordAge)
 	candidate.AudioLag, candidate.EndDelay, candidate.IsOperatorEnd = min(max(stored.AudioLag, 0), upload.MaxDuration), min(stored.EndDelay, maxRecordAge), stored.IsOperatorEnd
 	return candidate

@@ -46,7 +46,7 @@ type simulatedOrigin struct {
 	sharesTimestamps bool
 	contents         map[media.Digest]string
 	// saved has each revision that adds a segment, except those of missed media.
-	saved, missed []*media.Entry
+	saved, missed, copies []*media.Entry
 }
 
 func newSimulatedOrigin(t *testing.T) *simulatedOrigin {
@@ -60,7 +60,11 @@ func (o *simulatedOrigin) applyCommand(command timeline.Command) upload.Result {
 			return earlier.Sequence == entry.Sequence && slices.Equal(earlier.Renditions, entry.Renditions)
 		}
 		if strings.HasSuffix(entry.Channel, media.MissedSuffix) {
-			o.missed = append(o.missed, entry)
+			if o.state.Channels[entry.Channel].IsCopy(entry.Sequence) {
+				o.copies = append(o.copies, entry)
+			} else {
+				o.missed = append(o.missed, entry)
+			}
 		} else if entry.Revision == 0 || !slices.ContainsFunc(o.saved, hasSameSegments) {
 			o.saved = append(o.saved, entry)
 		}

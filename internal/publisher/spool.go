@@ -85,6 +85,8 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
+	// isRestored means that an earlier process has written the file.
+	isRestored bool
 	// mayBeStandby is not spooled, because the idle record that resolves it is not either.
 	mayBeStandby bool
 	// session is nil if the record is pinned.
@@ -259,7 +261,7 @@ func (s spool) loadRecord(channel string, serial uint64, reportDamage func(error
 		return nil, err
 	}
 	// The records of earlier versions have no times.
-	loaded := &record{SubmitTime: info.ModTime(), SourceTime: info.ModTime().Add(time.Duration(serial)), serial: serial, fileLength: info.Size()}
+	loaded := &record{SubmitTime: info.ModTime(), SourceTime: info.ModTime().Add(time.Duration(serial)), serial: serial, fileLength: info.Size(), isRestored: true}
 	if err := readHeader(path, loaded); err != nil {
 		return nil, err
 	}

@@ -90,8 +90,8 @@ type broadcast struct {
 	outages   [3][]interval
 	downtimes [3]interval
 
-	// entries and missed are the result.
-	entries, missed []entry
+	// entries, missed and copies are the result. Only missed raises the alarm.
+	entries, missed, copies []entry
 }
 
 // entry is a saved media.Entry.
@@ -280,7 +280,8 @@ func (b *broadcast) simulate(t *testing.T) {
 			saved.saveTime = min(cmp.Or(saved.saveTime, file.saveTime), file.saveTime)
 		}
 	}
-	b.entries, b.missed = b.listEntries(origin, channel), b.listEntries(origin, channel+media.MissedSuffix)
+	b.entries = b.listEntries(origin, channel, false)
+	b.missed, b.copies = listMedia(b.listEntries(origin, channel+media.MissedSuffix, false)), b.listEntries(origin, channel+media.MissedSuffix, true)
 }
 
 // findSegment returns the segment and the rendition that a file is labelled with, or nil.
@@ -293,8 +294,12 @@ func (b *broadcast) findSegment(data []byte) (found *segment, renditionIndex int
 	return b.runs[parseField(1)].segments[parseField(2)], parseField(3)
 }
 
-func (b *broadcast) listEntries(origin *simulatedOrigin, name string) (entries []entry) {
-	for _, saved := range cmp.Or(origin.state.Channels[name], &timeline.Channel{}).Entries {
+func (b *broadcast) listEntries(origin *simulatedOrigin, name string, isCopy bool) (entries []entry) {
+	stored := cmp.Or(origin.state.Channels[name], &timeline.Channel{})
+	for _, saved := range stored.Entries {
+		if stored.IsCopy(saved.Sequence) != isCopy {
+			continue
+		}
 		listed := entry{isEnd: saved.IsEnd, discontinuity: saved.Discontinuity, appendTime: saved.SavedAt.Sub(origin.startTime)}
 		for _, rendition := range saved.Renditions {
 			if source, index := b.findSegment(origin.files[rendition.Digest].data); source != nil && !rendition.IsFiller {

@@ -86,7 +86,7 @@ func (r *Replica) getCommonVersion() int {
 	return min(timeline.CommandVersion, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion)
 }
 
-// HasCurrentPeers reports whether both peers are known to apply the commands of this release.
+// HasCurrentPeers reports whether both peers are known to apply candidates.
 // The log has the version of a peer that has been absent since this replica's start.
 func (r *Replica) HasCurrentPeers() bool {
 	for _, peer := range r.peers {
@@ -94,7 +94,7 @@ func (r *Replica) HasCurrentPeers() bool {
 		if peer.hasAnswered() {
 			version = peer.report.CommandVersion
 		}
-		if version < timeline.CommandVersion {
+		if version < timeline.CandidateCommandVersion {
 			return false
 		}
 	}

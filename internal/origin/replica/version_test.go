@@ -30,7 +30,7 @@ func TestAbsentPeerOfAnOlderVersionIsNotCurrent(t *testing.T) {
 	a, b, c := s.machines[0], s.machines[1], s.machines[2]
 	s.tamperMessage = func(message *replica.Message) *replica.Message {
 		if message.From == c.id {
-			message.Report.CommandVersion = timeline.CommandVersion - 1
+			message.Report.CommandVersion = timeline.CandidateCommandVersion - 1
 		}
 		return message
 	}

@@ -80,11 +80,11 @@ func TestLaterElectionIgnoresTheShieldsEndFromAReplicasStart(t *testing.T) {
 
 func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 	s, a, b, _ := startCluster(t)
-	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`, `"version":5`, `"version":6`} {
+	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`, `"version":5`, `"version":6`, `"version":7`} {
 		hasExpectedVersion := false
 		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			if index < 4 && message.From == b.id {
-				message.Report.CommandVersion = []int{0, 3, 4, 5}[index]
+			if index < 5 && message.From == b.id {
+				message.Report.CommandVersion = []int{0, 3, 4, 5, 6}[index]
 			}
 			for _, entry := range message.Raft.GetEntries() {
 				hasExpectedVersion = hasExpectedVersion || bytes.Contains(entry.GetData(), []byte(expected))

@@ -16,6 +16,7 @@ type Candidate struct {
 	Lag, AudioLag, SpoolDelay, EndDelay time.Duration
 	IsOperatorEnd, MayBeStandby         bool
 	HasEndList, HasStoppedTrack         bool
+	HasRestoredAges                     bool
 	// HasDiscontinuity is Entry.Discontinuity.
 	HasDiscontinuity bool
 	Tracks           Tracks
@@ -41,6 +42,13 @@ type Candidate struct {
 	Shortfall time.Duration
 	// TimestampOffset is 0 if MinEnd is an estimate. Otherwise it and Drift are as in Selector.
 	TimestampOffset, Drift time.Duration
+	// GapDuration is the part of an exact MinEnd that follows the last timestamp of its session.
+	GapDuration time.Duration
+	// Position is the duration of its session up to its end.
+	Position time.Duration
+	// EarliestStart and LatestEnd bound its source time without the assumptions about its encoder's pace that MinEnd and MaxEnd make.
+	// The caller of SaveCandidate sets LatestEnd to the time at which the publisher received it.
+	EarliestStart, LatestEnd time.Duration
 }
 
 // Decision is the final state of a Candidate.
@@ -52,6 +60,8 @@ type Decision struct {
 	HoldDuration                   time.Duration
 	// SkippedBy belongs to upload.StateMissed. It is the appended candidate that has passed its time, or zero.
 	SkippedBy upload.CandidateKey
+	// NeedsCopy belongs to upload.StateCovered. It means that only an estimate shows its frames in the timeline.
+	NeedsCopy bool
 }
 
 func (c *Candidate) getStart() time.Duration { return c.MinEnd - c.Duration }
@@ -61,6 +71,8 @@ func (c *Candidate) hasPictures() bool {
 }
 
 func (c *Candidate) isShort() bool { return c.hasPictures() && c.Shortfall > 2*frameTolerance }
+
+func (c *Candidate) isBacklog() bool { return c.SpoolDelay > c.TargetDuration }
 
 func (c *Candidate) beginsSession() bool { return c.Predecessor.Session != c.Session }
 

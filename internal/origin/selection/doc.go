@@ -1,6 +1,9 @@
 // Package selection builds one channel's timeline from the saved candidates of its encoder sessions.
 // It has no I/O or clock, so every origin replica reaches the same decisions.
 //
+// An estimate may order media, but only a proof may discard it (proof.go). In the cases below, what the timeline
+// leaves out is therefore kept as a copy among the missed media.
+//
 // # Ambiguous cases
 //
 //   - A takeover would skip time that a disconnected publisher may hold, or an outage has just ended: The origin waits up to 5 s.
@@ -15,7 +18,8 @@
 // repeated if over half a segment lacks it.
 //
 // Equal timestamps within 30 s mean equal frames, so a new encoder with the channel's recent timestamps is a delayed standby. It
-// has another input (journal/shared-timestamp-rewind.md) only if all others have stopped, and:
+// has another input (journal/shared-timestamp-rewind.md) if it begins over one segment before the end of an encoder that it replaces
+// on its publisher. It also has one if all others have stopped, and:
 //
 //   - the stream has ended, or the last encoder was on its publisher and is idle, or
 //   - it begins at the last input's first timestamp, over one segment later, and the last encoder sent EXT-X-ENDLIST or was on
@@ -27,7 +31,7 @@
 // # Invisible delays
 //
 // Without shared timestamps, an encoder that falls behind keeps the times of its original cadence, also through a restart of its
-// publisher. A takeover loses or repeats these delays, which no receiver can see
+// publisher. A takeover skips or repeats these delays, which no receiver can see
 // (journal/bug-takeover-misjudges-encoder-delay.md):
 //
 //   - Delay that an encoder has at its start, or when it resumes in real time after a pause of over 1.5 target durations and 1.5

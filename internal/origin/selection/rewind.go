@@ -53,6 +53,9 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 
 func (c *Candidate) shiftTimes(shift time.Duration) {
 	if c.TimestampOffset != 0 {
+		if c.LatestEnd != 0 {
+			c.EarliestStart, c.LatestEnd = c.EarliestStart+shift, c.LatestEnd+shift
+		}
 		c.MinEnd, c.MaxEnd, c.TimestampOffset, c.Drift = c.MinEnd+shift, c.MaxEnd+shift, c.TimestampOffset+shift, c.Drift+shift
 	}
 }

@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,7 +22,16 @@ const (
 )
 
 // AdvanceTimeline returns the decisions that are due. It runs after each upload and each step of the log's clock.
-func (s *Selector) AdvanceTimeline(clock time.Duration) (decisions []Decision) {
+func (s *Selector) AdvanceTimeline(clock time.Duration) []Decision {
+	decisions := s.selectCandidates(clock)
+	if s.IsVersion7 {
+		return s.resolveReserve(decisions, clock)
+	}
+	return decisions
+}
+
+// selectCandidates decides on the held candidates by their estimated times.
+func (s *Selector) selectCandidates(clock time.Duration) (decisions []Decision) {
 	for {
 		s.resolveRewinds(clock)
 		selected := s.FindSession(s.Newest.Session)
@@ -144,10 +154,29 @@ func (s *Selector) getWaitDeadline(selected *EncoderSession) time.Duration {
 		case !slices.ContainsFunc(s.Sessions, (*EncoderSession).holdsMedia):
 			deadline = max(deadline, other.Last.SaveClock+endTimeout)
 		case other.getLeaseEnd() > s.Newest.SaveClock:
-			deadline = max(deadline, next.SaveClock+reconnectTimeout, other.getLeaseEnd())
+			deadline = max(deadline, next.SaveClock+reconnectTimeout, min(other.getLeaseEnd(), s.getBacklogDeadline(selected, other)))
 		}
 	}
 	return deadline
+}
+
+// getBacklogDeadline returns the clock from which the uploads of other, which is behind, no longer delay selected.
+// Only the constant delay of a locked encoder is awaited in full. A backlog gets more time while selected uploads one too.
+func (s *Selector) getBacklogDeadline(selected, other *EncoderSession) time.Duration {
+	next := &selected.Held[0]
+	switch {
+	case !s.IsVersion7:
+		return math.MaxInt64
+	case other.Last.isAlignedWith(next) && !other.Last.isBacklog() && selected.getResumeTime() < other.Last.MinEnd+maxEncoderSkew+next.TargetDuration:
+		return next.SaveClock + maxEncoderSkew + reconnectTimeout
+	}
+	startClock := next.SaveClock
+	for index := range selected.Held {
+		if held := &selected.Held[index]; held.isBacklog() {
+			startClock = min(held.SaveClock, next.SaveClock+maxEncoderSkew)
+		}
+	}
+	return startClock + reconnectTimeout + next.TargetDuration
 }
 
 func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Decision {
@@ -156,6 +185,11 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 		Candidate: candidate, State: upload.StateAppended, IsDiscontinuity: !s.IsOpen || !s.isSuccessor(&candidate),
 		// The filler of a restart's pause is a backlog. The publisher marks the entry after it.
 		BeginsEncoder: isChange && (candidate.ContinuedSession == 0 || candidate.Kind != upload.KindGap) && (hasSkip || candidate.beginsSession()),
+	}
+	if s.IsVersion7 {
+		if s.extendSpans(&candidate, hasSkip); candidate.hasPictures() {
+			s.verifyInputs(&candidate)
+		}
 	}
 	if isChange {
 		s.ChangeClock = clock

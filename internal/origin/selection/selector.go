@@ -35,12 +35,20 @@ type Selector struct {
 	Drift time.Duration
 	// InputStart is the start of the first appended pictures with the TimestampOffset of NewestPictures, and InputDrift their Drift.
 	InputStart, InputDrift time.Duration
+	// IsVersion7 is set by EnableVersion7.
+	IsVersion7 bool
+	// Spans describes the appended pictures, oldest first. IsSpanOpen means that no gap or end has followed the last.
+	Spans      []Span
+	IsSpanOpen bool
+	// Reserve holds the covered candidates that await a proof.
+	Reserve []Candidate
 }
 
 // Clone returns a copy that later calls do not change.
 func (s *Selector) Clone() Selector {
 	clone := *s
 	clone.Sessions, clone.Skips = slices.Clone(s.Sessions), slices.Clone(s.Skips)
+	clone.Spans, clone.Reserve = slices.Clone(s.Spans), slices.Clone(s.Reserve)
 	for index, session := range s.Sessions {
 		clone.Sessions[index] = new(*session)
 		clone.Sessions[index].Held = slices.Clone(session.Held)
@@ -109,9 +117,13 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 	}
 	last := &session.Last
 	candidate.SaveClock, candidate.FollowsIdle, candidate.Shortfall = clock, session.IsIdle, max(0, cmp.Or(last.Duration, candidate.TargetDuration)-candidate.Duration)
+	alignedLast := last
 	if last.Index > 0 {
 		candidate.Predecessor = last.CandidateKey
 	} else if continued := s.FindSession(candidate.ContinuedSession); continued != nil && candidate.ContinuedSession != 0 {
+		if s.IsVersion7 && !candidate.HasDiscontinuity {
+			alignedLast = &continued.Last
+		}
 		continued.IsIdle, candidate.Predecessor = continued.IsIdle || !candidate.MayBeStandby, continued.Last.CandidateKey
 		if continued.Last.Kind == upload.KindEnd {
 			candidate.Predecessor = continued.Last.Predecessor
@@ -123,10 +135,15 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 	}
 	session.UnverifiedLag = min(session.UnverifiedLag, candidate.Lag)
 	candidate.MaxEnd += session.UnverifiedLag
-	s.alignCandidate(&candidate, last)
+	earliestStart, latestEnd := candidate.getStart()+s.Drift, max(candidate.MaxEnd+candidate.Lag, candidate.LatestEnd)+s.Drift
+	if s.alignCandidate(&candidate, alignedLast, clock); s.IsVersion7 {
+		candidate.EarliestStart, candidate.LatestEnd = min(earliestStart, candidate.getStart()), max(latestEnd, candidate.MaxEnd)
+		session.recordInput(&candidate, alignedLast)
+		s.widenBounds(session, &candidate)
+	}
 	candidate.Pause, candidate.LiveTracks = candidate.findPause(last), candidate.Tracks
 	s.recordRewind(session, &candidate)
-	session.narrowIntervals(&candidate)
+	session.narrowIntervals(&candidate, s.IsVersion7)
 	session.RecentIndexes = appendBounded(session.RecentIndexes, candidate.Index, maxRecentIndexCount)
 	session.Last, session.Held, session.IsIdle = candidate, append(session.Held, candidate), false
 	return session
@@ -160,7 +177,7 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 		s.Sessions = append(s.Sessions, session)
 	}
 	entry.SaveClock = clock
-	s.alignCandidate(&entry, &session.Last)
+	s.alignCandidate(&entry, &session.Last, clock)
 	session.Last, session.IsIdle = entry, false
 	s.appendCandidate(entry, clock)
 	return session
@@ -169,6 +186,8 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 // ForgetSessions follows a loss of entries, after which no session continues the timeline and any upload may be repeated.
 // Held media becomes missed, because the lost entries may have had its time. So does earlier media, which they may have covered.
 func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
+	s.Spans, s.IsSpanOpen = nil, false
+	decisions = s.resolveReserve(nil, 0)
 	for _, session := range s.Sessions {
 		for _, held := range session.Held {
 			decisions = append(decisions, dropCandidate(held, true, upload.CandidateKey{}))
@@ -179,9 +198,25 @@ func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
 	return decisions
 }
 
-// UpdateContent gives a held candidate the Kind and the segments of merged, which has its key.
+// UpdateContent gives a held or reserved candidate the Kind and the segments of merged, which has its key.
 func (s *Selector) UpdateContent(merged Candidate) {
-	session := s.FindSession(merged.Session)
-	held := &session.Held[slices.IndexFunc(session.Held, func(held Candidate) bool { return held.Index == merged.Index })]
+	held := findCandidate(s.Reserve, merged.CandidateKey)
+	if held == nil {
+		held = findCandidate(s.FindSession(merged.Session).Held, merged.CandidateKey)
+	}
 	held.Kind, held.Length, held.HasEncoderSegment, held.Tracks = merged.Kind, merged.Length, merged.HasEncoderSegment, merged.Tracks
+}
+
+// IsReserved reports whether the candidate key is covered, and awaits a proof.
+func (s *Selector) IsReserved(key upload.CandidateKey) bool {
+	return findCandidate(s.Reserve, key) != nil
+}
+
+func findCandidate(candidates []Candidate, key upload.CandidateKey) *Candidate {
+	for index := range candidates {
+		if candidates[index].CandidateKey == key {
+			return &candidates[index]
+		}
+	}
+	return nil
 }

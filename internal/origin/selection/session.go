@@ -33,6 +33,12 @@ type EncoderSession struct {
 	IsRewound bool
 	// UnverifiedLag is the Lag that it had when the newest session began. If that was pauses of the common source, the new session lacks it.
 	UnverifiedLag time.Duration
+	// OffsetClock and OffsetEnd are the SaveClock and MinEnd of its first candidate with the TimestampOffset of Last.
+	OffsetClock, OffsetEnd time.Duration
+	// PreviousOffset is the TimestampOffset that it had before, or 0.
+	PreviousOffset time.Duration
+	// IsVerified means that it has been on air, or has had the input of a session while that was on air.
+	IsVerified bool
 }
 
 // IsLive reports whether the next candidate of s is expected at the log's clock.
@@ -69,9 +75,13 @@ func (s *EncoderSession) findLastPictures() int {
 }
 
 // narrowIntervals lowers the bounds of the held candidates, because a live source is not faster than real time.
-func (s *EncoderSession) narrowIntervals(next *Candidate) {
+// With keepsExactTimes, it stops at a candidate that has shared timestamps.
+func (s *EncoderSession) narrowIntervals(next *Candidate, keepsExactTimes bool) {
 	for index := len(s.Held) - 1; index >= 0 && next.Kind == upload.KindMedia; index-- {
 		held := &s.Held[index]
+		if keepsExactTimes && held.TimestampOffset != 0 {
+			return
+		}
 		held.MinEnd = min(held.MinEnd, next.MaxEnd)
 		held.MaxEnd = max(held.MinEnd, min(held.MaxEnd, next.MaxEnd-next.Duration))
 		if !next.FollowsIdle && next.hasPictures() {

@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
@@ -43,4 +44,15 @@ func (s *Selector) ListSessions(clock time.Duration) (statuses []SessionStatus) 
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// GetLeaseEnd returns the clock at which another session can replace the active one for its silence, if there is another.
+func (s *Selector) GetLeaseEnd(clock time.Duration) (leaseEnd time.Duration, hasStandby bool) {
+	active := s.FindSession(s.Newest.Session)
+	if active == nil {
+		return 0, false
+	}
+	return active.getLeaseEnd(), slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
+		return other != active && (len(other.Held) > 0 || other.IsLive(clock))
+	})
 }

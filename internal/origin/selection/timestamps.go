@@ -13,8 +13,8 @@ const (
 	wrapPeriod = 1 << 33 * time.Second / 90_000
 	// wholeSecondPeriod is the shortest multiple of wrapPeriod that is a whole number of seconds.
 	wholeSecondPeriod = 1 << 29
-	// maxTimestampSkew bounds the difference between the delays of two encoders. Timestamps that imply more are unrelated.
-	maxTimestampSkew = 30 * time.Second
+	// maxEncoderSkew bounds the difference between the delays of two encoders. Timestamps that imply more are unrelated.
+	maxEncoderSkew = 30 * time.Second
 	// maxTimestampError covers the rounding of durations, and is less than a frame at 60 frames/s.
 	maxTimestampError = 15 * time.Millisecond
 	// maxTimestampOffsetCount bounds Selector.TimestampOffsets.
@@ -27,11 +27,14 @@ func ConvertTimestamp(timestamp int64, timeScale uint32) time.Duration {
 	return time.Duration(timestamp/scale%wholeSecondPeriod*int64(time.Second) + timestamp%scale*int64(time.Second)/scale)
 }
 
-// alignCandidate converts the bounds of next to the channel's source time. last is the previous candidate of its session, or zero.
-func (s *Selector) alignCandidate(next, last *Candidate) {
+// alignCandidate converts the bounds of next to the channel's source time. last is as in selectInput.
+func (s *Selector) alignCandidate(next, last *Candidate, clock time.Duration) {
 	next.MinEnd, next.MaxEnd = next.MinEnd+s.Drift, next.MaxEnd+s.Drift
 	end := last.MinEnd
 	switch {
+	case next.HasTimestamp && s.IsVersion7:
+		next.TimestampOffset = s.selectInput(next, last, clock)
+		end = next.applyOffset(next.TimestampOffset)
 	case next.HasTimestamp:
 		next.TimestampOffset = s.selectTimestampOffset(next, last)
 		end = next.applyOffset(next.TimestampOffset)
@@ -44,29 +47,6 @@ func (s *Selector) alignCandidate(next, last *Candidate) {
 	}
 	next.Drift = s.Drift + next.measureDeviation(end)
 	next.MinEnd, next.MaxEnd = end, end
-}
-
-// selectTimestampOffset returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.
-func (s *Selector) selectTimestampOffset(next, last *Candidate) (selected time.Duration) {
-	if last.Index == 0 && s.hasInputRestarted(next) {
-		s.TimestampOffsets = nil
-	}
-	minDeviation := maxTimestampSkew
-	for _, offset := range s.TimestampOffsets {
-		end := next.applyOffset(offset)
-		switch deviation := next.measureDeviation(end).Abs(); {
-		case end <= last.MinEnd:
-		case offset == last.TimestampOffset && (deviation <= maxTimestampSkew || end-next.Duration <= last.MinEnd+tolerance):
-			return offset
-		case deviation <= minDeviation:
-			selected, minDeviation = offset, deviation
-		}
-	}
-	if selected == 0 {
-		selected = (max(next.MinEnd, last.MinEnd+next.Duration) - next.EndTimestamp) | 1
-		s.TimestampOffsets = appendBounded(s.TimestampOffsets, selected, maxTimestampOffsetCount)
-	}
-	return selected
 }
 
 // hasInputRestarted reports whether first, which begins a session, has timestamps that the timeline has passed, although it has started after all other encoders stopped.

@@ -15,7 +15,7 @@ import (
 // Selection is the state of a channel that has had a candidate.
 type Selection struct {
 	selection.Selector
-	// Held has the uploads of the Selector's held candidates, in the order of their saves. Each is immutable.
+	// Held has the uploads of the Selector's held and reserved candidates, in the order of their saves. Each is immutable.
 	Held []*upload.Entry
 	// MissedEndClock, unless 0, is the State.Clock at which the open stream of missed media ends.
 	MissedEndClock time.Duration
@@ -25,6 +25,8 @@ type Selection struct {
 type Placement struct {
 	Key      upload.CandidateKey
 	Sequence uint64
+	// IsCopy marks missed media that is covered by an estimate, and so raises no alarm.
+	IsCopy bool
 }
 
 func (s *Selection) findHeld(key upload.CandidateKey) int {
@@ -33,29 +35,46 @@ func (s *Selection) findHeld(key upload.CandidateKey) int {
 
 // findPlacedEntry returns the newest entry that key has become, unless that has expired or is lost. c may be nil.
 func (c *Channel) findPlacedEntry(key upload.CandidateKey) *media.Entry {
+	entry, _ := c.findPlacement(key)
+	return entry
+}
+
+// findPlacement is findPlacedEntry with Placement.IsCopy.
+func (c *Channel) findPlacement(key upload.CandidateKey) (entry *media.Entry, isCopy bool) {
 	if c == nil {
-		return nil
+		return nil, false
 	}
 	for _, placement := range slices.Backward(c.Placements) {
 		if placement.Key == key {
 			if entry := c.findEntry(placement.Sequence); entry != nil && entry.Revision != lostRevision {
-				return entry
+				return entry, placement.IsCopy
 			}
 		}
 	}
-	return nil
+	return nil, false
+}
+
+// hasCopy reports whether the origin has the bytes of the covered candidate key of the channel name, which has a selection.
+func (s *State) hasCopy(name string, key upload.CandidateKey) bool {
+	_, isCopy := s.Channels[name+media.MissedSuffix].findPlacement(key)
+	return isCopy || s.Selections[name].IsReserved(key)
 }
 
 // GetDecision returns the state of the candidate key of the channel name.
 func (s *State) GetDecision(name string, key upload.CandidateKey) upload.Decision {
 	selected := s.Selections[name]
+	if selected != nil && selected.IsReserved(key) {
+		return upload.Decision{State: upload.StateCovered}
+	}
 	if selected != nil && selected.findHeld(key) >= 0 {
 		return upload.Decision{State: upload.StateHeld}
 	}
 	if entry := s.Channels[name].findPlacedEntry(key); entry != nil {
 		return upload.Decision{State: upload.StateAppended, Sequence: entry.Sequence}
 	}
-	if entry := s.Channels[name+media.MissedSuffix].findPlacedEntry(key); entry != nil {
+	if entry, isCopy := s.Channels[name+media.MissedSuffix].findPlacement(key); isCopy {
+		return upload.Decision{State: upload.StateCovered}
+	} else if entry != nil {
 		return upload.Decision{State: upload.StateMissed, Sequence: entry.Sequence}
 	}
 	if selected != nil && selected.HasSaved(key) {
@@ -76,11 +95,22 @@ func (s *State) MeasureExtension(entries []upload.Entry) (duration time.Duration
 		}
 	}
 	for _, held := range selected.Held {
-		if duration > 0 && held.Candidate.Session == selected.Newest.Session {
+		if duration > 0 && held.Candidate.Session == selected.Newest.Session && !selected.IsReserved(held.Candidate.GetKey()) {
 			duration += held.Duration
 		}
 	}
 	return duration
+}
+
+// LimitHold shortens the delay of an early upload of the channel name, so that it is applied before a standby would take over.
+// That takeover would repeat media, and so make the next uploads early too.
+func (s *State) LimitHold(name string, holdDuration time.Duration) time.Duration {
+	if selected := s.Selections[name]; selected != nil {
+		if leaseEnd, hasStandby := selected.GetLeaseEnd(s.Clock); hasStandby {
+			return min(holdDuration, max(0, leaseEnd-s.Clock-saveClockMargin-ClockStep/2))
+		}
+	}
+	return holdDuration
 }
 
 // saveCandidates saves the entries of command, which are candidates of one channel, and then selects.
@@ -121,6 +151,9 @@ func (s *State) addSelection(name string, channel *Channel, command *Command) {
 		s.Selections = make(map[string]*Selection)
 	}
 	s.Selections[name] = &Selection{Selector: selection.Selector{IsOpen: s.Channels[name] != nil && channel.StreamEndSequence != channel.LastSequence}}
+	if s.CommonVersion >= proofCommandVersion {
+		s.Selections[name].EnableVersion7()
+	}
 	s.recordNumberedEntry(name, channel, command)
 }
 
@@ -157,7 +190,12 @@ func (c *Channel) findUnbrokenStart() *media.Entry {
 // saveCandidate reports false if a limit refuses request.
 func (s *State) saveCandidate(request *upload.Entry, command *Command, change *Change) bool {
 	selected, key := s.Selections[request.Channel], request.Candidate.GetKey()
+	// A replica of version 6 cannot decode that field.
+	request.Candidate.HasRestoredAges = request.Candidate.HasRestoredAges && selected.IsVersion7
 	candidate := newCandidate(request, command.getTime().getOriginTime())
+	if selected.IsVersion7 {
+		candidate.LatestEnd = command.getTime().getOriginTime() - candidate.SpoolDelay
+	}
 	if numbered := selected.FindSession(selection.NumberedSession); numbered != nil && numbered.PublisherID == request.PublisherID {
 		// An upgraded publisher uploads its numbered records first.
 		selected.MarkIdle(upload.CandidateKey{Session: selection.NumberedSession, Index: math.MaxUint64})
@@ -172,7 +210,7 @@ func (s *State) saveCandidate(request *upload.Entry, command *Command, change *C
 		selected.MarkIdle(key)
 	case request.IsLate:
 		s.saveLateSegments(request, command, change)
-	case state == upload.StateUnknown || state == upload.StateCovered && !selected.IsRepeat(s.Clock, candidate):
+	case state == upload.StateUnknown || state == upload.StateCovered && !s.hasCopy(request.Channel, key) && !selected.IsRepeat(s.Clock, candidate):
 		session := selected.SaveCandidate(s.Clock, candidate)
 		if session == nil {
 			return false
@@ -192,7 +230,7 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 		CandidateKey: uploaded.GetKey(), Kind: uploaded.Kind, ContinuedSession: uploaded.ContinuedSession, IsOperatorEnd: uploaded.IsOperatorEnd,
 		PublisherID: request.PublisherID, Duration: request.Duration, TargetDuration: request.TargetDuration, HasEncoderSegment: request.HasEncoderSegment(), MayBeStandby: uploaded.MayBeStandby,
 		Lag: uploaded.Lag, AudioLag: max(0, uploaded.AudioLag), SpoolDelay: max(0, uploaded.SpoolDelay), EndDelay: max(0, uploaded.EndDelay),
-		HasEndList: uploaded.HasEndList, HasStoppedTrack: uploaded.HasStoppedTrack, HasDiscontinuity: request.Discontinuity, Tracks: selection.DescribeTracks(request),
+		HasRestoredAges: uploaded.HasRestoredAges, HasEndList: uploaded.HasEndList, HasStoppedTrack: uploaded.HasStoppedTrack, HasDiscontinuity: request.Discontinuity, Tracks: selection.DescribeTracks(request),
 		MinEnd: now - max(0, uploaded.MaxEndAge), MaxEnd: now - max(0, uploaded.MinEndAge),
 	}
 	for _, segment := range upload.AppendSegments(nil, request.Renditions, request.Tracks...) {
@@ -244,16 +282,15 @@ func (s *State) applyDecisions(name string, decisions []selection.Decision, comm
 			selected.Held = nil
 		}
 		change.Removed = upload.AppendSegments(change.Removed, request.Renditions, request.Tracks...)
-		switch decision.State {
-		case upload.StateAppended:
+		switch {
+		case decision.State == upload.StateAppended:
 			// An end is not played, so it needs no discontinuity.
 			request.Discontinuity = request.Discontinuity || decision.IsDiscontinuity && !request.IsEnd
 			request.BeginsEncoder = request.BeginsEncoder || decision.BeginsEncoder && !request.IsEnd
 			request.HoldDuration += decision.HoldDuration
 			s.placeCandidate(&request, decision.MinEnd-selected.Drift, command, change)
-		case upload.StateMissed:
+		case decision.State == upload.StateMissed || decision.NeedsCopy:
 			s.saveMissedMedia(request, decision, command, change)
-		default:
 		}
 	}
 }
@@ -270,6 +307,6 @@ func (s *State) placeCandidate(request *upload.Entry, end time.Duration, command
 	request.Sequence = channel.LastSequence + 1
 	request.Source = upload.Source{Age: now.getOriginTime() - end, ReplicaID: now.ReplicaID, ProposedUnixNanos: now.UnixNanos}
 	// request has the hold of its own upload, which command need not be.
-	channel.appendEntry(request, &Command{Version: candidateCommandVersion, SavedAt: command.SavedAt}, s.Clock+saveClockMargin, change)
-	channel.Placements = append(channel.Placements, Placement{request.Candidate.GetKey(), request.Sequence})
+	channel.appendEntry(request, &Command{Version: CandidateCommandVersion, SavedAt: command.SavedAt}, s.Clock+saveClockMargin, change)
+	channel.Placements = append(channel.Placements, Placement{Key: request.Candidate.GetKey(), Sequence: request.Sequence})
 }

@@ -132,11 +132,32 @@ func makeOperatorEnd(entry *upload.Entry) {
 	entry.Candidate.EndDelay, entry.Candidate.IsOperatorEnd = 0, true
 }
 
-// requireLabels compares the entries of the channel name. A discontinuity is "|".
+// requireLabels compares the entries of the channel name, without the copies. A discontinuity is "|".
 func (l *testLog) requireLabels(name, expected string) {
 	l.Helper()
+	l.requireEntries(name, expected, false)
+}
+
+// requireCopies compares the copies among the missed media.
+func (l *testLog) requireCopies(expected string) {
+	l.Helper()
+	l.requireEntries(missedName, expected, true)
+}
+
+func (l *testLog) requireEntries(name, expected string, isCopy bool) {
+	l.Helper()
 	var labels []string
-	entries := cmp.Or(l.Channels[name], &Channel{}).Entries
+	var entries []*media.Entry
+	channel := cmp.Or(l.Channels[name], &Channel{})
+	for _, entry := range channel.Entries {
+		isListed := channel.IsCopy(entry.Sequence) == isCopy
+		if entry.IsEnd && name == missedName {
+			isListed = !isCopy && len(entries) > 0 && !entries[len(entries)-1].IsEnd
+		}
+		if isListed {
+			entries = append(entries, entry)
+		}
+	}
 	for index, entry := range entries {
 		if index > 0 && entry.Discontinuity != entries[index-1].Discontinuity {
 			labels = append(labels, "|")

@@ -27,8 +27,10 @@ func (s *State) saveLateSegments(late *upload.Entry, command *Command, change *C
 	decision := selection.Decision{State: upload.StateMissed, SkippedBy: key}
 	if !isKept {
 		decision = selected.ClassifyLate(newCandidate(late, command.getTime().getOriginTime()))
+	} else if s.hasCopy(late.Channel, key) {
+		decision = selection.Decision{State: upload.StateCovered, NeedsCopy: true}
 	}
-	if decision.State == upload.StateMissed && late.HasEncoderSegment() {
+	if (decision.State == upload.StateMissed || decision.NeedsCopy) && late.HasEncoderSegment() {
 		s.saveMissedMedia(*late, &decision, command, change)
 	}
 }

@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -11,20 +12,29 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// missedEndDelay is the time without further missed media after which its stream ends, so that players finish it.
-const missedEndDelay = 10 * time.Second
+const (
+	// missedEndDelay is the time without further missed media after which its stream ends, so that players finish it.
+	missedEndDelay = 10 * time.Second
+	// copyEndDelay keeps a stream that has only copies open after a takeover, so that it gets all copies of that takeover.
+	copyEndDelay = 30 * time.Second
+)
 
-// saveMissedMedia appends request to the missed media of its channel. The first entry of each run marks the hole.
+// saveMissedMedia appends request to the missed media of its channel. The first entry of each run that is no copy marks the hole.
 func (s *State) saveMissedMedia(request upload.Entry, decision *selection.Decision, command *Command, change *Change) {
 	name := request.Channel
 	request.Channel += media.MissedSuffix
 	missed := s.Channels[request.Channel]
-	previous := missed.findPlacedEntry(decision.Predecessor)
+	previous, followsCopy := missed.findPlacement(decision.Predecessor)
 	beginsRun := previous == nil || previous.Sequence != missed.LastSequence
 	request.Discontinuity, request.Omissions = request.Discontinuity || beginsRun, nil
 	s.placeCandidate(&request, command.getTime().getOriginTime(), command, change)
 	s.Selections[name].MissedEndClock = s.Clock + missedEndDelay
-	if channel := s.Channels[name]; beginsRun && channel != nil {
+	if decision.NeedsCopy {
+		placements := s.Channels[request.Channel].Placements
+		placements[len(placements)-1].IsCopy = true
+		return
+	}
+	if channel := s.Channels[name]; (beginsRun || followsCopy) && channel != nil {
 		channel.markHole(decision.SkippedBy, &request, change)
 	}
 }
@@ -49,9 +59,15 @@ func (c *Channel) markHole(key upload.CandidateKey, missed *upload.Entry, change
 
 // endMissedStream ends the open stream of the missed media of the channel name.
 func (s *State) endMissedStream(name string, command *Command, change *Change) {
-	s.Selections[name].MissedEndClock = 0
-	missed := s.Channels[name+media.MissedSuffix]
-	if missed == nil || len(missed.Entries) == 0 || missed.StreamEndSequence == missed.LastSequence {
+	selected, missed := s.Selections[name], s.Channels[name+media.MissedSuffix]
+	if selected.MissedEndClock = 0; missed == nil || len(missed.Entries) == 0 || missed.StreamEndSequence == missed.LastSequence {
+		return
+	}
+	isAlarmed := func(entry *media.Entry) bool {
+		return entry.Sequence > missed.StreamEndSequence && !missed.IsCopy(entry.Sequence)
+	}
+	if endClock := selected.ChangeClock + copyEndDelay; s.Clock < endClock && !slices.ContainsFunc(missed.Entries, isAlarmed) {
+		selected.MissedEndClock = endClock
 		return
 	}
 	previous := missed.findEntry(missed.LastSequence)
@@ -78,13 +94,29 @@ type MissedStream struct {
 	ReplayOffset time.Duration `json:"replay_offset"`
 }
 
-// DescribeMissedMedia returns the missed media of the channel name. It has no Streams if none is retained.
+// DescribeMissedMedia returns the missed media of the channel name, without the copies. It has no Streams if none is retained.
 func (s *State) DescribeMissedMedia(name string) MissedMedia {
+	return s.describeMissedEntries(name, false)
+}
+
+// DescribeCopies is DescribeMissedMedia for the copies: media that the channel has by an estimate, but not provably.
+func (s *State) DescribeCopies(name string) MissedMedia { return s.describeMissedEntries(name, true) }
+
+// IsCopy reports whether the entry sequence of c, which is a channel's missed media, is a copy.
+func (c *Channel) IsCopy(sequence uint64) bool {
+	index, isFound := slices.BinarySearchFunc(c.Placements, sequence, func(placement Placement, target uint64) int { return cmp.Compare(placement.Sequence, target) })
+	return isFound && c.Placements[index].IsCopy
+}
+
+func (s *State) describeMissedEntries(name string, isCopy bool) MissedMedia {
 	described := MissedMedia{Channel: name + media.MissedSuffix}
 	missed, isOpen := cmp.Or(s.Channels[described.Channel], &s.Retired), false
 	for _, entry := range missed.Entries {
 		if entry.IsEnd || entry.Revision == lostRevision {
 			isOpen = false
+			continue
+		}
+		if missed.IsCopy(entry.Sequence) != isCopy {
 			continue
 		}
 		if !isOpen {

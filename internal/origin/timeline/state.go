@@ -23,9 +23,11 @@ const (
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
 	// Version 5 has the rules of reservation.go, gives gaps to a lost channel, and numbers renamed tracks by language.
-	// Version 6 has candidates.
-	CommandVersion            = 6
-	candidateCommandVersion   = 6
+	// Version 6 has candidates. Version 7 has the rules of selection.Selector.EnableVersion7, which follow State.CommonVersion.
+	CommandVersion      = 7
+	proofCommandVersion = 7
+	// CandidateCommandVersion is the version that all replicas need for candidates.
+	CandidateCommandVersion   = 6
 	reservationCommandVersion = 5
 	languageCommandVersion    = 5
 	outlineCommandVersion     = 4
@@ -76,7 +78,7 @@ func NewClockStep(id uint64, retention time.Duration, savedAt time.Time) Command
 
 // SetChannelRetention sets that of a clock step. A replica of an earlier version would expire other entries, so before commonVersion has it, all channels get the longest.
 func (c *Command) SetChannelRetention(retentions map[string]time.Duration, commonVersion int) {
-	if commonVersion >= candidateCommandVersion {
+	if commonVersion >= CandidateCommandVersion {
 		c.ChannelRetention = retentions
 		return
 	}
@@ -213,7 +215,7 @@ func (s *State) Apply(command *Command) Change {
 		s.ID = command.ID
 	}
 	s.PositionOffset = max(s.PositionOffset, command.SavedAt.UnixMicro(), int64(command.ShieldPosition))
-	s.CommonVersion = max(s.CommonVersion, command.CommonVersion)
+	s.raiseCommonVersion(command.CommonVersion)
 	if s.LatestTime = max(s.LatestTime, command.Time.getOriginTime()); command.Elapsed > 0 {
 		s.TimeBase = cmp.Or(command.Time, s.TimeBase)
 	}
@@ -242,6 +244,16 @@ func (s *State) Apply(command *Command) Change {
 		s.LostCount, s.LossClock = 0, 0
 	}
 	return change
+}
+
+// raiseCommonVersion changes the rules of all selections at one index of the log, and only once every replica has them.
+func (s *State) raiseCommonVersion(version int) {
+	if s.CommonVersion < proofCommandVersion && version >= proofCommandVersion {
+		for _, selected := range s.Selections {
+			selected.EnableVersion7()
+		}
+	}
+	s.CommonVersion = max(s.CommonVersion, version)
 }
 
 func (s *State) saveNumberedEntries(command *Command, change *Change) {
@@ -305,7 +317,7 @@ func (s *State) saveEntry(request *upload.Entry, command *Command, change *Chang
 	}
 	channel.appendEntry(request, command, s.Clock+saveClockMargin, change)
 	s.Channels[request.Channel] = channel
-	if s.CommonVersion >= candidateCommandVersion {
+	if s.CommonVersion >= CandidateCommandVersion {
 		channel.LastUpload.OriginTime = command.Time.getOriginTime()
 	}
 	s.recordNumberedEntry(request.Channel, channel, command)

@@ -53,6 +53,8 @@ type Candidate struct {
 	// MinEndAge is at most MaxEndAge. A negative age counts as 0.
 	MinEndAge time.Duration `json:"min_end_age"`
 	MaxEndAge time.Duration `json:"max_end_age"`
+	// HasRestoredAges means that an earlier process has spooled the candidate, so that its ages have the error of any step of the wall clock since.
+	HasRestoredAges bool `json:"restored_ages,omitempty"`
 	// Lag is the part of MinEndAge by which the encoder has fallen behind. It may also be pauses of the source.
 	Lag time.Duration `json:"lag,omitempty"`
 	// AudioLag is how long before that frame the separate audio ends.
@@ -85,7 +87,7 @@ const (
 	StateAppended CandidateState = "appended"
 	// StateMissed means that the timeline had skipped its time. It is an entry of the channel's missed media.
 	StateMissed CandidateState = "missed"
-	// StateCovered means that it adds nothing to the timeline, or has expired. The origin does not keep its bytes.
+	// StateCovered means that it adds nothing to the timeline, or has expired. Without a proof of that, the origin keeps a copy among the missed media.
 	StateCovered CandidateState = "covered"
 )
 

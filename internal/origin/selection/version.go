@@ -1,0 +1,37 @@
+package selection
+
+import "time"
+
+// A replica replays its log by the rules under which it was written, and an upgraded replica runs beside older ones.
+// So the rules of command version 6 apply until EnableVersion7, and leave the fields that version 7 has added at zero.
+
+// EnableVersion7 switches to the current rules: those of proof.go and input.go, and the bounded wait for a backlog.
+func (s *Selector) EnableVersion7() {
+	s.IsVersion7 = true
+	for _, session := range s.Sessions {
+		session.OffsetClock, session.OffsetEnd = session.Last.SaveClock, session.Last.MinEnd
+	}
+}
+
+// selectTimestampOffset is selectInput of version 6. It returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.
+func (s *Selector) selectTimestampOffset(next, last *Candidate) (selected time.Duration) {
+	if last.Index == 0 && s.hasInputRestarted(next) {
+		s.TimestampOffsets = nil
+	}
+	minDeviation := maxEncoderSkew
+	for _, offset := range s.TimestampOffsets {
+		end := next.applyOffset(offset)
+		switch deviation := next.measureDeviation(end).Abs(); {
+		case end <= last.MinEnd:
+		case offset == last.TimestampOffset && (deviation <= maxEncoderSkew || end-next.Duration <= last.MinEnd+tolerance):
+			return offset
+		case deviation <= minDeviation:
+			selected, minDeviation = offset, deviation
+		}
+	}
+	if selected == 0 {
+		selected = (max(next.MinEnd, last.MinEnd+next.Duration) - next.EndTimestamp) | 1
+		s.TimestampOffsets = appendBounded(s.TimestampOffsets, selected, maxTimestampOffsetCount)
+	}
+	return selected
+}

@@ -1,0 +1,209 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+)
+
+// scheduledUpload is a candidate with the time of its upload.
+type scheduledUpload struct {
+	time  time.Duration
+	entry upload.Entry
+}
+
+// scheduleRun returns the segments first to last of session, each of 2 s. Segment i is uploaded at 2i s plus delay, with the changes that getChanges returns.
+func (l *testLog) scheduleRun(session string, first, last int, delay time.Duration, getChanges ...func(index int) func(*upload.Entry)) (uploads []scheduledUpload) {
+	for index := first; index <= last; index++ {
+		entry := l.newCandidate(fmt.Sprint(session, index))
+		for _, getChange := range getChanges {
+			getChange(index)(&entry)
+		}
+		uploads = append(uploads, scheduledUpload{time.Duration(index)*2*second + delay, entry})
+	}
+	return uploads
+}
+
+// lockTo gives segment i the shared timestamp 2i s plus offset.
+func lockTo(offset time.Duration) func(int) func(*upload.Entry) {
+	return func(index int) func(*upload.Entry) { return withTimestamp(time.Duration(index)*2*second + offset) }
+}
+
+func usePublisher(id uint64) func(int) func(*upload.Entry) {
+	return func(int) func(*upload.Entry) { return func(entry *upload.Entry) { entry.PublisherID = id } }
+}
+
+func (l *testLog) uploadRuns(runs ...[]scheduledUpload) {
+	l.Helper()
+	for _, next := range slices.SortedStableFunc(slices.Values(slices.Concat(runs...)), func(x, y scheduledUpload) int { return cmp.Compare(x.time, y.time) }) {
+		l.uploadAt(next.time, next.entry)
+	}
+}
+
+func formatRun(session string, first, last int) string {
+	var labels []string
+	for index := first; index <= last; index++ {
+		labels = append(labels, fmt.Sprint(session, index))
+	}
+	return strings.Join(labels, " ")
+}
+
+func TestSteadyStandbyLeavesNoCopy(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 60, 0), l.scheduleRun("b", 2, 59, 700*millisecond))
+	if reservedCount := len(l.Selections["match"].Reserve); l.Channels[missedName] != nil || reservedCount > 16 {
+		t.Errorf("expected no missed media and at most 16 reserved candidates, got %+v and %d", l.Channels[missedName], reservedCount)
+	}
+}
+
+func TestTakeoverKeepsCopiesWithoutAnAlarm(t *testing.T) {
+	l := newTestLog(t)
+	// a is 6 s behind the source, so only b has the content of b38 to b40.
+	l.uploadRuns(l.scheduleRun("a", 1, 37, 6*second), l.scheduleRun("b", 5, 80, 0), l.scheduleRun("c", 45, 79, 0))
+	l.requireLabels("match", formatRun("a", 1, 37)+" | "+formatRun("b", 41, 80))
+	l.requireCopies(formatRun("b", 26, 40) + " | " + formatRun("c", 45, 55))
+	l.requireDecisions(l.uploadAt(l.now, l.newCandidate("b40")), "saved [{covered 0}]")
+	missed, copies := l.DescribeMissedMedia("match"), l.DescribeCopies("match")
+	if len(missed.Streams) > 0 || len(copies.Streams) != 1 || copies.Duration != 52*second || l.Channels["match"].Entries[37].Tags != "" {
+		t.Errorf("expected only one stream of 52s of copies and no tag, got %+v and %+v", missed, copies)
+	}
+}
+
+func TestCoveredCandidateWithRestoredAgesIsKept(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 60, 0))
+	l.uploadAt(l.now, l.newCandidate("b1", withAge(62*second)), l.newCandidate("b2", withAge(60*second), func(entry *upload.Entry) { entry.Candidate.HasRestoredAges = true }))
+	l.requireCopies("b2")
+}
+
+func TestBurstThatIsDatedByItsArrivalIsKept(t *testing.T) {
+	l := newTestLog(t)
+	// b sends the content from 78 s on, at ten times real time. The channel lacks that of 80 s to 140 s.
+	burst := l.scheduleRun("b", 40, 95, 0)
+	for index := range burst {
+		burst[index].time = 180*second + time.Duration(index)*200*millisecond
+	}
+	l.uploadRuns(l.scheduleRun("a", 1, 40, 0), l.scheduleRun("c", 71, 120, 0), burst)
+	for index := 41; index <= 70; index++ {
+		if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: uint64(index)}) {
+			t.Errorf("b%d is discarded", index)
+		}
+	}
+}
+
+func TestLaterInputWithTheSameTimestampsIsKept(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 10, 0, lockTo(0)), l.scheduleRun("b", 1, 12, 24*second, lockTo(0)))
+	l.requireLabels("match", formatRun("a", 1, 10)+" | b11 b12")
+	l.requireCopies(formatRun("b", 1, 10))
+}
+
+// requireExactTimeline expects the labels in the channel, and no missed media or copy.
+func (l *testLog) requireExactTimeline(expected ...string) {
+	l.Helper()
+	l.advanceTo(l.now + 10*second)
+	l.requireLabels("match", strings.Join(expected, " "))
+	l.requireLabels(missedName, "")
+	l.requireCopies("")
+}
+
+func TestRestartedLockedStandbyKeepsTheOffsetOfItsInput(t *testing.T) {
+	l := newTestLog(t)
+	restarted := l.scheduleRun("c", 6, 20, 6*second, lockTo(0), usePublisher('b'))
+	makeFiller(&restarted[0].entry)
+	withAge(2 * second)(&restarted[0].entry)
+	restarted[0].time, restarted[0].entry.Candidate.ContinuedSession = restarted[1].time, 'b'
+	l.uploadRuns(l.scheduleRun("a", 1, 13, 0, lockTo(0)), l.scheduleRun("b", 2, 5, 6*second, lockTo(0)), restarted)
+	l.requireExactTimeline(formatRun("a", 1, 13), "|", formatRun("c", 14, 20))
+}
+
+func TestNewInputFollowsTheEndOfTheDelayedEncoderOnAir(t *testing.T) {
+	// The first input begins at firstOffset, and the early encoder of the second is on the publisher publisherID.
+	for _, firstOffset := range []time.Duration{0, 100 * second} {
+		for _, publisherID := range []uint64{'b', 'e'} {
+			if firstOffset == 0 && publisherID == 'e' {
+				continue
+			}
+			l := newTestLog(t)
+			l.uploadRuns(
+				l.scheduleRun("a", 1, 14, 8*second, lockTo(firstOffset)), l.scheduleRun("b", 7, 14, 0, lockTo(firstOffset)),
+				l.scheduleRun("c", 15, 20, 9*second, lockTo(-28*second), usePublisher('a')), l.scheduleRun("d", 15, 26, second, lockTo(-28*second), usePublisher(publisherID)),
+			)
+			l.advanceTo(l.now + 10*second)
+			var indexes []string
+			for _, entry := range l.Channels["match"].Entries {
+				indexes = append(indexes, l.labels[entry.Renditions[0].Digest][1:])
+			}
+			if actual := strings.Join(indexes, " "); actual != formatRun("", 1, 26) {
+				t.Errorf("offset %s, publisher %c: expected each segment once, got %s", firstOffset, publisherID, actual)
+			}
+		}
+	}
+}
+
+func TestLockedEncoderThatRestartsInAPauseKeepsTheOffsetOfItsInput(t *testing.T) {
+	for _, pause := range []time.Duration{40 * second, 10 * time.Minute} {
+		l := newTestLog(t)
+		l.uploadRuns(
+			l.scheduleRun("a", 1, 5, 0, lockTo(0)), l.scheduleRun("b", 2, 5, 300*millisecond, lockTo(0)),
+			l.scheduleRun("a", 6, 14, pause, lockTo(0)), l.scheduleRun("c", 6, 10, pause-1200*millisecond, lockTo(0), usePublisher('b')),
+		)
+		l.requireExactTimeline(formatRun("a", 1, 5), "|", formatRun("c", 6, 10), "|", formatRun("a", 11, 14))
+	}
+}
+
+func TestJumpOfSharedTimestampsKeepsLockedEncodersAligned(t *testing.T) {
+	for _, delay := range []time.Duration{-10 * second, 10 * second, 26 * second} {
+		for _, jump := range []time.Duration{-50 * second, -8 * second, 12 * second, 24 * second, 30 * second, 36 * second, 56 * second, time.Hour} {
+			t.Run(fmt.Sprint(delay, " ", jump), func(t *testing.T) {
+				t.Parallel()
+				l, before, after := newTestLog(t), lockTo(time.Minute), lockTo(time.Minute+jump)
+				l.uploadRuns(
+					l.scheduleRun("a", 1, 20, 0, before), l.scheduleRun("a", 21, 26, 0, after),
+					l.scheduleRun("b", 7, 20, delay, before), l.scheduleRun("b", 21, 30, delay, after),
+				)
+				l.requireExactTimeline(formatRun("a", 1, 26), "|", formatRun("b", 27, 30))
+			})
+		}
+	}
+}
+
+func TestMisalignedLockedStandbyAdoptsTheOffsetOfTheTimeline(t *testing.T) {
+	l := newTestLog(t)
+	// c restarts with 14 s more delay, which looks like a new input on its publisher.
+	l.uploadRuns(
+		l.scheduleRun("a", 1, 40, 0, lockTo(0)), l.scheduleRun("b", 2, 9, 0, lockTo(0)),
+		l.scheduleRun("c", 4, 50, 14*second, lockTo(0), usePublisher('b')),
+	)
+	l.advanceTo(l.now + 10*second)
+	l.requireLabels("match", formatRun("a", 1, 40)+" | "+formatRun("c", 41, 50))
+}
+
+func TestBacklogOfAStandbyDelaysALiveEncoderBySeconds(t *testing.T) {
+	l := newTestLog(t)
+	backlog := l.scheduleRun("b", 3, 20, 0)
+	for index := range backlog {
+		next := &backlog[index]
+		age := 80*second + time.Duration(index)*second - next.time
+		withAge(age)(&next.entry)
+		next.time, next.entry.Candidate.SpoolDelay = next.time+age, age
+	}
+	l.uploadRuns(l.scheduleRun("a", 1, 42, 0), l.scheduleRun("b", 1, 2, 300*millisecond), l.scheduleRun("c", 44, 48, 0, usePublisher('a')), backlog)
+	l.requireLabels("match", formatRun("a", 1, 42)+" | "+formatRun("c", 44, 48))
+}
+
+func TestHoldOfAnEarlyUploadEndsWithinTheLease(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadAt(2*second, l.newCandidate("a1"))
+	if holdDuration := l.LimitHold("match", 5*second); holdDuration != 5*second {
+		t.Errorf("expected the whole hold without a standby, got %s", holdDuration)
+	}
+	l.uploadAt(4*second, l.newCandidate("b1"))
+	l.uploadAt(4*second+l.LimitHold("match", 5*second), l.newCandidate("a2"))
+	l.requireLabels("match", "a1 a2")
+}

@@ -1,0 +1,39 @@
+# The origin discarded media on an estimate
+
+- **Found by** two models that tested the origin independently, with labelled segments on real processes.
+- **Symptom.** Segments that got status 200 were in no replay, without a gap or missed media:
+
+| Trigger | Lost |
+|---|---|
+| The primary's uplink delays its bytes by 0.8 s, and then fails | 0.7 s |
+| The primary has been 6 s behind since its start, and fails | 2 segments |
+| A publisher restarts with a backlog, and with its clock 45 s ahead | 9 segments |
+| A standby starts during a stall of its publisher, and sends its backlog at four times real time | 7 segments |
+| A new input reuses the shared timestamps of an encoder that has crashed on another publisher | 10 segments |
+| Two unlocked encoders stop 0.9 s apart with equally short segments | The later one |
+
+- **Cause.** `dropPassed` and `dropRepeats` deleted a candidate as soon as its estimated time lay before the timeline's end. Each trigger makes that estimate wrong.
+- **Fix.** Those rules now only decide what goes on air. `selection/proof.go` is the one place that discards. A covered candidate waits in a reserve until one span of
+  consecutive frames contains its time with a margin of 30 s on both sides, or until shared timestamps of an encoder that ran at the same time show its frames.
+  If the span breaks first, the candidate becomes a copy in `NAME.missed`, which raises no alarm. A publisher marks the records of its earlier process, whose ages rest on the wall clock.
+- **Tests.** `internal/origin/timeline/proof_test.go`. The oracle of `TestRandomEncoders` now permits no discarded frame, whatever the skew, except before a stream's first picture.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Correct each estimate, such as by the uplink's round trip | Not built. [Some delays are invisible](bug-takeover-misjudges-encoder-delay.md), so the next trigger would lose media again. |
+| Keep every standby segment | Not built. It doubles the disk for the whole retention. |
+| Raise the alarm for every copy | Not built. Every unlocked takeover would raise it. |
+| Treat a stream's start as a break | Not built. Every steady pair would leave 30 s of copies. A standby's frames from before the first picture on air are discarded if they seem later than it. |
+| Verify a locked session once per input | Built first. It kept needless copies in 10 of 24 cases of a jump, because the primary had stopped before the delayed standby reached the jump. A session now stays verified. |
+| End a stream of copies 30 s after its last copy | Built first. A backlog's missed media then ended 20 s later than before. |
+
+## Cost
+
+A steady unlocked standby holds 30 s of its media on each replica instead of about 2 s. A takeover, a pause or an end keeps up to 60 s of it for the retention. A locked standby that has run for one segment costs nothing more.
+
+## Replicas of different versions
+
+The selection is part of the replicated state, so its rules have command version 7. They start at the log index at which `CommonVersion` reaches 7, and the data directory has version 7.
+Until then the new fields stay zero, so a snapshot of either release gives the same state. `TestCommandsOfVersion6KeepTheirOutcomes` has a digest that release 0.6.0 computed.
