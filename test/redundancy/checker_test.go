@@ -13,6 +13,8 @@ type clip struct {
 	name, encoder string
 	frames        []int
 	arrivalTime   time.Time
+	// isCopy marks missed media that the origin has reported as covered, and for which it raises no alarm.
+	isCopy bool
 }
 
 func (c clip) getLastFrame() int { return c.frames[len(c.frames)-1] }
@@ -76,26 +78,23 @@ func (r *recording) checkOrder() (errs []error) {
 	return errs
 }
 
-// checkLoss permits only the loss of the skew between a candidate and an entry beside the hole.
+// checkLoss permits only the loss of the skew before the first entry.
 func (r *recording) checkLoss() (errs []error) {
 	savedCounts := countFrames(slices.Concat(r.channel, r.missed))
 	for _, sent := range r.acknowledged {
 		lostFrames := slices.DeleteFunc(slices.Clone(sent.frames), func(frame int) bool { return savedCounts[frame] > 0 })
-		if len(lostFrames) > 0 && !slices.ContainsFunc(r.channel, func(saved clip) bool {
-			skewCount := r.countSkewFrames(saved, sent)
-			return lostFrames[0] >= saved.frames[0]-skewCount && slices.Max(lostFrames) <= saved.getLastFrame()+skewCount
-		}) {
+		if first := r.channel[0]; len(lostFrames) > 0 && (lostFrames[0] < first.frames[0]-r.countSkewFrames(first, sent) || slices.Max(lostFrames) >= first.frames[0]) {
 			errs = append(errs, fmt.Errorf("loss: the frames %d to %d of %s are not saved", lostFrames[0], slices.Max(lostFrames), sent.name))
 		}
 	}
 	return errs
 }
 
-// checkMissed requires that each missed entry of locked encoders has a frame that was not saved before.
+// checkMissed requires that each missed entry of locked encoders that raises the alarm has a frame that was not saved before.
 func (r *recording) checkMissed() (errs []error) {
 	for index, missed := range r.missed {
 		savedCounts := countFrames(slices.Concat(r.channel, r.missed[:index]))
-		if r.isLocked && !slices.ContainsFunc(missed.frames, func(frame int) bool { return savedCounts[frame] == 0 }) {
+		if r.isLocked && !missed.isCopy && !slices.ContainsFunc(missed.frames, func(frame int) bool { return savedCounts[frame] == 0 }) {
 			errs = append(errs, fmt.Errorf("duplicate: %s has only the saved frames %d to %d", missed.name, missed.frames[0], missed.getLastFrame()))
 		}
 	}
@@ -136,7 +135,7 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		"repeated frame":             {recording{true, []clip{a0, b49}, nil, []clip{a0}}, "[repetition"},
 		"lost frames":                {recording{true, []clip{a0, b60}, nil, []clip{a0, a50}}, "[loss"},
 		"needless missed entry":      {recording{true, []clip{a0, a50}, []clip{a50}, []clip{a0}}, "[duplicate"},
-		"unlocked, within the skew":  {recording{false, []clip{a0, b60}, nil, []clip{a0, earlyB10}}, "[]"},
+		"unlocked, within the skew":  {recording{false, []clip{a0, b60}, nil, []clip{a0, earlyB10}}, "[loss"},
 		"unlocked, without a skew":   {recording{false, []clip{a0, b60, a100}, nil, []clip{a0, a50}}, "[loss"},
 		"unlocked, two repeated":     {recording{false, []clip{a100, b49}, nil, []clip{a100}}, "[repetition"},
 		"unlocked, one segment lost": {recording{false, []clip{a0, b100}, nil, []clip{a0, a50}}, "[loss"},

@@ -206,6 +206,11 @@ func (d *deployment) collectRecording() *recording {
 	for _, source := range d.publishers {
 		for _, event := range d.listEvents(source) {
 			described := d.describeSegments(fmt.Sprintf("candidate %d of %s (%s)", event.Index, source.name, event.Type), event.Renditions, nil)
+			for index, missed := range result.missed {
+				if event.Type == publisher.EventRefused && missed.encoder == described.encoder && slices.Equal(missed.frames, described.frames) {
+					result.missed[index].isCopy = true
+				}
+			}
 			if len(described.frames) > 0 {
 				result.acknowledged = append(result.acknowledged, described)
 			}
