@@ -82,7 +82,10 @@ func (s *Stream) ReturnToLive() { s.updateViewer(time.Now(), s.viewer.ReturnToLi
 
 // NotifyNetworkChange tells the stream that the device is on another network, so that it proves its new address to its edge at once.
 func (s *Stream) NotifyNetworkChange() {
-	s.updateViewer(time.Now(), func(time.Duration) { s.network.handleNetworkChange() })
+	s.updateViewer(time.Now(), func(time.Duration) {
+		s.network.handleNetworkChange()
+		s.refreshRegions(true)
+	})
 }
 
 // refreshToken calls the application in the background, once at a time. The caller holds the mutex.

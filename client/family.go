@@ -46,13 +46,16 @@ func preferFamily(addresses []netip.AddrPort, family string) []netip.AddrPort {
 // newTunnelClient dials with the bound family of the token first.
 func newTunnelClient(options *Options) *http.Client {
 	httpClient := tunnel.NewClient(options.TLSConfig)
-	if family := findBoundFamily(options.Token); family != "" {
-		httpClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	family := findBoundFamily(options.Token)
+	httpClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if target, _ := ctx.Value(dialTargetKey{}).(dialTarget); target.hostPort == address { // A proxy has another address.
+			address = target.address.String()
+		} else if family != "" {
 			if connection, err := new(net.Dialer).DialContext(ctx, network+family, address); err == nil {
 				return connection, nil
 			}
-			return new(net.Dialer).DialContext(ctx, network, address)
 		}
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 	return httpClient
 }

@@ -28,6 +28,7 @@ func (h *host) HandleEvent(event viewer.Event) {
 		(*Stream)(h).pushEvent(EdgeChange{Edge: h.network.peers.getPeer(event.Edge).address, Reason: MoveReason(event.Reason.String())})
 	case viewer.EventUnreachable:
 		h.network.handleUnreachable(event.Err)
+		(*Stream)(h).refreshRegions(true)
 		fallthrough
 	default:
 		(*Stream)(h).pushEvent(convertEvent(&event, h.epoch))

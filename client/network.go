@@ -13,7 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
-// maxTunnelCount bounds the connections of a search that asks many steering regions.
+// maxTunnelCount bounds the connections of a search that asks many steering regions. An edge of its ticket gets one beyond that.
 const maxTunnelCount = 16
 
 const transportBoth Transport = "both"
@@ -99,7 +99,7 @@ func (n *network) sendDatagram(server *peer, datagram []byte) {
 			return
 		}
 	}
-	if n.tunnels[to] == nil && len(n.tunnels) < maxTunnelCount {
+	if n.tunnels[to] == nil && (server.isEdge || len(n.tunnels) < maxTunnelCount) {
 		n.tunnels[to] = n.startTunnel(server)
 	}
 	if writer := n.tunnels[to]; writer != nil {

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/viewer"
@@ -35,6 +32,7 @@ type Region struct {
 	// Name is optional. It is compared with Options.RegionHint.
 	Name string
 	// Steering lists host:port addresses. Every IP address of a host name counts as a node.
+	// Names are resolved again when no server answers, and after NotifyNetworkChange.
 	Steering []string
 }
 
@@ -90,6 +88,9 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Logger receives warnings about sockets and tunnels; nil discards them.
 	Logger *slog.Logger
+
+	// lookUpHost replaces the system's resolver in tests.
+	lookUpHost hostResolver
 }
 
 // resolveConfig returns the viewer's configuration, and its steering nodes.
@@ -106,72 +107,22 @@ func (o *Options) resolveConfig(ctx context.Context) (viewer.Config, *peerTable,
 	if err := bundle.ValidateCodecs(o.Codecs); err != nil {
 		return config, nil, err
 	}
-	lookups, err := lookUpRegions(ctx, o.Regions)
-	peers, family := new(peerTable), findBoundFamily(o.Token)
-	for index, region := range o.Regions {
-		var nodes []viewer.PeerID
-		for _, lookup := range lookups[index] {
-			for _, address := range preferFamily(lookup.addresses, family) {
-				nodes = append(nodes, peers.addPeer(peer{address: address, httpsHost: lookup.hostPort}))
-			}
-			if lookup.err != nil {
-				o.Logger.Warn("steering address is unusable", "error", lookup.err)
-			}
+	peers := &peerTable{regions: newSteeringRegions(o)}
+	results, err := lookUpRegions(ctx, peers.regions)
+	for index, region := range peers.regions {
+		if len(results[index]) == 0 {
+			continue
 		}
-		switch {
-		case len(nodes) == 0:
-		case o.RegionHint != "" && strings.EqualFold(region.Name, o.RegionHint):
-			config.RegionNames = slices.Insert(config.RegionNames, 0, region.Name)
+		nodes := peers.addSteeringNodes(results[index])
+		if o.RegionHint != "" && strings.EqualFold(region.Name, o.RegionHint) {
+			config.RegionNames, peers.listedRegions = slices.Insert(config.RegionNames, 0, region.Name), slices.Insert(peers.listedRegions, 0, region)
 			config.Steering, config.ChooseRegionByRTT, config.RegionHint = slices.Insert(config.Steering, 0, nodes), false, region.Name
-		default:
-			config.Steering, config.RegionNames = append(config.Steering, nodes), append(config.RegionNames, region.Name)
+		} else {
+			config.Steering, config.RegionNames, peers.listedRegions = append(config.Steering, nodes), append(config.RegionNames, region.Name), append(peers.listedRegions, region)
 		}
 	}
 	if len(config.Steering) == 0 {
 		return config, nil, errors.Join(errors.New("regions contain no usable steering address"), err)
 	}
 	return config, peers, nil
-}
-
-type lookup struct {
-	hostPort  string
-	addresses []netip.AddrPort
-	err       error
-}
-
-// lookUpRegions resolves all steering addresses concurrently, and also returns the first error.
-func lookUpRegions(ctx context.Context, regions []Region) ([][]lookup, error) {
-	var group errgroup.Group
-	lookups := make([][]lookup, len(regions))
-	for regionIndex, region := range regions {
-		lookups[regionIndex] = make([]lookup, len(region.Steering))
-		for index, hostPort := range region.Steering {
-			result := &lookups[regionIndex][index]
-			result.hostPort = strings.TrimSpace(hostPort)
-			group.Go(func() error {
-				if result.addresses, result.err = lookUpAddress(ctx, result.hostPort); result.err != nil {
-					result.err = fmt.Errorf("steering address %q: %w", hostPort, result.err)
-				}
-				return result.err
-			})
-		}
-	}
-	return lookups, group.Wait()
-}
-
-func lookUpAddress(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
-	if err != nil {
-		return nil, err
-	}
-	hostAddresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	var addresses []netip.AddrPort
-	for _, address := range hostAddresses {
-		addresses = append(addresses, netip.AddrPortFrom(address.Unmap(), uint16(port)))
-	}
-	return addresses, err
 }

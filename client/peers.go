@@ -7,11 +7,13 @@ import (
 	"github.com/bolero-sports/spillway/internal/viewer"
 )
 
-// peerTable gives each server's address a viewer.PeerID. It grows only with the edges that steering names. The zero value is empty.
+// peerTable gives each server's address a viewer.PeerID. It grows only with the edges that steering names, and the addresses of steering's names. The zero value is empty.
 type peerTable struct {
 	// peers is indexed by ID minus one.
 	peers []*peer
 	ids   map[netip.AddrPort]viewer.PeerID
+	// regions are those of Options.Regions. listedRegions are those that the viewer knows, in its order.
+	regions, listedRegions []*steeringRegion
 }
 
 type peer struct {
@@ -45,4 +47,11 @@ func (t *peerTable) getPeer(id viewer.PeerID) *peer {
 		return &peer{}
 	}
 	return t.peers[id-1]
+}
+
+func (t *peerTable) addSteeringNodes(servers []peer) (nodes []viewer.PeerID) {
+	for _, server := range servers {
+		nodes = append(nodes, t.addPeer(server))
+	}
+	return nodes
 }

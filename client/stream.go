@@ -73,6 +73,7 @@ func openStream(ctx context.Context, options Options, openSocket socketOpener, i
 	s.timer = time.AfterFunc(viewer.NoDeadline, s.handleTimeout)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.updatePath(0)
+	s.refreshRegions(false)
 	if isPrepared {
 		s.viewer.Prepare(0)
 	} else {

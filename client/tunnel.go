@@ -42,10 +42,21 @@ func (w *tunnelWriter) close() {
 	w.cancel()
 }
 
+// dialTarget makes a tunnel reach one of the steering nodes that share hostPort. It is the value of dialTargetKey in the context of a dial.
+type dialTarget struct {
+	hostPort string
+	address  netip.AddrPort
+}
+
+type dialTargetKey struct{}
+
 // startTunnel dials in the background. When the tunnel ends it leaves the table, so the next datagram dials again.
 func (n *network) startTunnel(server *peer) *tunnelWriter {
 	address, hostPort, redialDelay := server.address, server.httpsHost, max(server.redialDelay, minRedialDelay)
 	ctx, cancel := context.WithCancel(context.Background())
+	if !server.isEdge {
+		ctx = context.WithValue(ctx, dialTargetKey{}, dialTarget{hostPort, address})
+	}
 	writer := &tunnelWriter{datagrams: make(chan []byte, tunnelQueueLength), cancel: cancel}
 	n.stream.goroutines.Go(func() {
 		defer cancel()

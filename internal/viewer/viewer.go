@@ -93,6 +93,14 @@ func (v *Viewer) ChangePath(now time.Duration, isReliable bool) {
 	}
 }
 
+// SetSteeringNodes replaces the nodes of the region with that index in Config.Steering, or adds a region if the index is the next one. nodes must not be empty.
+func (v *Viewer) SetSteeringNodes(region int, name string, nodes []PeerID) {
+	if region == len(v.config.Steering) {
+		v.config.Steering, v.config.RegionNames = append(v.config.Steering, nil), append(v.config.RegionNames, name)
+	}
+	v.config.Steering[region] = nodes
+}
+
 // HandleDatagram processes a received datagram, which it may modify but does not retain.
 func (v *Viewer) HandleDatagram(now time.Duration, from PeerID, datagram []byte) {
 	header, err := wire.ParseHeader(datagram)
