@@ -41,6 +41,9 @@ type Parameters struct {
 	Options, WindowScales uint8
 }
 
+// HasSACK reports whether the client states the data that it holds beyond a hole.
+func (p *Parameters) HasSACK() bool { return p.Options&optionSACK != 0 }
+
 func controlSocket(socket syscall.RawConn, control func(descriptor int) error) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
 	return errors.Join(controlErr, err)
@@ -66,11 +69,13 @@ func ExposeSequenceNumbers(socket syscall.RawConn) error {
 		if err := setOption(descriptor, unix.TCP_REPAIR, unix.TCP_REPAIR_ON); err != nil {
 			return err
 		}
-		return errors.Join(
-			setOption(descriptor, unix.TCP_REPAIR_QUEUE, sendQueue), setOption(descriptor, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP),
-			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), // The end of the repair mode clears it.
-		)
+		return errors.Join(setOption(descriptor, unix.TCP_REPAIR_QUEUE, sendQueue), endRepairMode(descriptor, unix.TCP_REPAIR_OFF_NO_WP))
 	})
+}
+
+// endRepairMode sets SO_REUSEADDR again, which the kernel clears. Without it, the socket and its TIME_WAIT would block a listener on its address.
+func endRepairMode(descriptor, value int) error {
+	return errors.Join(setOption(descriptor, unix.TCP_REPAIR, value), unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
 }
 
 // CheckExposure returns nil once ExposeSequenceNumbers has completed on socket, in any process.
@@ -165,7 +170,7 @@ func completeRepair(descriptor int, segment *Segment, parameters Parameters, inp
 		sendScale, receiveScale := uint32(parameters.WindowScales&15), uint32(parameters.WindowScales>>4)
 		options, sendWindow = append(options, unix.TCPOPT_WINDOW, sendScale|receiveScale<<16), sendWindow<<sendScale
 	}
-	if parameters.Options&optionSACK != 0 {
+	if parameters.HasSACK() {
 		options = append(options, unix.TCPOPT_SACK_PERMITTED, 0)
 	}
 	if segment.HasTimestamps {
@@ -181,5 +186,5 @@ func completeRepair(descriptor int, segment *Segment, parameters Parameters, inp
 		return err
 	}
 	// This sends a window probe.
-	return setOption(descriptor, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF)
+	return endRepairMode(descriptor, unix.TCP_REPAIR_OFF)
 }
