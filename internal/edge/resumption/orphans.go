@@ -19,6 +19,8 @@ const (
 	maxBatchCount = 4096
 	// lookupTimeout is how long a lookup waits for the replicas, and lastReplicaTimeout for the last one, which may have died too.
 	lookupTimeout, lastReplicaTimeout = time.Second, 150 * time.Millisecond
+	// maxLookupCount lookups run at once, and further orphans wait for a larger batch. Viewers' packets start both these and the repairs of holes.
+	maxLookupCount, maxRepairCount = 32, 1024
 )
 
 // HandleOrphan never blocks. It answers with a Verdict, unless too many orphans wait. The supervisor then reports orphan again.
@@ -68,7 +70,10 @@ func (r *Resumer) collectOrphans() {
 			batches[orphan.Server.Addr()] = append(batches[orphan.Server.Addr()], orphan)
 		}
 		for _, batch := range batches {
-			go r.resolveOrphans(batch)
+			r.lookups.Go(func() error {
+				r.resolveOrphans(batch)
+				return nil
+			})
 		}
 	}
 }
@@ -115,16 +120,21 @@ func (r *Resumer) answerIfKnown(reported *supervision.Orphan) (isKnown bool) {
 	switch {
 	case found == nil:
 		return false
+	case !found.Parameters.HasSACK() && offset < found.WireLength:
+		// The client may hold later data. A restored socket would discard its acknowledgment, and repeat its first bytes for good.
+		r.resetConnection(orphan)
 	case orphan.HoleLength == 0:
 		r.options.SendVerdict(&supervision.Verdict{Orphan: orphan, Parameters: &found.Parameters, IsComplete: offset == found.WireLength})
 	default:
-		go func() { // The body may have to be fetched.
+		// The body may have to be fetched. At maxRepairCount, the supervisor reports the orphan again.
+		r.repairs.TryGo(func() error {
 			if data := r.sealHole(&orphan, int(min(orphan.HoleLength, found.WireLength-offset, supervision.MaxRepairLength))); len(data) > 0 {
 				r.options.SendVerdict(&supervision.Verdict{Orphan: orphan, Parameters: &found.Parameters, Data: data})
 			} else {
 				r.resetConnection(orphan)
 			}
-		}()
+			return nil
+		})
 	}
 	return true
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/system/supervision"
@@ -47,6 +48,8 @@ type Resumer struct {
 	orphans  chan *supervision.Orphan
 	routes   atomic.Pointer[map[netip.Addr][]*replicaLink]
 	errorLog rate.Sometimes
+	// lookups and repairs only limit their goroutines.
+	lookups, repairs errgroup.Group
 
 	copiedResponses, uncopiedResponses     prometheus.Counter
 	continuedConnections, resetConnections prometheus.Counter
@@ -68,6 +71,8 @@ func StartResumer(ctx context.Context, options Options) *Resumer {
 		copiedResponses: responses.WithLabelValues("copied"), uncopiedResponses: responses.WithLabelValues("dropped"),
 		continuedConnections: connections.WithLabelValues("continued"), resetConnections: connections.WithLabelValues("reset"),
 	}
+	r.lookups.SetLimit(maxLookupCount)
+	r.repairs.SetLimit(maxRepairCount)
 	r.SetReplicas(nil)
 	go r.collectOrphans()
 	return r

@@ -141,7 +141,7 @@ func newViewer(owner *machine, port uint16, initialSequence uint32) *viewer {
 		sender:  checkpoint.NewSender(tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: bytes.Repeat([]byte{byte(port)}, 32)}, 0),
 		log: &connectionLog{
 			resumer: owner.Resumer, server: serviceAddress.Addr(), origin: position{newConnectionKey(serviceAddress, address), initialSequence},
-			parameters: tcprepair.Parameters{MSS: 1400}, isReadable: true, socket: closedSocket{},
+			parameters: tcprepair.Parameters{MSS: 1400, Options: 2}, isReadable: true, socket: closedSocket{},
 		},
 	}
 }
