@@ -301,20 +301,24 @@ func (d *linkDeployment) joinViewer(viewerIndex int, steeringName string) (playl
 }
 
 func (d *linkDeployment) startViewers(count int, edgeName string) (viewers []*pinnedViewer) {
-	var group sync.WaitGroup
-	d.t.Cleanup(group.Wait)
 	for range count {
 		d.viewerCount++
-		viewer, playlistURL, fetchText := &pinnedViewer{}, d.joinViewer(d.viewerCount, "steering-3"), d.newFetcher(d.viewerCount, edgeName)
-		viewers = append(viewers, viewer)
-		group.Go(func() {
-			for err := wait.Sleep(d.t.Context(), rand.N(time.Second)); err == nil; err = wait.Sleep(d.t.Context(), time.Second) {
-				viewer.reloadPlaylist(d.t.Context(), func() (string, error) { return fetchText(playlistURL) })
-			}
-		})
+		viewers = append(viewers, d.startReloads(d.viewerCount, edgeName, d.joinViewer(d.viewerCount, "steering-3")))
 	}
 	d.waitForReloads(viewers)
 	return viewers
+}
+
+func (d *linkDeployment) startReloads(viewerIndex int, edgeName, playlistURL string) *pinnedViewer {
+	var group sync.WaitGroup
+	d.t.Cleanup(group.Wait)
+	viewer, fetchText := &pinnedViewer{}, d.newFetcher(viewerIndex, edgeName)
+	group.Go(func() {
+		for err := wait.Sleep(d.t.Context(), rand.N(time.Second)); err == nil; err = wait.Sleep(d.t.Context(), time.Second) {
+			viewer.reloadPlaylist(d.t.Context(), func() (string, error) { return fetchText(playlistURL) })
+		}
+	})
+	return viewer
 }
 
 func (v *pinnedViewer) reloadPlaylist(ctx context.Context, fetchText func() (string, error)) {

@@ -127,6 +127,7 @@ func (d *linkDeployment) finishDownload(download *interruptedDownload) error {
 func TestSuccessorsFinishTheResponsesInProgress(t *testing.T) {
 	for name, injectFault := range map[string]func(d *linkDeployment){
 		"kill":      func(d *linkDeployment) { machineFaults["kill"](d, 1) },
+		"restart":   func(d *linkDeployment) { machineFaults["kill"](d, 1)() },
 		"dead link": func(d *linkDeployment) { machineFaults["dead link"](d, 1) },
 		"stop":      func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.supervisors[1].Signal(syscall.SIGTERM)) },
 	} {

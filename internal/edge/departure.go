@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config/units"
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/departure"
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -105,7 +106,8 @@ func (s *server) updateHandover(now time.Time) {
 		return
 	}
 	hasMoved := status.Holder != "" && status.Holder != s.env.Name
-	isActive, releasesAddress := s.departure.handover.Update(now, s.departure.policy.IsDraining(), status.HasSuccessor || hasMoved)
+	hasRoom := status.SuccessorHeadroom == nil || *status.SuccessorHeadroom >= s.shared.Ledger.GetLoad().TransportViewerCounts[admission.TransportHLS]
+	isActive, releasesAddress := s.departure.handover.Update(now, s.departure.policy.IsDraining(), status.HasSuccessor && hasRoom || hasMoved)
 	s.https.isHandingOver.Store(isActive)
 	if s.env.SetAddressReleased(releasesAddress); releasesAddress && hasMoved {
 		s.https.handler.CompleteHandover()

@@ -86,8 +86,8 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		RadioLinks: &s.shared.Networks.RadioLinks,
 		ID:         shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		GetRetention: env.GetConfig().Origin.GetRetention, Metrics: env.Metrics,
-		IsHandingOver: s.isHandingOver.Load,
-		IsAdopted:     func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
+		IsHandingOver: s.isHandingOver.Load, IsReturning: s.isReturning,
+		IsAdopted: func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})
 	s.inheritSessions()
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -104,6 +104,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	go s.followPeerList(ctx)
 	mux := http.NewServeMux()
 	node.RegisterHealthChecks(mux, s.env.IsReady)
+	mux.HandleFunc(addressProbePattern, s.serveAddressProbe)
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
 		if !s.waitAtGate(writer, request) {

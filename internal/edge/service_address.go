@@ -23,6 +23,7 @@ const (
 	neighborCount = 3
 	// Probes overlap, because a connection that was opened before the takeover waits 1 s for its retransmission.
 	addressProbeInterval = 300 * time.Millisecond
+	addressProbePattern  = "HEAD /{$}"
 )
 
 // countHeadroom returns the number of further viewers, each like the present ones, that fit both limits.
@@ -41,6 +42,19 @@ func (s *httpsService) isOverloaded() bool {
 	return load.Demand > load.Capacity || s.handler.GetStatus().IsFull
 }
 
+func (s *httpsService) isReturning() bool {
+	status := s.env.GetAddressStatus()
+	return status != nil && status.IsReturning
+}
+
+// serveAddressProbe tells a takeoverWatcher whether the viewers of the request's address can stay on this edge.
+func (s *httpsService) serveAddressProbe(writer http.ResponseWriter, request *http.Request) {
+	if s.ShouldViewersMove() {
+		writer.Header().Set(hls.HeaderMove, "1")
+	}
+	http.NotFound(writer, request)
+}
+
 // applyAddressStatus corrects this edge's status for the viewers that reach other edges at its service address.
 func (s *httpsService) applyAddressStatus(status *hls.Status) {
 	if s.env.CheckServiceAddress() != nil {
@@ -53,7 +67,7 @@ func (s *httpsService) applyAddressStatus(status *hls.Status) {
 
 // takeoverWatcher finds out whether other edges serve the service address of a silent edge. Its viewers must then not be moved.
 type takeoverWatcher struct {
-	// probeAddress reports whether any HTTPS server answers at viewerAddress.
+	// probeAddress reports whether an HTTPS server answers at viewerAddress, and does not ask its viewers to move.
 	probeAddress func(ctx context.Context, viewerAddress string) bool
 
 	mutex   sync.Mutex
@@ -66,7 +80,7 @@ type addressWatch struct {
 }
 
 func newTakeoverWatcher(network node.Network) *takeoverWatcher {
-	// The probe sends no secret, and trusts nothing in the answer.
+	// The probe sends no secret, and a forged answer gains no more than a dropped one.
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, TLSHandshakeTimeout: takeoverTimeout, IdleConnTimeout: takeoverTimeout}
 	transport.DialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
@@ -76,7 +90,7 @@ func newTakeoverWatcher(network node.Network) *takeoverWatcher {
 	return &takeoverWatcher{watches: map[string]*addressWatch{}, probeAddress: func(ctx context.Context, viewerAddress string) bool {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+viewerAddress+"/", nil) // The configuration is valid.
 		response, err := transport.RoundTrip(request)
-		return err == nil && response.Body.Close() == nil
+		return err == nil && response.Body.Close() == nil && response.Header.Get(hls.HeaderMove) == ""
 	}}
 }
 

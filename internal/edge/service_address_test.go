@@ -2,12 +2,16 @@ package edge
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
@@ -52,5 +56,19 @@ func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
 			// synctest fails if the probes continue without polls.
 			time.Sleep(2 * takeoverTimeout)
 		})
+	}
+}
+
+func TestAddressOfALeavingServerDoesNotKeepItsViewers(t *testing.T) {
+	service := &httpsService{shared: &delivery.Shared{}}
+	server := httptest.NewTLSServer(http.HandlerFunc(service.serveAddressProbe))
+	defer server.Close()
+	watcher := newTakeoverWatcher(node.SystemNetwork{})
+	for _, test := range []struct{ isLeaving, isHandingOver, isServed bool }{{false, false, true}, {true, true, true}, {true, false, false}} {
+		service.shared.IsLeaving.Store(test.isLeaving)
+		service.isHandingOver.Store(test.isHandingOver)
+		if isServed := watcher.probeAddress(t.Context(), server.Listener.Addr().String()); isServed != test.isServed {
+			t.Errorf("%+v: got %t", test, isServed)
+		}
 	}
 }

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,9 +36,11 @@ const (
 	StopPath = "/v1/stop"
 	// RestartQuery follows StopPath if the node will be started again at once.
 	RestartQuery = "?restart"
+	// recipientParameter names the node that a request is for.
+	recipientParameter = "recipient"
 )
 
-// ErrRestart is the cause of a RunFunc's cancellation after a request with RestartQuery.
+// ErrRestart is the cause of a RunFunc's cancellation after a request with RestartQuery, unless the next process has another viewer address.
 var ErrRestart = errors.New("the node is restarting")
 
 // Status is the response of StatusPath.
@@ -48,7 +53,7 @@ type Status struct {
 	// NotReadyReason is empty if IsReady.
 	NotReadyReason string    `json:"not_ready_reason,omitempty"`
 	StartTime      time.Time `json:"start_time"`
-	// Warning names a fault of the node's certificates that affects only some clients, or else of a database.
+	// Warning names a fault of the node's certificates that affects only some clients, or else of a database or a service address.
 	Warning string `json:"warning,omitempty"`
 	// ConfigDigest identifies the configuration in effect, and EntryDigest is the part of it for an edge's own entry.
 	ConfigDigest config.Digest `json:"config_digest,omitempty"`
@@ -106,11 +111,25 @@ func (e *Environment) registerCommonEndpoints(gatherer prometheus.Gatherer) {
 	e.Handle("DELETE "+ReloadPath, http.HandlerFunc(e.serveRevert), pki.RoleAdmin)
 }
 
+// AddRecipient returns path with a parameter that makes every node but nodeName refuse the request. An address can pass to another
+// node, and the certificate of an unlisted edge is valid for any name.
+func AddRecipient(path, nodeName string) string {
+	separator := "?"
+	if strings.Contains(path, separator) {
+		separator = "&"
+	}
+	return path + separator + recipientParameter + "=" + url.QueryEscape(nodeName)
+}
+
 // routeRequest keeps a starting node from answering 404, which a caller would take as proof of absence.
 func (e *Environment) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	if connection, ok := httpsconn.GetConnection(request).(*connlimit.Conn); ok {
 		host, _, _ := net.SplitHostPort(request.RemoteAddr) // A TCP address always has a port.
 		connection.SetOwner(string(GetPeerRole(request)) + " " + host)
+	}
+	if strings.Contains(request.URL.RawQuery, recipientParameter) && cmp.Or(request.URL.Query().Get(recipientParameter), e.Name) != e.Name {
+		http.Error(writer, fmt.Sprintf("the node at %s is named %q", request.Host, e.Name), http.StatusMisdirectedRequest)
+		return
 	}
 	if !e.hasBeenReady.Load() {
 		if _, pattern := e.mux.Handler(request); pattern == "" {
@@ -134,7 +153,8 @@ func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.R
 func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
-		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(), Warning: e.state.Load().getWarning(),
+		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(),
+		Warning: cmp.Or(e.state.Load().getWarning(), e.getAddressWarning()),
 	}
 	current := e.state.Load()
 	status.ClientMapDigest = current.clients.GetDigest()
@@ -184,7 +204,7 @@ func (e *Environment) newStopHandler(stop context.CancelCauseFunc) http.HandlerF
 			return
 		}
 		e.Logger.Info("stopping at an administrator's request")
-		if request.URL.Query().Has(RestartQuery[1:]) {
+		if request.URL.Query().Has(RestartQuery[1:]) && !e.changesViewerAddress(next.node) {
 			stop(ErrRestart)
 		}
 		stop(nil)

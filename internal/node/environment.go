@@ -144,7 +144,7 @@ func (e *Environment) OnReload(callback func(*config.Config)) {
 func (e *Environment) Reload() error {
 	e.reloadMutex.Lock()
 	defer e.reloadMutex.Unlock()
-	e.supervisor.reloadCount.Add(1)
+	defer e.supervisor.reloadCount.Add(1)
 	next, err := loadState(e.options, e.GetClientMap())
 	if err == nil {
 		err = e.state.Load().checkReloadable(next)
@@ -154,6 +154,7 @@ func (e *Environment) Reload() error {
 		e.Logger.Error("reload failed; the previous configuration stays in effect", "error", err)
 		return err
 	}
+	next.version = e.supervisor.reloadCount.Load() + 1
 	e.replaceState(next)
 	e.metrics.lastReloadFailed.Set(0)
 	e.Logger.Info("reloaded the configuration and the secrets")

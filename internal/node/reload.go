@@ -1,20 +1,24 @@
 package node
 
 import (
+	"net"
 	"net/http"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 // revertTimeout is how long a node keeps the state that a reload has replaced. It exceeds any run of `spillway reload`.
 const revertTimeout = 10 * time.Minute
 
-// ReloadPreview is the response to GET ReloadPath: the limits that a reload would give an edge.
+// ReloadPreview is the response to GET ReloadPath: what the present file would change for an edge.
 type ReloadPreview struct {
 	// Capacity is in bit/s.
 	Capacity   int64 `json:"capacity"`
 	MaxViewers int   `json:"max_viewers"`
+	// AbandonsAddress is set if no node would answer at the present viewer_address after a restart.
+	AbandonsAddress bool `json:"abandons_address,omitempty"`
 }
 
 func (e *Environment) serveReloadPreview(writer http.ResponseWriter, _ *http.Request) {
@@ -23,7 +27,22 @@ func (e *Environment) serveReloadPreview(writer http.ResponseWriter, _ *http.Req
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		return
 	}
-	httpcall.WriteJSON(writer, ReloadPreview{Capacity: int64(entry.Capacity), MaxViewers: entry.MaxViewers})
+	httpcall.WriteJSON(writer, ReloadPreview{Capacity: int64(entry.Capacity), MaxViewers: entry.MaxViewers, AbandonsAddress: e.abandonsAddress(entry)})
+}
+
+// changesViewerAddress reports whether a process with next would stop listening where the viewers of this one connect.
+func (e *Environment) changesViewerAddress(next config.Node) bool {
+	current := e.GetNode()
+	return next.ViewerListenAddress != current.ViewerListenAddress || next.ServiceAddresses != current.ServiceAddresses
+}
+
+// abandonsAddress is false if successors take the former address. They use the port that its next owner has.
+func (e *Environment) abandonsAddress(next config.Node) bool {
+	// The configurations are valid.
+	_, currentPort, _ := net.SplitHostPort(e.GetNode().ViewerListenAddress)
+	_, nextPort, _ := net.SplitHostPort(next.ViewerListenAddress)
+	status := e.GetAddressStatus()
+	return e.changesViewerAddress(next) && (status == nil || !status.HasSuccessor || nextPort != currentPort)
 }
 
 // replaceState applies next, and keeps the current state for serveRevert. The caller must hold reloadMutex.

@@ -1,18 +1,23 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
@@ -39,6 +44,8 @@ func (e *Environment) CheckServiceAddress() error {
 	switch status := e.supervisor.addressStatus.Load(); {
 	case status == nil:
 		return nil
+	case status.Holder != e.Name && status.Fault != "":
+		return fmt.Errorf("the node does not hold its service address, and %s", status.Fault)
 	case status.Holder == "":
 		return errNoLease
 	case status.Holder != e.Name:
@@ -51,6 +58,16 @@ func (e *Environment) CheckServiceAddress() error {
 // GetAddressStatus returns nil for a node without a service address. The caller must not modify the result.
 func (e *Environment) GetAddressStatus() *loadreport.AddressStatus {
 	return e.supervisor.addressStatus.Load()
+}
+
+// getAddressWarning returns "" unless the service addresses need the operator's attention.
+func (e *Environment) getAddressWarning() string {
+	status := cmp.Or(e.GetAddressStatus(), &loadreport.AddressStatus{})
+	index := slices.IndexFunc(status.Adopted, func(adopted loadreport.AdoptedAddress) bool { return adopted.IsRemoved })
+	if status.Fault != "" || index < 0 {
+		return status.Fault
+	}
+	return fmt.Sprintf("the removed service address %s of %s stays until its viewers have left; keep the removed machines running for that long", status.Adopted[index].Address, status.Adopted[index].Owner)
 }
 
 func (e *Environment) registerAddressMetrics() {
@@ -111,6 +128,9 @@ func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 		select {
 		case l.adopted.connections <- connection:
 		case <-l.adopted.closed:
+			if notice.MayReturn {
+				_ = l.channel.SendMessage(supervision.Heartbeat{ReturnsConnection: true}, connection.(syscall.Conn)) // After a failure, the connection ends.
+			}
 			connection.Close()
 		}
 	}
@@ -137,7 +157,12 @@ func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bo
 		return handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if adopted := e.FindAdoptedAddress(request); adopted != nil && adopted.IsReturning {
+		adopted := e.FindAdoptedAddress(request)
+		// Health checks and port scans must not keep an address.
+		if adopted != nil && adopted.IsRemoved && strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) {
+			e.supervisor.usedAddresses.Store(adopted.Address, nil)
+		}
+		if adopted != nil && adopted.IsReturning {
 			client := netip.MustParseAddrPort(request.RemoteAddr).Addr().Unmap()
 			phase := (xxhash.Sum64(client.AsSlice())/2 + uint64(time.Since(e.startTime))) % uint64(reliefPeriod)
 			if e.supervisor.returnedClients.HasKey(client) || !e.isServing.Load() || phase < uint64(reliefWindow) && isOverloaded() {

@@ -20,6 +20,8 @@ const ownLookupTimeout = 2 * time.Second
 
 // state is everything that a reload replaces. It is immutable.
 type state struct {
+	// version is supervision.Heartbeat.ConfigVersion.
+	version            int64
 	config             *config.Config
 	node               config.Node
 	identity           *pki.Identity

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,6 +32,8 @@ type supervisorLink struct {
 	headroomSource     atomic.Pointer[func() int]
 	releasesAddress    atomic.Bool
 	reloadCount        atomic.Int64
+	// usedAddresses has the keys of the next supervision.Heartbeat.UsedAddresses.
+	usedAddresses sync.Map
 }
 
 // connectToSupervisor exchanges messages with the supervisor, if there is one, until ctx ends.
@@ -60,7 +63,11 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
 	for err := error(nil); err == nil; err = timer.SleepUntil(time.Now().Add(supervision.HeartbeatInterval)) {
 		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
-		heartbeat.ReleasesAddress = e.supervisor.releasesAddress.Load()
+		heartbeat.ReleasesAddress, heartbeat.ConfigVersion = e.supervisor.releasesAddress.Load(), &e.state.Load().version
+		for address := range e.supervisor.usedAddresses.Range {
+			e.supervisor.usedAddresses.Delete(address)
+			heartbeat.UsedAddresses = append(heartbeat.UsedAddresses, address.(netip.Addr))
+		}
 		if getHeadroom := e.supervisor.headroomSource.Load(); getHeadroom != nil {
 			heartbeat.Headroom = (*getHeadroom)()
 		}

@@ -1,29 +1,48 @@
 package node
 
 import (
-	"fmt"
+	"net"
 	"os/exec"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/supervisiontest"
 )
 
 func TestSupervisorTrafficReachesTheWriteObserver(t *testing.T) {
 	supervisor, files, err := supervision.AttachChannel(&exec.Cmd{}, nil)
 	testutil.RequireSuccess(t, err)
-	t.Setenv("SPILLWAY_SUPERVISOR_DESCRIPTORS", fmt.Sprint(testutil.RequireValue(unix.Dup(int(files[0].Fd())))))
-	files[0].Close()
-	var link supervisorLink
-	link.channel, _, err = supervision.InheritChannel()
-	testutil.RequireSuccess(t, err)
-	defer link.channel.Close()
+	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files)}
 	testutil.RequireSuccess(t, supervisor.SendMessage(supervision.Notice{SentLength: 5000}, nil))
 	supervisor.Close()
 	observedLength := 0
 	if link.receiveNotices(func(byteCount int) { observedLength += byteCount }); observedLength != 5000 {
 		t.Errorf("the observer got %d bytes, expected 5000", observedLength)
+	}
+}
+
+func TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt(t *testing.T) {
+	supervisor, files, err := supervision.AttachChannel(&exec.Cmd{}, nil)
+	testutil.RequireSuccess(t, err)
+	defer supervisor.Close()
+	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files), adopted: adoptedListener{closed: make(chan struct{})}}
+	link.adopted.Close()
+	socket := testutil.RequireValue(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer socket.Close()
+	for _, notice := range []supervision.Notice{{}, {MayReturn: true}, {SentLength: 1}} {
+		testutil.RequireSuccess(t, supervisor.SendMessage(notice, socket))
+	}
+	link.receiveNotices(func(int) { link.channel.Close() })
+	returnedCount := 0
+	for err == nil {
+		var message supervision.Heartbeat
+		returned, receiveErr := supervisor.ReceiveMessage(&message)
+		if err = receiveErr; message.ReturnsConnection && returned.Close() == nil {
+			returnedCount++
+		}
+	}
+	if returnedCount != 1 {
+		t.Errorf("the node returned %d connections, expected 1", returnedCount)
 	}
 }

@@ -95,7 +95,7 @@ func (c *Client) sendRequest(ctx context.Context, method string, target config.N
 }
 
 func (c *Client) attemptRequest(ctx context.Context, method string, target config.Node, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+target.Address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+target.Address+node.AddRecipient(path, target.Name), nil)
 	if err != nil {
 		return nil, err
 	}

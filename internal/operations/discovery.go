@@ -16,7 +16,7 @@ import (
 // discoveryTimeout is what a silent region adds to each command. It covers four round trips between continents.
 const discoveryTimeout = 1500 * time.Millisecond
 
-// AddReportingEdges returns a copy of deployment that also lists the running edges which only report to steering.
+// AddReportingEdges returns a copy of deployment that also lists the edges which only report to steering.
 // The first steering node of a region that responds speaks for it.
 func (c *Client) AddReportingEdges(ctx context.Context, deployment *config.Config) *config.Config {
 	isListed := collectNodeNames(deployment)
@@ -32,7 +32,7 @@ func (c *Client) AddReportingEdges(ctx context.Context, deployment *config.Confi
 		region := &extended.Regions[index]
 		region.Edges = slices.Clone(region.Edges)
 		for _, edge := range c.fetchEdgeStatuses(ctx, steeringByRegion[region.Name]) {
-			if !isListed[edge.Name] && isRunningMember(&edge) {
+			if !isListed[edge.Name] && isMember(&edge) {
 				region.Edges = append(region.Edges, config.EdgeNode{
 					Name: edge.Name, Address: edge.NodeAddress, ViewerAddress: edge.HTTPSHost, Capacity: units.Rate(edge.Capacity), MaxViewers: edge.MaxViewers,
 				})
@@ -42,9 +42,9 @@ func (c *Client) AddReportingEdges(ctx context.Context, deployment *config.Confi
 	return &extended
 }
 
-// isRunningMember is false for an edge that has failed, has stopped after a drain, or was removed from the configuration.
-func isRunningMember(edge *placement.EdgeStatus) bool {
-	if edge.NodeAddress == "" || edge.State == placement.EdgeUnreachable {
+// isMember is false for an edge that has stopped after a drain, or was removed from the configuration. One that is unreachable may still run.
+func isMember(edge *placement.EdgeStatus) bool {
+	if edge.NodeAddress == "" || edge.State == placement.EdgeUnreachable && (edge.Draining || edge.WasConfigured) {
 		return false
 	}
 	return !edge.Draining || steering.HasCurrentReport(edge) && !edge.WasConfigured

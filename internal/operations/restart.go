@@ -156,10 +156,9 @@ func (c *Client) restartSequentially(ctx context.Context, deployment *config.Con
 }
 
 func (c *Client) restartAndPause(ctx context.Context, target config.Node, options RestartOptions) error {
-	if details := c.CollectStatuses(ctx, []config.Node{target})[0].Edge; details != nil && details.KeptCount == nil && details.PinnedCount > 0 {
-		viewers := describePinnedViewers(details.PinnedCount)
+	if viewers, cause := c.findStrandedViewers(ctx, target); viewers != "" {
 		if options.OnCutOff == nil {
-			return fmt.Errorf("not stopping %s, because it has %s, and no `spillway cluster` keeps their connections; run `spillway drain %[1]s` and wait until they have left, or cut them off with --force", target.Name, viewers)
+			return fmt.Errorf("not stopping %s, because it has %s, and %s; run `spillway drain %[1]s` and wait until they have left, or cut them off with --force", target.Name, viewers, cause)
 		}
 		options.OnCutOff(target, viewers)
 	}
@@ -169,6 +168,19 @@ func (c *Client) restartAndPause(ctx context.Context, target config.Node, option
 	}
 	options.OnRestarted(target, time.Since(startTime))
 	return wait.Sleep(ctx, options.Pause)
+}
+
+// findStrandedViewers describes the viewers that a restart of target may cut off, and why. Both are empty if there are none.
+func (c *Client) findStrandedViewers(ctx context.Context, target config.Node) (viewers, cause string) {
+	targets := []config.Node{target}
+	switch details := c.CollectStatuses(ctx, targets)[0].Edge; {
+	case details == nil:
+	case details.KeptCount == nil && details.PinnedCount > 0:
+		return describePinnedViewers(details.PinnedCount), "no `spillway cluster` keeps their connections"
+	case details.KeptCount != nil && max(*details.KeptCount, details.PinnedCount) > 0 && c.fetchPreviews(ctx, targets)[target.Name].AbandonsAddress:
+		return fmt.Sprintf("%d HLS players", max(*details.KeptCount, details.PinnedCount)), "its file changes the viewer_address in their URLs"
+	}
+	return "", ""
 }
 
 func (c *Client) restartNode(ctx context.Context, target config.Node, timeout time.Duration) error {

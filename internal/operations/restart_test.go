@@ -3,6 +3,8 @@ package operations
 import (
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/origin"
@@ -72,4 +74,17 @@ func TestOriginRestartsBesideTwoFullDisks(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestartRefusesToAbandonTheAddressOfHLSViewers(t *testing.T) {
+	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, EdgeCount: 1})
+	deployment.StartHandlers("edge-1", func(env *node.Environment) {
+		env.SetStatusSource(func() any { return edge.Status{KeptCount: new(3)} })
+	})
+	client, targets := newAdminClient(t, deployment), selectNodes(t, deployment, "edge-1")
+	if viewers, _ := client.findStrandedViewers(t.Context(), targets[0]); viewers != "" {
+		t.Errorf("a restart with the same file would strand %s", viewers)
+	}
+	deployment.UpdateConfig(func(c *config.Config) { c.Regions[0].Edges[0].ViewerAddress = "127.0.0.1:1" })
+	requireError(t, client.restartAndPause(t.Context(), targets[0], RestartOptions{}), "3 HLS players, and its file changes the viewer_address")
 }

@@ -85,12 +85,13 @@ func (s *server) runMaintenance(ctx context.Context) {
 	}
 }
 
-// requestReadiness joins the request to address that is in flight, or starts one.
-func (s *server) requestReadiness(ctx context.Context, address string) <-chan singleflight.Result {
-	return s.probes.DoChan(address, func() (any, error) {
+// requestReadiness joins the request to the node with name at address that is in flight, or starts one.
+func (s *server) requestReadiness(ctx context.Context, name, address string) <-chan singleflight.Result {
+	path := node.AddRecipient(node.ReadinessPath, name)
+	return s.probes.DoChan(address+path, func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, probeRequestTimeout)
 		defer cancel()
-		return s.fetchBody(ctx, address, node.ReadinessPath, false)
+		return s.fetchBody(ctx, address, path, false)
 	})
 }
 
@@ -103,7 +104,7 @@ func (s *server) probeEdge(ctx context.Context, name string) {
 	}
 	if edge.Address != "" {
 		select {
-		case result := <-s.requestReadiness(ctx, edge.Address):
+		case result := <-s.requestReadiness(ctx, name, edge.Address):
 			isReady = result.Err == nil
 		case <-time.After(probeTimeout):
 		}

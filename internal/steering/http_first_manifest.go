@@ -33,7 +33,7 @@ func (s *server) isEdgeReady(ctx context.Context, id wire.EdgeID) bool {
 		}
 		select {
 		// Other callers share the probe, so the viewer must not cancel it.
-		case result := <-s.requestReadiness(context.WithoutCancel(ctx), edge.Address):
+		case result := <-s.requestReadiness(context.WithoutCancel(ctx), edge.Name, edge.Address):
 			return result.Err == nil
 		case <-time.After(hlsformat.FirstManifestTimeout):
 		}

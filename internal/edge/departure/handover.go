@@ -13,7 +13,7 @@ const (
 // They then keep their URLs, which not every player can change without a defect.
 type Handover struct{ startTime, successorTime time.Time }
 
-// Update takes hasSuccessor if another machine holds the address, or could take it.
+// Update takes hasSuccessor if another machine holds the address, or others could take it and have room for its viewers.
 func (h *Handover) Update(now time.Time, isDraining, hasSuccessor bool) (isActive, releasesAddress bool) {
 	if !isDraining {
 		*h = Handover{}

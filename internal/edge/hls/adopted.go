@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
@@ -15,11 +16,17 @@ func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket
 	if !h.isAdopted(request) {
 		return false
 	}
-	if _, isRedirected := h.redirects.findRedirect(ticket.Session); isRedirected {
+	if h.redirects.hasRedirectFor(ticket.Session, request) {
 		return true
 	}
 	s, load := h.sessions.getSession(newSessionKey(ticket)), h.options.Ledger.GetLoad()
 	return (s == nil || !s.hasSlot()) && max(float64(load.ViewerCount)/float64(load.MaxViewers), load.Floor/load.FloorCapacity) >= adoptionLoadFraction
+}
+
+// dependsOnTakeover reports whether a takeover, or the return after one, may have brought a playing viewer here. Its URL stays the same in both.
+func (h *Handler) dependsOnTakeover(request *http.Request, ticket *auth.Ticket) bool {
+	return h.isAdopted(request) || h.redirects.hasRedirectFor(ticket.Session, request) ||
+		h.options.IsReturning != nil && h.options.IsReturning() && time.Since(ticket.IssuedAt) > maxJoinTicketAge
 }
 
 func (h *Handler) isAdopted(request *http.Request) bool {

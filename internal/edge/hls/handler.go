@@ -100,6 +100,8 @@ type Options struct {
 	IsAdopted func(*http.Request) bool
 	// IsHandingOver, if not nil, reports whether the edge drains by giving up its service address.
 	IsHandingOver func() bool
+	// IsReturning, if not nil, reports whether other edges still serve viewers that this one had before a takeover.
+	IsReturning func() bool
 }
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.

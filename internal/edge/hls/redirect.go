@@ -44,6 +44,8 @@ type redirect struct {
 	moveTime, firstMoveTime, expiryTime time.Time
 	// wireRate is what the viewer's rendition needs, in bits per second, or 0 if that is unknown.
 	wireRate float64
+	// moveCount is the moveCountParameter of the request that has begun the redirect.
+	moveCount int
 }
 
 // findRedirect returns the zero value and false if the session with id has no current redirect.
@@ -54,6 +56,23 @@ func (t *redirectTable) findRedirect(id wire.SessionID) (redirect, bool) {
 		return value, true
 	}
 	return redirect{}, false
+}
+
+// hasRedirectFor deletes a redirect that has led the viewer back here, as it does once this edge has taken over the address of its target.
+func (t *redirectTable) hasRedirectFor(id wire.SessionID, request *http.Request) bool {
+	value, isFound := t.findRedirect(id)
+	if !isFound || getMoveCount(request) <= value.moveCount {
+		return isFound
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.redirects, id)
+	return false
+}
+
+func getMoveCount(request *http.Request) int {
+	moveCount, _ := strconv.Atoi(request.URL.Query().Get(moveCountParameter)) // 0 if it is absent
+	return moveCount
 }
 
 // addRedirect stores nothing in a table with maxCount current elements.
@@ -119,8 +138,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 		h.sessions.releaseSession(newSessionKey(&r.ticket))
 	}
 	query := request.URL.Query()
-	moveCount, _ := strconv.Atoi(query.Get(moveCountParameter)) // 0 if it is absent
-	query.Set(moveCountParameter, strconv.Itoa(moveCount+1))
+	query.Set(moveCountParameter, strconv.Itoa(getMoveCount(request)+1))
 	if file.Playlist == hlsformat.ReplayPlaylist && (s != nil && s.hasStarted(file.Track) || target.moveTime.After(target.firstMoveTime)) {
 		query.Set(startedParameter, "1")
 	}
@@ -140,7 +158,7 @@ func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool 
 	r.route.Primary, r.isRedirect = r.self, true
 	if edge, isFound := h.choosePrimary(r, Move{Reason: wire.ReasonLeave}, &polledStatus{}); isFound && edge.HTTPSHost != "" {
 		status, next := h.peers.waitForCurrentStatus(r.Context(), edge.ID), *target
-		next.edge, next.moveTime = edge, time.Now()
+		next.edge, next.moveTime, next.moveCount = edge, time.Now(), getMoveCount(r.Request)
 		next.firstMoveTime = cmp.Or(next.firstMoveTime, next.moveTime)
 		// A refusal would stop the player.
 		if r.Context().Err() == nil && h.pendingMoves.reserveRoom(edge.ID, &status.Status, pendingMove{r.ticket.Session, next.moveTime, next.wireRate}, 1) {

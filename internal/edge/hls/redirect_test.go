@@ -120,3 +120,35 @@ func TestEdgeThatHandsItsAddressOverRedirectsNobody(t *testing.T) {
 		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusOK, ffmpegFields...)
 	})
 }
+
+func TestSuccessorServesAViewerThatItsRedirectHasLedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		edge.options.IsAdopted = func(*http.Request) bool { return true }
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		edge.getNewViewerText("0/live.m3u8")
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+		edge.options.Ledger.SetLimits(ampleCapacity, testMaxViewers)
+		response := edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+		// The edge has taken over the address of the redirect's target too.
+		_, target, _ := strings.Cut(response.Header().Get("Location"), ticket+"/")
+		edge.expectStatus(ticket, target, http.StatusOK, ffmpegFields...)
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, ffmpegFields...)
+	})
+}
+
+func TestReturnedEdgeRedirectsAFormerViewerThatItCannotAdmit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge, isReturning := startEdgeWithPeer(t, ampleCapacity), true
+		edge.options.IsReturning = func() bool { return isReturning }
+		ticket := edge.issueTicket()
+		time.Sleep(2 * maxJoinTicketAge)
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		edge.getNewViewerText("0/live.m3u8")
+		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusServiceUnavailable, ffmpegFields...)
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+		isReturning = false
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+	})
+}

@@ -31,7 +31,7 @@ func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Reques
 
 // redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here has no other way to another edge.
 func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
-	if mayRedirect && h.isAdopted(r.Request) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
+	if mayRedirect && h.dependsOnTakeover(r.Request, ticket) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
 		return nil
 	}
 	h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)

@@ -8,13 +8,16 @@ import (
 
 // assessServiceAddresses reports the addresses that another node holds, and those that no other node could take.
 func (o *Overview) assessServiceAddresses(verdict *Verdict) {
-	var takeovers, unprotected []string
+	var takeovers, unprotected, faults []string
 	addStatus := func(nodeName string, status *loadreport.AddressStatus) {
 		if status == nil {
 			return
 		}
 		if status.Holder == nodeName && !status.HasSuccessor {
 			unprotected = append(unprotected, nodeName)
+		}
+		if status.Fault != "" {
+			faults = append(faults, nodeName+": "+status.Fault)
 		}
 		for _, adopted := range status.ListAdoptedNodes() {
 			if adopted.IsHolder {
@@ -29,6 +32,9 @@ func (o *Overview) assessServiceAddresses(verdict *Verdict) {
 		if node.Edge != nil && node.IsReady {
 			addStatus(node.Name, node.Edge.Status.ServiceAddress)
 		}
+	}
+	if len(faults) > 0 {
+		verdict.AddAlarm(Alarm{Name: "address fault", Severity: SeverityWarning}, "Nodes that cannot hold a service address: %d. The first is %s.", len(faults), faults[0])
 	}
 	if len(takeovers) > 0 {
 		verdict.AddAlarm(Alarm{Name: "takeover", Severity: SeverityWarning}, "Other nodes serve the address of %s.", FormatNames(takeovers))

@@ -2,12 +2,11 @@ package supervisor
 
 import (
 	"context"
-	"net"
 	"net/netip"
+	"os"
+	"syscall"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/operations/takeover"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -17,46 +16,11 @@ const (
 	// restartTimeout after a process's last heartbeat, the node gives up its service addresses unless the next process is ready.
 	// A restart disturbs viewers less than a takeover and a return.
 	restartTimeout = 1800 * time.Millisecond
+	// readinessLifetime keeps a starved process, whose heartbeats are sporadic, from taking an address.
+	readinessLifetime = 5 * supervision.HeartbeatInterval
 	// passRetryInterval is the time between two attempts to pass a connection to a restarting node.
 	passRetryInterval = 10 * time.Millisecond
 )
-
-// prepareAgent gives the child the agent that its next process needs. If the configuration is invalid, that process reports it.
-func (s *Supervisor) prepareAgent(child *child) error {
-	if deployment, err := s.LoadConfig(); err == nil {
-		child.processEntry, _ = deployment.FindNode(child.node.Name)
-		if agent := child.link.agent.Load(); agent != nil && !agent.CanRepresent(deployment, child.processEntry) {
-			child.link.closeAgent()
-		}
-		return s.updateAgent(child, deployment)
-	}
-	return nil
-}
-
-// reloadAgent follows a reload of the node, which `spillway reload` requests without the supervisor.
-func (s *Supervisor) reloadAgent(child *child) {
-	deployment, err := s.LoadConfig()
-	if err == nil {
-		err = s.updateAgent(child, deployment)
-	} else if child.link.agent.Load() == nil {
-		return
-	}
-	if err != nil {
-		s.Logger.Error("the leases of service addresses keep the previous configuration", "node", child.node.Name, "error", err)
-	}
-}
-
-func (s *Supervisor) updateAgent(child *child, deployment *config.Config) error {
-	if agent := child.link.agent.Load(); agent != nil {
-		return agent.Reload(deployment)
-	}
-	if !takeover.NeedsAgent(deployment, child.processEntry) {
-		return nil
-	}
-	agent, err := takeover.StartAgent(deployment, child.processEntry, &child.link, s.Logger.With("node", child.node.Name))
-	child.link.agent.Store(agent)
-	return err
-}
 
 func (l *nodeLink) closeAgent() {
 	if agent := l.agent.Swap(nil); agent != nil {
@@ -68,22 +32,37 @@ func (l *nodeLink) closeAgent() {
 func (l *nodeLink) GetHealth() lease.Health {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	age := time.Since(l.heartbeatTime)
 	return lease.Health{
-		IsRunning: !l.current.ReleasesAddress && (l.current.hasBeenReady || time.Since(l.heartbeatTime) < restartTimeout),
-		IsReady:   l.current.IsReady, Headroom: uint32(max(0, l.current.Headroom)),
+		IsRunning: !l.current.ReleasesAddress && age < restartTimeout,
+		IsReady:   l.current.IsReady && age < readinessLifetime, Headroom: uint32(max(0, l.current.Headroom)),
 	}
 }
 
 // PassConnection implements takeover.Node.
-func (l *nodeLink) PassConnection(ctx context.Context, connection *net.TCPConn) error {
+func (l *nodeLink) PassConnection(ctx context.Context, connection syscall.Conn) error {
 	for {
-		if state := l.getProcessState(); state.hasBeenReady && state.channel.SendMessage(supervision.Notice{}, connection) == nil {
+		if state := l.getProcessState(); state.hasBeenReady && !state.isClosing && state.channel.SendMessage(supervision.Notice{MayReturn: true}, connection) == nil {
 			return nil
 		}
 		if err := wait.Sleep(ctx, passRetryInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// passAgain keeps socket, which the exiting process has returned, for the next process. It closes socket.
+func (l *nodeLink) passAgain(socket *os.File) {
+	l.mutex.Lock()
+	l.current.isClosing = true
+	l.mutex.Unlock()
+	// Only the connections that are in the channel now can follow.
+	go func() {
+		defer socket.Close()
+		ctx, cancel := context.WithTimeout(context.Background(), maxQueueDuration)
+		defer cancel()
+		_ = l.PassConnection(ctx, socket) // The viewer then connects again.
+	}()
 }
 
 // ReturnClient implements takeover.Node.

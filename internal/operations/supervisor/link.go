@@ -34,7 +34,7 @@ type nodeLink struct {
 	// queueTimer is set from a process's exit until another has sent a listener.
 	queueTimer *time.Timer
 	current    processState
-	// heartbeatTime is that of the last heartbeat from a process that has been ready.
+	// heartbeatTime is that of the last heartbeat or recordProgress of a process that has been ready.
 	heartbeatTime time.Time
 }
 
@@ -44,6 +44,8 @@ type processState struct {
 	channel        *supervision.Channel
 	heartbeatCount int
 	hasBeenReady   bool
+	// isClosing is set once the process has returned a connection.
+	isClosing bool
 }
 
 // attachProcess gives command the channel and the listeners. The caller closes childFiles after the start, and calls detachProcess after the exit.
@@ -73,6 +75,7 @@ func (l *nodeLink) receiveHeartbeats(channel *supervision.Channel) {
 		}
 		l.recordHeartbeat(heartbeat, listener)
 		if agent := l.agent.Load(); agent != nil {
+			agent.RecordViewers(heartbeat.UsedAddresses)
 			notice := supervision.Notice{Addresses: agent.GetStatus(), Replicas: agent.ListReplicas()}
 			if !reflect.DeepEqual(notice, sentNotice) && channel.SendMessage(notice, nil) == nil {
 				sentNotice = notice
@@ -102,6 +105,15 @@ func (l *nodeLink) recordHeartbeat(heartbeat supervision.Heartbeat, listener *os
 	l.current.heartbeatCount++
 	if l.current.hasBeenReady || heartbeat.IsReady {
 		l.current.hasBeenReady, l.heartbeatTime = true, time.Now()
+	}
+}
+
+// recordProgress excuses the late heartbeats of a process that works.
+func (l *nodeLink) recordProgress() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current.hasBeenReady {
+		l.heartbeatTime = time.Now()
 	}
 }
 

@@ -17,6 +17,12 @@ func (l *nodeLink) ReportOrphan(orphan *supervision.Orphan, restored syscall.Con
 
 // handleTakeoverRequest returns false if message is none. Otherwise it closes socket.
 func (l *nodeLink) handleTakeoverRequest(message *supervision.Heartbeat, socket *os.File) bool {
+	if message.ReturnsConnection {
+		if socket != nil {
+			l.passAgain(socket)
+		}
+		return true
+	}
 	if message.Verdict == nil && !message.NeedsSequenceNumbers {
 		return false
 	}

@@ -64,9 +64,9 @@ func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *pr
 		_ = checkAlarm.SetDeadline(time.Now()) // It fails only after Close.
 	}
 	var reloadRequests chan struct{}
-	var reloadCount int64
 	logReadiness := sync.OnceFunc(func() { s.Logger.Info("node is ready", "node", child.node.Name) })
 	hangDetector := watchdog{timeout: s.HangTimeout, allowsStop: !s.ReplacesStoppedNodes && !child.processEntry.HasServiceAddress()}
+	var progress progressDetector
 	for {
 		select {
 		case <-handlerInstalled:
@@ -85,9 +85,9 @@ func (s *Supervisor) watchProcess(ctx context.Context, child *child, running *pr
 			if state.hasBeenReady {
 				logReadiness()
 			}
-			if state.ReloadCount != reloadCount {
-				reloadCount = state.ReloadCount
-				s.reloadAgent(child)
+			s.followReloads(child, &state.Heartbeat)
+			if progress.checkProcess(state.heartbeatCount, func() time.Duration { return readProcessorTime(running.GetID()) }) {
+				child.link.recordProgress()
 			}
 			if hangDetector.checkProcess(state.heartbeatCount, func() string { return readThreadStates(running.GetID()) }) {
 				running.Kill()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/operations/takeover"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -42,6 +43,8 @@ type Supervisor struct {
 
 	children        map[string]*child
 	unresolvedNodes []config.Node
+	// retiredAgents vote for the nodes that a reload has removed.
+	retiredAgents []*takeover.Agent
 }
 
 type child struct {
@@ -52,6 +55,7 @@ type child struct {
 	done           chan struct{}
 	// processEntry is the configuration with which the running process was started.
 	processEntry config.Node
+	history      configHistory
 }
 
 // Run supervises the nodes that listNodes returns until ctx is cancelled, and then stops them.
@@ -66,6 +70,7 @@ func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, li
 		select {
 		case <-ctx.Done():
 			s.setNodes(NodeList{})
+			s.closeRetiredAgents(true)
 			return nil
 		case <-reloadSignals:
 			list, err := listNodes()
@@ -108,7 +113,7 @@ func (s *Supervisor) retryLookups(ctx context.Context) {
 		}
 	}
 	s.unresolvedNodes = list.Unresolved
-	stopChildren(remoteChildren)
+	s.stopChildren(remoteChildren)
 }
 
 // setNodes starts the nodes that are new or have a new role, sends SIGHUP to those that remain, and stops the others.
@@ -133,11 +138,11 @@ func (s *Supervisor) setNodes(list NodeList) {
 		s.children[node.Name] = existing
 		delete(previous, node.Name)
 	}
-	stopChildren(previous)
+	s.stopChildren(previous)
 }
 
 // stopChildren stops edges first, because their viewers need the other roles while they drain.
-func stopChildren(children map[string]*child) {
+func (s *Supervisor) stopChildren(children map[string]*child) {
 	for _, role := range slices.Backward(pki.ListNodeRoles()) {
 		var group sync.WaitGroup
 		for _, child := range children {
@@ -148,6 +153,12 @@ func stopChildren(children map[string]*child) {
 		}
 		group.Wait()
 	}
+	for _, stopped := range children {
+		if agent := stopped.link.agent.Load(); agent != nil {
+			s.retiredAgents = append(s.retiredAgents, agent)
+		}
+	}
+	s.closeRetiredAgents(false)
 }
 
 func (s *Supervisor) startChild(node config.Node) *child {
@@ -155,7 +166,7 @@ func (s *Supervisor) startChild(node config.Node) *child {
 	started := &child{node: node, reloadRequests: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(started.done)
-		defer started.link.closeAgent()
+		defer started.link.retireAgent()
 		defer started.link.closeListeners()
 		s.restartUntilCancelled(ctx, started)
 	}()

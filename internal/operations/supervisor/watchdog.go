@@ -42,6 +42,32 @@ func (w *watchdog) checkProcess(heartbeatCount int, readStates func() string) (i
 	return w.idleTime >= w.timeout || w.silentTime >= max(busyTimeout, w.timeout)
 }
 
+// progressDetector tells a saturated process from a starved or hung one. The addresses of the former stay, because its load would saturate its successors too.
+type progressDetector struct {
+	heartbeatCount int
+	// processorTime is from the previous check, or 0 if a heartbeat preceded that.
+	processorTime time.Duration
+}
+
+// checkProcess reports whether a process has used CPU time between two checks without a heartbeat.
+func (d *progressDetector) checkProcess(heartbeatCount int, readTime func() time.Duration) (hasProgress bool) {
+	previous := *d
+	if *d = (progressDetector{heartbeatCount: heartbeatCount}); heartbeatCount == previous.heartbeatCount {
+		d.processorTime = readTime()
+	}
+	return previous.processorTime > 0 && d.processorTime > previous.processorTime
+}
+
+// readProcessorTime has a resolution of 10 ms. It returns 0 for a process that has exited.
+func readProcessorTime(processID int) time.Duration {
+	found, err := procfs.NewProc(processID)
+	if err != nil {
+		return 0
+	}
+	status, _ := found.Stat()
+	return time.Duration(status.CPUTime() * float64(time.Second))
+}
+
 // readThreadStates returns the state letter of each thread of a process.
 func readThreadStates(processID int) string {
 	threads, _ := procfs.AllThreads(processID) // A process that has exited has none.

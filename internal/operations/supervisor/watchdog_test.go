@@ -42,3 +42,16 @@ func TestRunningProcessHasBusyThread(t *testing.T) {
 		t.Error("the calling thread does not count as busy")
 	}
 }
+
+func TestOnlyCPUTimeExcusesLateHeartbeats(t *testing.T) {
+	var detector progressDetector
+	for index, step := range []struct {
+		heartbeatCount int
+		processorTime  time.Duration
+		hasProgress    bool
+	}{{1, 10, false}, {1, 20, false}, {1, 30, true}, {1, 30, false}, {2, 40, false}, {2, 50, false}, {2, 50, false}, {2, 60, true}} {
+		if hasProgress := detector.checkProcess(step.heartbeatCount, func() time.Duration { return step.processorTime }); hasProgress != step.hasProgress {
+			t.Errorf("step %d: got %t", index, hasProgress)
+		}
+	}
+}

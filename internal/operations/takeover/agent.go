@@ -19,7 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/secrets"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/expiring"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/timerfd"
 )
@@ -31,7 +31,7 @@ const maxAddressCount = 256
 type Node interface {
 	GetHealth() lease.Health
 	// PassConnection gives the node a duplicate of connection. It waits while the node's process restarts.
-	PassConnection(ctx context.Context, connection *net.TCPConn) error
+	PassConnection(ctx context.Context, connection syscall.Conn) error
 	// ReturnClient tells the node that client has connected to the owner of an adopted address again.
 	ReturnClient(client netip.Addr)
 	// ReportOrphan asks the node for a verdict on a connection of another machine. With restored, it passes a duplicate of its new socket.
@@ -45,13 +45,16 @@ type Agent struct {
 	settings config.TakeoverSettings
 	node     Node
 	logger   *slog.Logger
-	// link is nil if the node has no service address. The agent then only votes, which needs no privilege.
-	link      *dataplane.Link
+	// link holds nil if the node has no service address. The agent then only votes, which needs no privilege.
+	link      atomic.Pointer[dataplane.Link]
 	transport *transport
 	store     *stateStore
 	plan      atomic.Pointer[plan]
 	startTime time.Time
 	commands  *commandRunner
+	faults    *expiring.Map[faultKey, string]
+	// staleAddresses are those that a killed supervisor has left on the machine.
+	staleAddresses []netip.Addr
 	// requests and handshakes hold the connections of the machines whose addresses this one may take.
 	requests, handshakes connectionTable
 	openings             *openingTable
@@ -64,7 +67,8 @@ type Agent struct {
 }
 
 // StartAgent returns once the node can bind its service addresses, which stay fenced until it is ready. The caller must call Close.
-func StartAgent(deployment *config.Config, entry config.Node, node Node, logger *slog.Logger) (*Agent, error) {
+func StartAgent(configuration *Configuration, entry config.Node, node Node, logger *slog.Logger) (*Agent, error) {
+	deployment := configuration.deployment
 	store, err := openStateStore(filepath.Join(deployment.Takeover.StateDirectory, entry.Name), logger)
 	if err != nil {
 		return nil, err
@@ -73,14 +77,12 @@ func StartAgent(deployment *config.Config, entry config.Node, node Node, logger 
 	a := &Agent{
 		entry: entry, id: computeID(entry.Name), settings: deployment.Takeover, node: node, logger: logger, cancel: cancel, store: store,
 		requests: newConnectionTable(requestLifetime), handshakes: newConnectionTable(handshakeLifetime), openings: newOpeningTable(),
-		membersByAddress: map[netip.Addr]*member{},
+		membersByAddress: map[netip.Addr]*member{}, faults: expiring.NewMap[faultKey, string](faultLifetime, maxAddressCount),
 	}
-	a.commands = newCommandRunner(func() []string { return a.plan.Load().command }, logger)
-	err = a.Reload(deployment)
-	if err == nil {
-		a.transport, err = openTransport(ctx, entry.ListenAddress, func() secrets.Keys { return a.plan.Load().keys })
-	}
-	if err != nil {
+	a.commands = newCommandRunner(func() []string { return a.plan.Load().deployment.Takeover.Command }, logger)
+	a.commands.reportAcquisition = func(address netip.Addr, err error) { a.setFault(address, faultCommand, err) }
+	a.plan.Store(newPlan(configuration, entry, store.saved.Load().VoterAddresses))
+	if a.transport, err = openTransport(ctx, entry.ListenAddress, func() secrets.Keys { return a.plan.Load().keys }); err != nil {
 		cancel()
 		return nil, errors.Join(err, store.directory.Close())
 	}
@@ -90,6 +92,12 @@ func StartAgent(deployment *config.Config, entry config.Node, node Node, logger 
 	if err := a.prepareMachine(ctx, deployment); err != nil {
 		a.Close()
 		return nil, err
+	}
+	// A dead owner sends no datagram that would start the member of its address.
+	for address := range store.saved.Load().States {
+		if a.isVoter(address) {
+			a.findMember(ctx, address)
+		}
 	}
 	a.receivers.Go(func() {
 		a.transport.receiveDatagrams(func(datagramType byte, payload []byte, source netip.AddrPort) {
@@ -103,24 +111,31 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 	if !a.entry.HasServiceAddress() {
 		return nil
 	}
-	if a.link, err = findLink(ctx, deployment, a.entry); err != nil {
-		return err
-	}
-	staleAddresses, err := dataplane.RemoveStaleBindings(a.entry.Name)
+	link, err := findLink(ctx, deployment, a.entry)
 	if err != nil {
 		return err
 	}
-	for _, address := range staleAddresses {
+	a.link.Store(link)
+	if a.staleAddresses, err = dataplane.RemoveStaleBindings(a.entry.Name); err != nil {
+		return err
+	}
+	for _, address := range a.staleAddresses {
 		a.commands.setHolding(address, false)
 	}
+	var mirrors *dataplane.Capture
 	if !a.settings.IsRouted {
-		mirrors, err := a.link.CaptureMirrors()
-		if err != nil {
+		if mirrors, err = link.CaptureMirrors(); err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, func() { mirrors.Close() })
 		a.receivers.Go(func() { mirrors.ReadPackets(a.handleMirroredPacket) })
 	}
+	inspector, err := dataplane.OpenInspector()
+	if err != nil {
+		return err
+	}
+	// Its repairs may start a takeover.command.
+	a.members.Go(func() { a.followKernel(ctx, inspector, mirrors) })
 	for _, address := range a.entry.ServiceAddresses.List() {
 		own := a.findMember(ctx, address)
 		if own == nil {
@@ -131,22 +146,61 @@ func (a *Agent) prepareMachine(ctx context.Context, deployment *config.Config) (
 	return err
 }
 
-// Reload applies the other nodes, the keys and the command of deployment.
-func (a *Agent) Reload(deployment *config.Config) error {
-	previousAddresses := a.store.saved.Load().VoterAddresses
-	if previous := a.plan.Load(); previous != nil {
-		previousAddresses = previous.addresses
+// Reload applies the other nodes, the secrets and the command of configuration. The calls of Reload, YieldAddresses and Retire must not overlap.
+func (a *Agent) Reload(configuration *Configuration) {
+	previous := a.plan.Load()
+	if previous.isRetired {
+		a.plan.Store(&plan{Configuration: configuration, addresses: previous.addresses, isRetired: true})
+	} else {
+		a.plan.Store(newPlan(configuration, a.entry, previous.addresses))
 	}
-	next, err := newPlan(deployment, a.entry, previousAddresses)
-	if err == nil {
-		a.plan.Store(next)
+}
+
+// YieldAddresses lets another node take each address that deployment moves to it from the local node, once it runs with that address.
+func (a *Agent) YieldAddresses(deployment *config.Config) {
+	a.plan.Store(a.plan.Load().markReassigned(deployment, a.entry))
+}
+
+// Retire removes all addresses from the machine. The agent keeps voting, because an owner needs its former voters in order to replace them.
+func (a *Agent) Retire() {
+	previous := a.plan.Load()
+	a.plan.Store(&plan{Configuration: previous.Configuration, addresses: previous.addresses, isRetired: true})
+}
+
+// ConflictsWith reports whether the agent has the state directory or the UDP port that entry needs.
+func (a *Agent) ConflictsWith(entry config.Node) bool {
+	// The configurations are valid. Either host may be a wildcard or a name.
+	_, ownPort, _ := net.SplitHostPort(a.entry.ListenAddress)
+	_, port, _ := net.SplitHostPort(entry.ListenAddress)
+	return entry.Name == a.entry.Name || port == ownPort
+}
+
+// isVoter reports whether address is configured, and the saved group has the local node.
+func (a *Agent) isVoter(address netip.Addr) bool {
+	state := a.store.getState(address)
+	return a.plan.Load().owners[address].Name != "" && slices.Contains(state.Membership.ListMembers(), a.id)
+}
+
+func (a *Agent) listMembers() []*member {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Collect(maps.Values(a.membersByAddress))
+}
+
+// RecordViewers keeps addresses, which the configuration lacks, for the viewers that have just used them.
+func (a *Agent) RecordViewers(addresses []netip.Addr) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, address := range addresses {
+		if m := a.membersByAddress[address]; m != nil {
+			m.useTime.Store(int64(time.Since(a.startTime)))
+		}
 	}
-	return err
 }
 
 // CanRepresent reports whether the agent can stay for a new process, whose configuration is deployment and entry.
 func (a *Agent) CanRepresent(deployment *config.Config, entry config.Node) bool {
-	return NeedsAgent(deployment, entry) && slices.Equal(listSocketAddresses(entry), listSocketAddresses(a.entry)) &&
+	return !a.plan.Load().isRetired && slices.Equal(listSocketAddresses(entry), listSocketAddresses(a.entry)) &&
 		entry.Address == a.entry.Address && entry.ListenAddress == a.entry.ListenAddress && entry.Region == a.entry.Region &&
 		deployment.Takeover.Interface == a.settings.Interface && deployment.Takeover.IsRouted == a.settings.IsRouted
 }
@@ -163,34 +217,6 @@ func (a *Agent) Close() {
 	a.store.directory.Close()
 }
 
-// GetStatus returns nil for a node without a service address.
-func (a *Agent) GetStatus() *loadreport.AddressStatus {
-	if a.link == nil {
-		return nil
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	status, current := &loadreport.AddressStatus{Holder: a.entry.Name, HasSuccessor: true}, a.plan.Load()
-	for _, address := range slices.SortedFunc(maps.Keys(a.membersByAddress), netip.Addr.Compare) {
-		m := a.membersByAddress[address]
-		if duty := m.latestOrder.Load(); m.isOwn {
-			if duty.Holder != a.id {
-				status.Holder = current.nodes[duty.Holder].Name
-			} else if time.Since(a.startTime) >= duty.Expiry {
-				status.Holder = "" // After a pause of this process, the member may not have run yet.
-			}
-			status.HasSuccessor = status.HasSuccessor && duty.HasSuccessor
-			status.HasJustReturned = status.HasJustReturned || duty.IsReturning && time.Since(duty.returnTime) < requestLifetime
-		} else if duty.IsServing {
-			status.Adopted = append(status.Adopted, loadreport.AdoptedAddress{
-				Owner: current.owners[address].Name, Address: address,
-				IsHolder: duty.Holder == a.id, Share: duty.Assignment.ComputeShare(a.id), IsReturning: duty.IsReturning,
-			})
-		}
-	}
-	return status
-}
-
 // TakeSentLength returns the IP bytes of the datagrams, and of the kernel's copies of packets, since the previous call.
 func (a *Agent) TakeSentLength() int { return int(a.transport.sentLength.Swap(0)) }
 
@@ -201,10 +227,7 @@ func (a *Agent) handleMirroredPacket(packet *dataplane.Packet) {
 	}
 	connection := packet.GetConnection()
 	a.handshakes.addConnection(connection)
-	a.mutex.Lock()
-	members := slices.Collect(maps.Values(a.membersByAddress))
-	a.mutex.Unlock()
-	for _, m := range members {
+	for _, m := range a.listMembers() {
 		if duty := m.latestOrder.Load(); duty.IsReturning && m.address == connection.Server && m.clients.HasKey(connection.Client.Addr()) {
 			a.node.ReturnClient(connection.Client.Addr())
 		}
@@ -265,18 +288,19 @@ func (a *Agent) findMember(ctx context.Context, address netip.Addr) *member {
 // getHealth returns the node's health as a successor of owner, or as that node itself.
 func (a *Agent) getHealth(owner config.Node) lease.Health {
 	socket, _ := a.transport.socket.SyscallConn() // It fails only for a nil socket.
-	if !a.canServe(owner) || !a.link.HasCarrier(socket) {
+	link := a.link.Load()
+	if !a.canServe(owner) || !link.HasCarrier(socket) {
 		return lease.Health{}
 	}
 	health := a.node.GetHealth()
 	if !a.settings.IsRouted {
-		health.HardwareAddress = a.link.HardwareAddress
+		health.HardwareAddress = link.HardwareAddress
 	}
 	return health
 }
 
 func (a *Agent) canServe(owner config.Node) bool {
-	return a.link != nil && owner.Role == a.entry.Role && owner.HasServiceAddress()
+	return a.link.Load() != nil && owner.Role == a.entry.Role && owner.HasServiceAddress()
 }
 
 // findPeerAddresses omits the nodes that are not configured or not resolved.

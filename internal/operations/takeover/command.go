@@ -22,18 +22,31 @@ const (
 // commandRunner runs takeover.command for each change of an address, one at a time and without delaying the caller.
 type commandRunner struct {
 	getCommand func() []string
-	logger     *slog.Logger
-	workers    sync.WaitGroup
+	// reportAcquisition gets the error of each acquisition that has ended while the machine held the address.
+	reportAcquisition func(address netip.Addr, err error)
+	logger            *slog.Logger
+	workers           sync.WaitGroup
 
 	mutex sync.Mutex
 	// isHeld has the latest state of each address for which a worker runs.
 	isHeld map[netip.Addr]bool
 	// cancelFunctions has an entry for each acquisition in progress.
 	cancelFunctions map[netip.Addr]context.CancelFunc
+	// results has an entry for each held address whose acquisition has ended at least once.
+	results map[netip.Addr]routeResult
 }
 
 func newCommandRunner(getCommand func() []string, logger *slog.Logger) *commandRunner {
-	return &commandRunner{getCommand: getCommand, logger: logger, isHeld: map[netip.Addr]bool{}, cancelFunctions: map[netip.Addr]context.CancelFunc{}}
+	return &commandRunner{
+		getCommand: getCommand, reportAcquisition: func(netip.Addr, error) {}, logger: logger,
+		isHeld: map[netip.Addr]bool{}, cancelFunctions: map[netip.Addr]context.CancelFunc{}, results: map[netip.Addr]routeResult{},
+	}
+}
+
+func (r *commandRunner) getResult(address netip.Addr) routeResult {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.results[address]
 }
 
 // setHolding kills an obsolete acquisition, which would take the route from the address's next holder.
@@ -43,6 +56,7 @@ func (r *commandRunner) setHolding(address netip.Addr, isHeld bool) {
 	if cancel := r.cancelFunctions[address]; cancel != nil && !isHeld {
 		cancel()
 	}
+	delete(r.results, address)
 	_, hasWorker := r.isHeld[address]
 	if r.isHeld[address] = isHeld; !hasWorker {
 		r.workers.Go(func() { r.followChanges(address, isHeld) })
@@ -92,7 +106,22 @@ func (r *commandRunner) runCommand(address netip.Addr, isHeld bool) (hasSucceede
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		r.logger.Error("takeover.command failed", "event", event, "address", address, "error", err, "output", string(output))
 	}
+	if isHeld {
+		r.recordAcquisition(ctx, address, err)
+	}
 	return err == nil
+}
+
+func (r *commandRunner) recordAcquisition(ctx context.Context, address netip.Addr, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return
+	}
+	if r.results[address] = routeAcquired; err != nil {
+		r.results[address] = routeFailed
+	}
+	r.reportAcquisition(address, err)
 }
 
 // registerAcquisition returns false if the machine has already lost address.

@@ -1,6 +1,11 @@
 // Package takeover keeps a service address reachable after its node has failed. It runs in `spillway cluster`, and connects the
 // decisions of package lease to the other machines, the kernel and the local node. docs/guides/service-addresses.md describes it.
 //
+// # The kernel's state
+//
+// A member applies only the changes of its duty. Another goroutine compares the interface, the addresses and the rules with that
+// duty four times a second, and repairs them. A machine that cannot do so, or whose takeover.command fails, releases the address.
+//
 // # Successors
 //
 // The new holder divides the viewers by a hash of their IP address among up to 12 successors, in proportion to the viewers that

@@ -38,7 +38,9 @@ type endpoint struct {
 	member  *member
 	address netip.AddrPort
 	binding *dataplane.Binding
-	applied order
+	// linkIndex is that of the interface on which the captures are open.
+	linkIndex int
+	applied   order
 	// orphanDeadline ends the orphanPeriod of the latest takeover. counterTime is that of the latest TakeCopiedLength.
 	orphanDeadline, counterTime time.Time
 	cancel, cancelRepetition    context.CancelFunc
@@ -46,10 +48,11 @@ type endpoint struct {
 }
 
 func (e *endpoint) open() (err error) {
-	m := e.member
+	m, link := e.member, e.member.link.Load()
+	e.linkIndex = link.Index
 	ctx, cancel := context.WithCancel(context.Background())
 	e.cancel, e.cancelRepetition = cancel, func() {}
-	if e.binding, err = dataplane.NewBinding(m.link, m.entry.Name, e.address, m.isOwn); err != nil {
+	if e.binding, err = dataplane.NewBinding(link, m.entry.Name, e.address, m.isOwn); err != nil {
 		return err
 	}
 	if !m.isOwn {
@@ -60,7 +63,7 @@ func (e *endpoint) open() (err error) {
 		context.AfterFunc(ctx, func() { listener.Close() })
 		e.tasks.Go(func() { e.passConnections(ctx, listener) })
 	}
-	capture, err := m.link.CaptureRequests(e.address)
+	capture, err := link.CaptureRequests(e.address)
 	if err != nil {
 		return err
 	}
@@ -112,7 +115,8 @@ func (e *endpoint) applyOrder(next *order) error {
 		e.orphanDeadline = time.Now().Add(orphanPeriod)
 	}
 	state := e.buildState(next)
-	if err := e.binding.SetState(state); err != nil {
+	// A reload of the firewall may have deleted the table.
+	if err := e.binding.SetState(state); err != nil && (e.member.link.Load().Index != e.linkIndex || e.repairBinding(dataplane.DriftRules) != nil) {
 		return err
 	}
 	if time.Since(e.counterTime) >= supervision.TrafficInterval {
@@ -131,7 +135,7 @@ func (e *endpoint) applyOrder(next *order) error {
 	e.cancelRepetition = cancel
 	if state.IsHolder && !e.member.settings.IsRouted {
 		// A virtual machine whose clock stood still in a pause can answer one more request, so a successor never stops.
-		e.repeatAction(ctx, !e.member.isOwn, func() error { return e.member.link.Announce(e.address.Addr()) })
+		e.repeatAction(ctx, !e.member.isOwn, func() error { return e.member.link.Load().Announce(e.address.Addr()) })
 	}
 	return e.probeConnections(ctx)
 }
@@ -194,6 +198,7 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 	}
 	state.Expiry, state.IsHolder = e.member.startTime.Add(next.Expiry), next.Holder == e.member.id
 	state.IsReturning, state.HoldsOrphans = state.IsHolder && next.IsReturning, time.Now().Before(e.orphanDeadline)
+	state.PassesCloses = next.passesCloses
 	for bucket := range lease.BucketCount {
 		if server := next.Assignment.GetServer(bucket); server.ID != e.member.id {
 			state.Servers[bucket] = server.HardwareAddress

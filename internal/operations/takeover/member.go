@@ -3,6 +3,7 @@ package takeover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
@@ -27,6 +29,9 @@ const (
 	// failureBackoff is how long a machine leaves an address to the others after its kernel has refused a change.
 	failureBackoff        = 5 * time.Second
 	silenceReportInterval = 10 * time.Second
+	// After a killed supervisor, the next leaves its addresses to the successors for staleDelay, because only they can finish the
+	// responses in progress. If none does, the killed node's sockets repeat their withheld FIN within staleClosePeriod.
+	staleDelay, staleClosePeriod = 2 * lease.Duration, 15 * time.Second
 )
 
 type receivedMessage struct {
@@ -41,6 +46,10 @@ type order struct {
 	replicas []lease.Server
 	// returnTime is when IsReturning was set.
 	returnTime time.Time
+	// passesCloses is dataplane.State.PassesCloses.
+	passesCloses bool
+	// certificateFault is empty unless the machine leaves the address to others because of viewer.crt.
+	certificateFault string
 }
 
 // member runs a lease.Participant for one service address. Another goroutine changes the kernel, which can be slow.
@@ -57,14 +66,23 @@ type member struct {
 	verdicts    chan *supervision.Verdict
 	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
 	clients *expiring.Map[netip.Addr, struct{}]
-	// backoffEnd is a time of the participant's clock.
-	backoffEnd atomic.Int64
+	// backoffEnd and useTime are times of the participant's clock. At useTime, the address was last configured or in use.
+	backoffEnd, useTime atomic.Int64
+	route               routeBackoff
+	// owner is the latest configured one, and certificateFault is for it and for appliedPlan.
+	owner            config.Node
+	appliedPlan      *plan
+	certificateFault string
+	// hasStaleSockets is set while the connections of a killed node may be waiting on this machine.
+	hasStaleSockets bool
 	// messageTime is that of the latest message in either direction, and silenceTime is when missing voters were first seen or last reported.
 	messageTime, silenceTime time.Time
 
 	// kernelMutex guards endpoint, which is nil while the machine does not have the address.
 	kernelMutex sync.Mutex
 	endpoint    *endpoint
+	// expectation is that of endpoint, or nil.
+	expectation atomic.Pointer[dataplane.Expectation]
 }
 
 func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
@@ -74,6 +92,9 @@ func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 		clients:     expiring.NewMap[netip.Addr, struct{}](requestLifetime, maxConnectionCount),
 		inbox:       make(chan receivedMessage, inboxLength), hasNewOrder: make(chan struct{}, 1),
 		verdicts: make(chan *supervision.Verdict, maxPendingVerdictCount),
+	}
+	if m.hasStaleSockets = slices.Contains(agent.staleAddresses, address); m.hasStaleSockets {
+		m.backoffEnd.Store(int64(staleDelay))
 	}
 	initial := &order{}
 	if m.isOwn {
@@ -89,14 +110,14 @@ func (m *member) run(ctx context.Context) {
 	applier.Go(func() {
 		for range m.hasNewOrder {
 			if m.applyLatestOrder() != nil {
-				_ = wait.Sleep(ctx, failureBackoff) // After the end of ctx, the last order removes the addresses.
+				_ = wait.SleepUntil(ctx, m.startTime.Add(time.Duration(m.backoffEnd.Load()))) // After the end of ctx, the last order removes the addresses.
 			}
 		}
 	})
 	defer applier.Wait()
 	defer close(m.hasNewOrder)
 	defer m.runStep(ctx, config.Node{}, receivedMessage{})
-	for m.isOwn || time.Since(m.messageTime) < idleTimeout {
+	for time.Since(m.messageTime) < idleTimeout || m.isOwn && !m.plan.Load().isRetired || m.isVoter(m.address) {
 		var received receivedMessage
 		select {
 		case received = <-m.inbox:
@@ -105,18 +126,48 @@ func (m *member) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		_ = m.alarm.SetDeadline(m.runStep(ctx, m.plan.Load().owners[m.address], received)) // It fails only after Close.
+		_ = m.alarm.SetDeadline(m.runStep(ctx, m.findOwner(), received)) // It fails only after Close.
 	}
+}
+
+// findOwner returns the configured owner. An address that a reload has removed keeps its former one while that holds it, or viewers use it here.
+func (m *member) findOwner() config.Node {
+	current, now := m.plan.Load(), time.Since(m.startTime)
+	owner, isConfigured := current.owners[m.address]
+	if isConfigured || m.latestOrder.Load().Holder == computeID(m.owner.Name) {
+		m.useTime.Store(int64(now))
+	}
+	if isConfigured {
+		m.owner = owner
+	} else if current.isRetired || now-time.Duration(m.useTime.Load()) > requestLifetime {
+		m.owner = config.Node{}
+	}
+	if current != m.appliedPlan || !m.canServe(m.owner) {
+		// The operator may have repaired takeover.command.
+		m.appliedPlan, m.route.returnTime, m.certificateFault = current, 0, ""
+		if !m.isOwn && m.canServe(m.owner) && !current.coversHost(m.owner) {
+			m.certificateFault = fmt.Sprintf("viewer.crt does not cover %s, so this machine cannot take over the service address of %s", m.owner.ViewerAddress, m.owner.Name)
+		}
+	}
+	return m.owner
+}
+
+// limitHealth returns the node's health, less what this machine cannot do for the address.
+func (m *member) limitHealth(now time.Duration, health lease.Health) lease.Health {
+	if m.settings.IsRouted {
+		m.route.recordResult(now, m.commands.getResult(m.address), m.isOwn, m.latestOrder.Load().HasSuccessor)
+	}
+	if now < time.Duration(m.backoffEnd.Load()) {
+		return lease.Health{}
+	}
+	health.IsReady, health.HasViewers = health.IsReady && m.certificateFault == "", !m.clients.IsEmpty()
+	return m.route.limitHealth(now, health)
 }
 
 // runStep returns the time of the next one. A zero owner gives the addresses up.
 func (m *member) runStep(ctx context.Context, owner config.Node, received receivedMessage) time.Time {
 	health, now := m.getHealth(owner), time.Since(m.startTime)
-	health.HasViewers = !m.clients.IsEmpty()
-	if now < time.Duration(m.backoffEnd.Load()) {
-		health = lease.Health{}
-	}
-	m.participant.SetHealth(health)
+	m.participant.SetHealth(m.limitHealth(now, health))
 	m.participant.SetOwnership(m.plan.Load().ownerships[m.address])
 	m.participant.SetSavedState(m.store.saved.Load().States[m.address])
 	if received.Message != nil {
@@ -127,7 +178,9 @@ func (m *member) runStep(ctx context.Context, owner config.Node, received receiv
 	nextTime := m.participant.Advance(now)
 	m.store.setState(m.address, m.participant.GetDurableState())
 	m.reportSilentVoters(now)
-	next := order{Duty: m.participant.GetDuty(now), returnTime: time.Now()}
+	next := order{Duty: m.participant.GetDuty(now), returnTime: time.Now(), certificateFault: m.certificateFault}
+	m.hasStaleSockets = m.hasStaleSockets && now < staleClosePeriod && (next.Holder == 0 || next.Holder == m.id)
+	next.passesCloses = m.hasStaleSockets
 	if previous := m.latestOrder.Load(); previous.IsReturning {
 		next.returnTime = previous.returnTime
 	}
@@ -185,14 +238,31 @@ func (m *member) submitOrder(next *order) {
 	}
 }
 
-// applyLatestOrder makes a second attempt with new tables, because a reload of the firewall may have deleted them.
 func (m *member) applyLatestOrder() error {
 	m.kernelMutex.Lock()
 	defer m.kernelMutex.Unlock()
-	err := m.applyOrder(m.latestOrder.Load())
+	return m.applyLatestOrderLocked()
+}
+
+// applyLatestOrderLocked requires kernelMutex. It makes a second attempt with a new endpoint, because the interface may have been replaced.
+func (m *member) applyLatestOrderLocked() error {
+	next := m.latestOrder.Load()
+	err := m.applyOrder(next)
 	if err != nil {
+		if _, linkErr := m.refreshLink(); linkErr != nil {
+			return errors.Join(err, linkErr) // Without its interface, the machine has no carrier and claims nothing.
+		}
 		m.logger.Warn("configuring a service address again", "error", err)
-		err = m.applyOrder(m.latestOrder.Load())
+		next = m.latestOrder.Load()
+		err = m.applyOrder(next)
+	}
+	if m.endpoint == nil {
+		m.expectation.Store(nil)
+	} else {
+		m.expectation.Store(new(m.endpoint.binding.GetExpectation()))
+	}
+	if err != nil || next.IsServing {
+		m.setFault(m.address, faultKernel, err)
 	}
 	if err != nil {
 		m.logger.Error("cannot configure a service address", "error", err)

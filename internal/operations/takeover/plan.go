@@ -2,6 +2,8 @@ package takeover
 
 import (
 	"cmp"
+	"crypto/x509"
+	"errors"
 	"maps"
 	"net"
 	"net/netip"
@@ -16,8 +18,29 @@ import (
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 )
 
-// plan is what an Agent needs of one version of the configuration and the secrets. It is immutable.
+// Configuration is one version of the configuration file and the secrets. It is immutable.
+type Configuration struct {
+	deployment  *config.Config
+	keys        secrets.Keys
+	certificate *x509.Certificate
+}
+
+// ReadConfiguration adds the present secrets to deployment.
+func ReadConfiguration(deployment *config.Config) (*Configuration, error) {
+	directory := secrets.Directory(deployment.SecretsDirectory)
+	keys, keysErr := directory.ReadTicketKeys()
+	certificates, certificatesErr := directory.ReadViewerCertificates()
+	if err := errors.Join(keysErr, certificatesErr); err != nil {
+		return nil, err
+	}
+	return &Configuration{deployment, keys, certificates[0].Leaf}, nil
+}
+
+// plan is what an Agent needs of a Configuration. It is immutable.
 type plan struct {
+	*Configuration
+	// isRetired is set for an agent that only votes, because its node no longer has a part in the region's service addresses.
+	isRetired bool
 	// nodes holds the region's edges and steering nodes.
 	nodes map[lease.ID]config.Node
 	// owners has the node of each service address. The local node owns those with which it runs.
@@ -26,8 +49,6 @@ type plan struct {
 	addresses map[lease.ID]string
 	// ownerships has the local node's addresses.
 	ownerships map[netip.Addr]lease.Ownership
-	keys       secrets.Keys
-	command    []string
 }
 
 func computeID(nodeName string) lease.ID { return lease.ID(xxhash.Sum64String(nodeName)) }
@@ -42,11 +63,11 @@ func NeedsAgent(deployment *config.Config, entry config.Node) bool {
 	return entry.ViewerAddress != "" && slices.ContainsFunc(append(listVoters(deployment, entry.Region), entry), config.Node.HasServiceAddress)
 }
 
-func newPlan(deployment *config.Config, entry config.Node, previousAddresses map[lease.ID]string) (p *plan, err error) {
-	voters := listVoters(deployment, entry.Region)
-	p = &plan{
-		nodes: map[lease.ID]config.Node{}, owners: map[netip.Addr]config.Node{}, addresses: map[lease.ID]string{},
-		ownerships: map[netip.Addr]lease.Ownership{}, command: deployment.Takeover.Command,
+func newPlan(configuration *Configuration, entry config.Node, previousAddresses map[lease.ID]string) *plan {
+	voters := listVoters(configuration.deployment, entry.Region)
+	p := &plan{
+		Configuration: configuration, nodes: map[lease.ID]config.Node{}, owners: map[netip.Addr]config.Node{}, addresses: map[lease.ID]string{},
+		ownerships: map[netip.Addr]lease.Ownership{},
 	}
 	maps.Copy(p.addresses, previousAddresses)
 	for _, node := range slices.Concat([]config.Node{entry}, voters) {
@@ -58,11 +79,29 @@ func newPlan(deployment *config.Config, entry config.Node, previousAddresses map
 	}
 	region := slices.DeleteFunc(slices.Collect(maps.Keys(p.addresses)), func(id lease.ID) bool { return id == computeID(entry.Name) })
 	for _, address := range entry.ServiceAddresses.List() {
-		p.ownerships[address] = lease.Ownership{Group: selectGroup(voters, entry), Region: region, IsReassigned: p.owners[address].Name != entry.Name}
+		p.ownerships[address] = lease.Ownership{Group: selectGroup(voters, entry), Region: region}
 		p.owners[address] = entry
 	}
-	p.keys, err = secrets.Directory(deployment.SecretsDirectory).ReadTicketKeys()
-	return p, err
+	return p
+}
+
+// markReassigned returns a copy of p in which entry yields each of its addresses that deployment gives to another node.
+func (p *plan) markReassigned(deployment *config.Config, entry config.Node) *plan {
+	next, voters := *p, listVoters(deployment, entry.Region)
+	next.ownerships = map[netip.Addr]lease.Ownership{}
+	for address, ownership := range p.ownerships {
+		ownership.IsReassigned = slices.ContainsFunc(voters, func(node config.Node) bool {
+			return node.Name != entry.Name && slices.Contains(node.ServiceAddresses.List(), address)
+		})
+		next.ownerships[address] = ownership
+	}
+	return &next
+}
+
+// coversHost reports whether viewer.crt is valid for the viewers of owner.
+func (p *plan) coversHost(owner config.Node) bool {
+	host, _, _ := net.SplitHostPort(owner.ViewerAddress) // The configuration is valid.
+	return p.certificate.VerifyHostname(host) == nil
 }
 
 // computeRingPosition prefers the service address to the name, so that an address keeps its voters when it changes its node.

@@ -11,6 +11,12 @@ type AddressStatus struct {
 	Holder string `json:"holder"`
 	// HasSuccessor is set while this node holds them, and enough other machines answer to take them over.
 	HasSuccessor bool `json:"has_successor"`
+	// SuccessorHeadroom is the number of further viewers that those machines can admit. It is nil while this node is ready.
+	SuccessorHeadroom *int `json:"successor_headroom,omitempty"`
+	// Fault, if not empty, is why this machine could not hold or take over an address.
+	Fault string `json:"fault,omitempty"`
+	// IsReturning is set while other nodes serve viewers that this node had before a takeover.
+	IsReturning bool `json:"returning,omitempty"`
 	// HasJustReturned is set while the node may have sessions of viewers that other nodes serve since a takeover.
 	HasJustReturned bool             `json:"just_returned"`
 	Adopted         []AdoptedAddress `json:"adopted,omitempty"`
@@ -37,4 +43,6 @@ type AdoptedAddress struct {
 	Share float64 `json:"share"`
 	// IsReturning is set once the owner takes the new connections again.
 	IsReturning bool `json:"returning"`
+	// IsRemoved is set if the configuration lacks Address, which then stays only while viewers use it.
+	IsRemoved bool `json:"removed,omitempty"`
 }

@@ -135,13 +135,19 @@ func (n *Network) AddMachine(addresses ...netip.Prefix) (*Machine, error) {
 	}
 	m := &Machine{namespace, n, fmt.Sprint(n.bridgeName, "p", len(n.machines))}
 	n.machines = append(n.machines, m)
+	return m, m.AddInterface(addresses...)
+}
+
+// AddInterface connects a machine that lacks InterfaceName to the bridge.
+func (m *Machine) AddInterface(addresses ...netip.Prefix) error {
+	n := m.network
 	if err := n.router.CallInside(func() error {
-		port := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: m.portName}, PeerName: InterfaceName, PeerNamespace: netlink.NsFd(namespace.handle)}
+		port := &netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: m.portName}, PeerName: InterfaceName, PeerNamespace: netlink.NsFd(m.handle)}
 		return errors.Join(netlink.LinkAdd(port), netlink.LinkSetMaster(port, newDevice(n.bridgeName)), netlink.LinkSetUp(port))
 	}); err != nil {
-		return nil, fmt.Errorf("create a veth pair: %w", err)
+		return fmt.Errorf("create a veth pair: %w", err)
 	}
-	return m, m.configureInterface(InterfaceName, addresses, n.gateways)
+	return m.configureInterface(InterfaceName, addresses, n.gateways)
 }
 
 // Close releases the machines.

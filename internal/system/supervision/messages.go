@@ -25,6 +25,12 @@ type Heartbeat struct {
 	Headroom int `json:"headroom,omitempty"`
 	// ReloadCount counts the process's attempts to reload its configuration and secrets.
 	ReloadCount int64 `json:"reload_count,omitempty"`
+	// ConfigVersion is the ReloadCount after the attempt whose result is in effect. A revert lowers it. Earlier releases omit it.
+	ConfigVersion *int64 `json:"config_version,omitempty"`
+	// UsedAddresses holds the removed service addresses on which viewers have sent a request since the previous Heartbeat.
+	UsedAddresses []netip.Addr `json:"used_addresses,omitempty"`
+	// A message with ReturnsConnection is no heartbeat. Its socket is from a Notice with MayReturn, and the process accepts no further ones.
+	ReturnsConnection bool `json:"returns_connection,omitempty"`
 	// A message with Verdict or NeedsSequenceNumbers is no heartbeat. The latter asks for tcprepair.ExposeSequenceNumbers on its socket.
 	Verdict              *Verdict `json:"verdict,omitempty"`
 	NeedsSequenceNumbers bool     `json:"needs_sequence_numbers,omitempty"`
@@ -34,6 +40,8 @@ type Heartbeat struct {
 type Notice struct {
 	// Addresses is nil if the status is unchanged.
 	Addresses *loadreport.AddressStatus `json:"addresses,omitempty"`
+	// MayReturn allows Heartbeat.ReturnsConnection for the accompanying socket. Earlier releases would take that for a listener.
+	MayReturn bool `json:"may_return,omitempty"`
 	// ReturnedClient, if valid, has connected to the owner of an adopted address again.
 	ReturnedClient netip.Addr `json:"returned_client,omitzero"`
 	// Replicas is nil if it is unchanged.

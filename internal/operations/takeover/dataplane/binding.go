@@ -30,6 +30,8 @@ type State struct {
 	Replicas []HardwareAddress
 	// HoldsOrphans sends the packets of unknown connections to CaptureOrphans, instead of resetting them.
 	HoldsOrphans bool
+	// PassesCloses suspends tcprepair.SetCloseWithheld.
+	PassesCloses bool
 }
 
 // Binding is a service address that is local to this machine, behind an nftables table. Both outlive a process that is
@@ -37,6 +39,7 @@ type State struct {
 type Binding struct {
 	link    *Link
 	address netip.AddrPort
+	isOwner bool
 	batch   *nftables.Conn
 	table   *nftables.Table
 	// leases has an element with a timeout for each renewal. The rules look up that of generation.
@@ -61,7 +64,7 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 	connectionType := nftables.MustConcatSetType(getFamily(address.Addr()).addressType, nftables.TypeInetService)
 	// Without IDs, the library would number the sets with a global counter that has no lock.
 	b := &Binding{
-		link: link, address: address, batch: batch, table: table, copies: &nftables.CounterObj{Table: table, Name: "copies"},
+		link: link, address: address, isOwner: isOwner, batch: batch, table: table, copies: &nftables.CounterObj{Table: table, Name: "copies"},
 		leases:  &nftables.Set{Table: table, ID: 1, Name: "leases", KeyType: nftables.TypeMark, HasTimeout: true},
 		servers: &nftables.Set{Table: table, ID: 2, Name: "servers", KeyType: nftables.TypeMark, IsMap: true, DataType: nftables.TypeEtherAddr},
 		newConnections: &nftables.Set{
@@ -71,22 +74,51 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 		orphans:  &nftables.Set{Table: table, ID: 4, Name: "orphans", Dynamic: true, Size: maxOrphanCount, HasTimeout: true, Timeout: orphanLifetime, KeyType: connectionType},
 		openings: &nftables.Set{Table: table, ID: 5, Name: "openings", Dynamic: true, Size: maxOpeningCount, HasTimeout: true, Timeout: openingLifetime, KeyType: connectionType},
 	}
-	b.addFence(isOwner)
-	for _, set := range []*nftables.Set{b.leases, b.servers, b.newConnections, b.orphans, b.openings} {
-		err = errors.Join(err, batch.AddSet(set, nil))
+	if err := b.addTable(); err != nil {
+		return nil, errors.Join(err, batch.CloseLasting())
 	}
-	batch.AddObj(b.copies)
-	b.addOpeningRules()
-	if err = errors.Join(err, batch.Flush()); err != nil {
-		return nil, errors.Join(fmt.Errorf("add the nftables table %s, which needs Linux 5.16: %w", table.Name, err), batch.CloseLasting())
-	}
-	if err := errors.Join(setAddress(loopbackIndex, address.Addr(), true), setAddress(link.Index, address.Addr(), false)); err != nil {
+	if err := b.RestoreAddresses(); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
-// SetState makes only the changes from the previous state. After an error, the caller must replace the Binding.
+// addTable replaces the table with that of the zero State.
+func (b *Binding) addTable() (err error) {
+	b.addFence()
+	for _, set := range []*nftables.Set{b.leases, b.servers, b.newConnections, b.orphans, b.openings} {
+		err = errors.Join(err, b.batch.AddSet(set, nil))
+	}
+	b.batch.AddObj(b.copies)
+	b.addOpeningRules()
+	if err = errors.Join(err, b.batch.Flush()); err != nil {
+		return fmt.Errorf("add the nftables table %s, which needs Linux 5.16: %w", b.table.Name, err)
+	}
+	return nil
+}
+
+// RestoreAddresses configures the address on the interfaces as the latest State requires.
+func (b *Binding) RestoreAddresses() error {
+	return errors.Join(setAddress(loopbackIndex, b.address.Addr(), true), setAddress(b.link.Index, b.address.Addr(), b.state.IsHolder))
+}
+
+// RestoreTable installs the rules and the addresses of the latest State again, for link. The connections continue.
+func (b *Binding) RestoreTable(link *Link) error {
+	// After a refused batch, the previous socket can hold further errors.
+	batch, err := nftables.New(nftables.AsLasting())
+	if err != nil {
+		return err
+	}
+	previousBatch, state := b.batch, b.state
+	defer func() { _ = previousBatch.CloseLasting() }() // It is not used again.
+	b.link, b.batch, b.state = link, batch, State{}
+	if err := b.addTable(); err != nil {
+		return err
+	}
+	return errors.Join(b.SetState(state), b.RestoreAddresses())
+}
+
+// SetState makes only the changes from the previous state. After an error, the caller must call RestoreTable or Close.
 func (b *Binding) SetState(state State) error {
 	previous := b.state
 	b.state = state
@@ -100,6 +132,9 @@ func (b *Binding) SetState(state State) error {
 	}
 	if state.HoldsOrphans != previous.HoldsOrphans {
 		b.addOrphanRules(state.HoldsOrphans)
+	}
+	if state.PassesCloses != previous.PassesCloses {
+		b.addCloseRule(state.PassesCloses)
 	}
 	var err error
 	if state.Servers != previous.Servers || state.IsReturning != previous.IsReturning || state.IsHolder != previous.IsHolder {

@@ -94,6 +94,15 @@ func (l *Link) CaptureMirrors() (*Capture, error) {
 	return l.openCapture(mirrorEtherType, nil, headersLength+MaxOpeningLength)
 }
 
+// BindMirrors moves a Capture from CaptureMirrors to link.
+func (c *Capture) BindMirrors(link *Link) (err error) {
+	socket, _ := c.file.SyscallConn() // It fails only for a nil file.
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = os.NewSyscallError("bind", unix.Bind(int(descriptor), link.newSocketAddress(mirrorEtherType)))
+	})
+	return errors.Join(controlErr, err)
+}
+
 func (l *Link) openCapture(etherType uint16, conditions []bpf.Instruction, maxLength uint32) (*Capture, error) {
 	program, _ := bpf.Assemble(append(conditions, bpf.RetConstant{Val: maxLength})) // The instructions are valid.
 	var filter []unix.SockFilter

@@ -17,9 +17,11 @@ import (
 const (
 	// servingChain returns while the machine serves the address, and holdingChain accepts while it holds it.
 	servingChain, holdingChain                 = "serving", "holding"
+	ingressChain, egressChain                  = "ingress", "egress"
 	inboundChain, outboundChain, neighborChain = "inbound", "outbound", "neighbor"
 	forwardingChain, pathMTUChain, mirrorChain = "forwarding", "path_mtu", "mirror"
 	openingInboundChain, openingMirrorChain    = "openings_inbound", "openings_mirror"
+	closeChain                                 = "closes"
 
 	// mirrorEtherType is for local use (IEEE 802). No IP stack takes a frame with it, so a machine that routes does not pass it on.
 	mirrorEtherType = 0x88b5
@@ -46,16 +48,16 @@ func (b *Binding) flushChains(names ...string) {
 }
 
 // addFence replaces the table with one that drops the address's TCP, ARP and neighbour discovery. Only the owner receives its UDP.
-func (b *Binding) addFence(isOwner bool) {
+func (b *Binding) addFence() {
 	b.batch.DelTable(b.batch.AddTable(b.table))
 	b.batch.AddTable(b.table)
 	for _, name := range []string{
 		servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain,
-		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain,
+		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain, closeChain,
 	} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
 	}
-	for name, hook := range map[string]*nftables.ChainHook{"ingress": nftables.ChainHookIngress, "egress": nftables.ChainHookEgress} {
+	for name, hook := range map[string]*nftables.ChainHook{ingressChain: nftables.ChainHookIngress, egressChain: nftables.ChainHookEgress} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name, Device: b.link.Name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityMangle})
 	}
 	address, family := b.address.Addr().AsSlice(), getFamily(b.address.Addr())
@@ -64,36 +66,44 @@ func (b *Binding) addFence(isOwner bool) {
 	isTCP, isICMP, drop := matchProtocol(unix.IPPROTO_TCP), matchProtocol(family.icmpProtocol), applyVerdict(expr.VerdictDrop)
 	b.addRule(servingChain, drop)
 
-	b.addRule("ingress", isInbound, jumpToChain(inboundChain))
+	b.addRule(ingressChain, isInbound, jumpToChain(inboundChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(servingChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(openingInboundChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(forwardingChain))
 	b.addRule(inboundChain, isTCP, jumpToChain(orphanInboundChain))
 	b.addRule(inboundChain, isICMP, icmpTypeAndCode.matchValue(family.packetTooBig...), limitRate(maxCopyRate), jumpToChain(pathMTUChain))
-	if !isOwner {
+	if !b.isOwner {
 		b.addRule(inboundChain, matchProtocol(unix.IPPROTO_UDP), drop)
 	}
 
-	b.addRule("egress", isTCP, isOutbound, etherType.matchValue(encodeUint16(family.etherType)...), jumpToChain(outboundChain))
+	b.addRule(egressChain, isTCP, isOutbound, etherType.matchValue(encodeUint16(family.etherType)...), jumpToChain(outboundChain))
 	b.addRule(outboundChain, jumpToChain(servingChain))
 	// A refusal has sequence number 0, and would stop a player that reconnects between the supervisor's death and the takeover.
 	b.addRule(outboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), matchTCPFlag(tcprepair.FlagRST), tcpSequence.matchValue(0, 0, 0, 0), drop)
 	for _, flag := range []byte{tcprepair.FlagFIN, tcprepair.FlagRST} {
-		b.addRule(outboundChain, matchTCPFlag(flag), matchMetadata(expr.MetaKeyPRIORITY, encodeUint32(tcprepair.WithheldClosePriority)...), drop)
+		b.addRule(outboundChain, matchTCPFlag(flag), matchMetadata(expr.MetaKeyPRIORITY, encodeUint32(tcprepair.WithheldClosePriority)...), jumpToChain(closeChain))
 	}
+	b.addCloseRule(false)
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagSYN), limitRate(maxCopyRate), jumpToChain(mirrorChain))
 	b.addRule(outboundChain, jumpToChain(orphanOutboundChain))
 
 	b.addRule(neighborChain, jumpToChain(holdingChain))
 	if family == &familyIPv4 {
-		b.addRule("egress", matchEtherType(unix.ETH_P_ARP), arpSender.matchValue(address...), jumpToChain(neighborChain))
+		b.addRule(egressChain, matchEtherType(unix.ETH_P_ARP), arpSender.matchValue(address...), jumpToChain(neighborChain))
 		// The kernel asks for the gateway with the source address of the waiting packet, and needs the answer.
 		b.addRule(neighborChain, arpOperation.matchValue(arpRequest), arpSender.setValue(b.link.findOwnIPv4().AsSlice()), applyVerdict(expr.VerdictAccept))
 	} else {
-		b.addRule("egress", isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborAdvertisement)), neighborTarget.matchValue(address...), jumpToChain(neighborChain))
-		b.addRule("egress", isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborSolicitation)), isOutbound, jumpToChain(neighborChain))
+		b.addRule(egressChain, isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborAdvertisement)), neighborTarget.matchValue(address...), jumpToChain(neighborChain))
+		b.addRule(egressChain, isICMP, icmpType.matchValue(byte(ipv6.ICMPTypeNeighborSolicitation)), isOutbound, jumpToChain(neighborChain))
 	}
 	b.addRule(neighborChain, drop)
+}
+
+// addCloseRule replaces the rule for the packets of tcprepair.SetCloseWithheld.
+func (b *Binding) addCloseRule(passesCloses bool) {
+	if b.flushChains(closeChain); !passesCloses {
+		b.addRule(closeChain, applyVerdict(expr.VerdictDrop))
+	}
 }
 
 func (l *Link) findOwnIPv4() netip.Addr {

@@ -51,6 +51,8 @@ type Duty struct {
 	IsReturning bool
 	// HasSuccessor is set if this machine is the holder, and the others that answer could take the address from it.
 	HasSuccessor bool
+	// SuccessorHeadroom is the sum of Health.Headroom over those others.
+	SuccessorHeadroom int
 }
 
 // Participant is one node's state for one address. It is not safe for concurrent use.
@@ -159,6 +161,9 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 		holder.id, claim = p.id, &p.claim
 		duty = Duty{Holder: p.id, IsServing: true, Expiry: p.expiry}
 		duty.HasSuccessor = len(p.listCandidates()) > 0 && claim.Membership.hasQuorum(func(id ID) bool { return id != p.id && p.hasAnswered(now, id) })
+		for _, id := range p.listCandidates() {
+			duty.SuccessorHeadroom += int(p.getPeer(id).Health.Headroom)
+		}
 	} else {
 		duty.Expiry = holder.expiry + gracePeriod
 		duty.IsServing = now < duty.Expiry && claim.Assignment.hasServer(p.id)

@@ -1,0 +1,21 @@
+# Nobody counted the viewers of adopted addresses
+
+A model that tested service addresses independently found these, and another that tested the operator's tools.
+
+| Trigger | Symptom | Fix | Test |
+|---|---|---|---|
+| A drained edge is removed from the file | Its former viewers stopped, because successors dropped an address without an owner at once. | The address stays while its owner holds it, and for 30 s after the last HLS request. | `TestRemovedEdgesKeepVotingAndKeepTheirViewers` |
+| A successor takes over the target of its own redirect | Status 301 to the same host, without end | A request whose `moves` count exceeds the redirect's has come back, and deletes it. | `TestSuccessorServesAViewerThatItsRedirectHasLedBack` |
+| An edge drains while its successors are full | Its viewers were refused after 4 s, and `drain` succeeded. | A handover needs the successors' headroom. | `TestDrainKeepsItsAddressIfTheSuccessorsAreFull` |
+| A region is drained edge by edge | Steered players were never moved, because their address still answered the probe. | A server whose viewers must move says so in that answer. | `TestAddressOfALeavingServerDoesNotKeepItsViewers` |
+| A restart changes `viewer_address` | Every HLS player was refused, and `restart` succeeded. | The command refuses, and such an edge drains. | `TestRestartRefusesToAbandonTheAddressOfHLSViewers` |
+| New viewers fill a returned edge | Its former viewers got status 503. | It redirects them. | `TestReturnedEdgeRedirectsAFormerViewerThatItCannotAdmit` |
+| A successor restarts | Connections to its adopted address ended in their handshake, because the exiting process got and closed them. | It returns them to the supervisor, which keeps them for the next. | `TestReturnedConnectionReachesTheNextProcess`, `TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt` |
+
+## Options
+
+- **Refusing the removal** would come too late, because SIGHUP precedes `spillway reload`, and a pinned player cannot be moved for good.
+- **Any packet as proof of viewers** would let health checks and port scans keep a removed address.
+- **Comparing hosts** finds only a redirect loop of one edge. The count rises in every loop.
+- **Probing `/readyz`** would also move viewers away from a successor that is handing its share to another.
+- **Reserving the former viewers' slots** on a returned edge would count them twice, and refuse joins while the region has room.
