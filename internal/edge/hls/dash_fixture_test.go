@@ -29,11 +29,13 @@ type dashEncoder struct {
 	source        *feedtest.Source
 	discontinuity uint32
 	// timestamp is that of the next entry, and audioTicks that of the next audio file.
-	timestamp    time.Duration
-	audioTicks   int64
-	audioOffset  int64
-	audioInit    []byte
-	tags, keys   string
+	timestamp   time.Duration
+	audioTicks  int64
+	audioOffset int64
+	audioInit   []byte
+	tags, keys  string
+	// nameSuffix is appended to the names of the tracks.
+	nameSuffix   string
 	defersAudio  bool
 	gapIndexes   []int
 	hasSubtitles bool
@@ -89,7 +91,7 @@ func (e *dashEncoder) appendEntry() *media.Entry {
 		}
 		entry.Renditions = append(entry.Renditions, rendition)
 	}
-	audio := media.Track{Kind: media.TrackAudio, Group: "a", Name: `<English & "more">`, Language: "en", Container: media.ContainerFMP4, IsDeferred: e.defersAudio, SequenceOffset: e.audioOffset}
+	audio := media.Track{Kind: media.TrackAudio, Group: "a", Name: `<English & "more">` + e.nameSuffix, Language: "en", Container: media.ContainerFMP4, IsDeferred: e.defersAudio, SequenceOffset: e.audioOffset}
 	audio.Codecs, audio.InitLength = "mp4a.40.2", len(e.audioInit)
 	audioSegment := slices.Clone(e.audioInit)
 	for end := media.ConvertToTicks(e.timestamp+duration, audioTimeScale); !e.defersAudio && e.audioTicks < end-audioFrameTicks; {
@@ -104,7 +106,7 @@ func (e *dashEncoder) appendEntry() *media.Entry {
 	}
 	entry.Tracks, segments = append(entry.Tracks, audio), append(segments, audioSegment)
 	if e.hasSubtitles {
-		entry.Tracks = append(entry.Tracks, media.Track{Kind: media.TrackSubtitles, Group: "s", Name: "Spanish", Language: "es", Container: media.ContainerWebVTT})
+		entry.Tracks = append(entry.Tracks, media.Track{Kind: media.TrackSubtitles, Group: "s", Name: "Spanish" + e.nameSuffix, Language: "es", Container: media.ContainerWebVTT})
 		segments = append(segments, fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:%d\n\n00:00.500 --> 00:01.000 line:0\nGol\n", media.ConvertToTicks(e.timestamp, videoTimeScale)))
 	}
 	e.timestamp, e.audioOffset = e.timestamp+duration, e.audioOffset+int64(len(audio.Files))-1

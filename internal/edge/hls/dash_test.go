@@ -106,6 +106,29 @@ func TestDASHViewerGetsEverySavedFileAtAStableTime(t *testing.T) {
 	}
 }
 
+// The tracks have inferred names until the encoder's multivariant playlist arrives.
+func TestMPDListsAllAudioOfATrackThatIsRenamedWithinAPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 4
+		encoder := newDASHEncoder(1)
+		encoder.nameSuffix = " declared"
+		encoder.appendEntries(entryCount - 1)
+		edge := startDASHEdge(t, encoder, ampleCapacity)
+		ticket := edge.issueTicket()
+		parsed, text := edge.getMPD(ticket, edge.formatMPDName(dashformat.Live, 0, 0))
+		segments := parsed.listSegments("audio")
+		if len(segments) != entryCount || strings.Count(text, `contentType="audio"`) != 1 || strings.Count(text, `contentType="text"`) != 2 {
+			t.Fatalf("got %d audio segments, expected %d in one set, and both subtitle tracks, in\n%s", len(segments), entryCount, text)
+		}
+		for _, segment := range segments {
+			edge.expectStatus(ticket, segment.initURI, http.StatusOK)
+			if body := edge.getText(ticket, segment.uri); !strings.HasPrefix(body, string(formatMedia("audio", segment.ticks))) {
+				t.Errorf("%s has the bytes %.20q of another file", segment.uri, body)
+			}
+		}
+	})
+}
+
 func TestMPDDescribesTracksEventsAndPathways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		encoder := newDASHEncoder(2)

@@ -35,10 +35,10 @@ var (
 
 // buildAdaptationSets returns none if p has no segment of a rendition.
 func (p *period) buildAdaptationSets() (sets []adaptationSet, err error) {
-	// A period can gain tracks.
-	described := slices.MaxFunc(p.entries, func(a, b *media.Entry) int { return cmp.Compare(a.CountSegments(), b.CountSegments()) })
-	for index := range min(len(described.Renditions), cmp.Or(p.source.RenditionCount, media.MaxRenditionCount)) {
-		if sets, err = p.addRendition(sets, described, index); err != nil {
+	p.tracks = p.listTracks()
+	fullest := slices.MaxFunc(p.entries, func(a, b *media.Entry) int { return cmp.Compare(len(a.Renditions), len(b.Renditions)) })
+	for index := range min(len(fullest.Renditions), cmp.Or(p.source.RenditionCount, media.MaxRenditionCount)) {
+		if sets, err = p.addRendition(sets, index); err != nil {
 			return nil, err
 		}
 	}
@@ -46,9 +46,9 @@ func (p *period) buildAdaptationSets() (sets []adaptationSet, err error) {
 		return nil, nil
 	}
 	linkVideoSets(sets)
-	for index := range described.Tracks {
-		if track := &described.Tracks[index]; !track.IsEmbedded {
-			if sets, err = p.addTrack(sets, described, track); err != nil {
+	for index := range p.tracks {
+		if track := &p.tracks[index]; !track.IsEmbedded {
+			if sets, err = p.addTrack(sets, track); err != nil {
 				return nil, err
 			}
 		}
@@ -59,14 +59,44 @@ func (p *period) buildAdaptationSets() (sets []adaptationSet, err error) {
 	return sets, nil
 }
 
+// listTracks returns each track that an entry of p has. Audio tracks do not end within a period,
+// so those of the newest entry with the most replace any that have had other names.
+func (p *period) listTracks() []media.Track {
+	described := p.entries[0]
+	for _, entry := range p.entries {
+		if len(entry.Tracks) >= len(described.Tracks) {
+			described = entry
+		}
+	}
+	tracks, hasAudio := slices.Clip(described.Tracks), slices.ContainsFunc(described.Tracks, presentation.IsSeparateAudio)
+	for _, entry := range p.entries {
+		for index := range entry.Tracks {
+			track := &entry.Tracks[index]
+			isListed := slices.ContainsFunc(tracks, func(other media.Track) bool {
+				return other.Kind == track.Kind && other.Group == track.Group && other.Name == track.Name
+			})
+			if !isListed && len(tracks) < 2*media.MaxTrackCount && (track.Kind != media.TrackAudio || !hasAudio) {
+				tracks = append(tracks, *track)
+			}
+		}
+	}
+	return tracks
+}
+
+// isOwnSegment is false for a stand-in, unless that is an earlier name of the track.
+func (p *period) isOwnSegment(segment *presentation.Segment, track presentation.Track) bool {
+	return hasOwnRendition(segment, track) &&
+		(segment.StandInID == "" || !slices.ContainsFunc(p.tracks, func(other media.Track) bool { return presentation.FormatTrackID(&other) == segment.StandInID }))
+}
+
 // addRendition adds a rendition to the set of those with its codec, video range and key.
-func (p *period) addRendition(sets []adaptationSet, described *media.Entry, index int) ([]adaptationSet, error) {
+func (p *period) addRendition(sets []adaptationSet, index int) ([]adaptationSet, error) {
 	template, newest := p.buildTemplate(presentation.Track{RenditionIndex: index})
 	if template == nil {
 		return sets, nil
 	}
 	format := newest.Format
-	set := adaptationSet{ContentType: "video", MIMEType: "video/mp4", Accessibility: describeCaptions(described.Tracks), InbandEventStreams: inbandEventStreams}
+	set := adaptationSet{ContentType: "video", MIMEType: "video/mp4", Accessibility: describeCaptions(p.tracks), InbandEventStreams: inbandEventStreams}
 	if format.GetVideoCodec() == "" && format.Width == 0 {
 		set.ContentType, set.MIMEType = "audio", "audio/mp4"
 	}
@@ -111,7 +141,7 @@ func linkVideoSets(sets []adaptationSet) {
 	}
 }
 
-func (p *period) addTrack(sets []adaptationSet, described *media.Entry, track *media.Track) ([]adaptationSet, error) {
+func (p *period) addTrack(sets []adaptationSet, track *media.Track) ([]adaptationSet, error) {
 	id := presentation.FormatTrackID(track)
 	template, newest := p.buildTemplate(presentation.Track{TrackID: id})
 	if template == nil {
@@ -134,7 +164,7 @@ func (p *period) addTrack(sets []adaptationSet, described *media.Entry, track *m
 	} else if newest.Container == media.ContainerWebVTT {
 		added.Codecs = "wvtt"
 	}
-	set.Roles, set.Accessibility = describeRoles(described.Tracks, track)
+	set.Roles, set.Accessibility = describeRoles(p.tracks, track)
 	set.Representations = []representation{added}
 	return append(sets, set), nil
 }

@@ -54,6 +54,8 @@ type Summary struct {
 
 // period is the part of a Source with one media.TimeOrigin.
 type period struct {
+	// tracks is the result of listTracks.
+	tracks  []media.Track
 	source  *Source
 	entries []*media.Entry
 	// start is the media time at which the period begins, and timestamp the decode time there.
@@ -163,7 +165,7 @@ func (p *period) buildTemplate(track presentation.Track) (*segmentTemplate, *pre
 	for index := range slices.Backward(segments) {
 		segment := &segments[index]
 		switch name, isListed := NameSegment(segment); {
-		case !isListed || !isOwnSegment(segment, track):
+		case !isListed || !p.isOwnSegment(segment, track):
 		case newest == nil:
 			newest, newestName = segment, name
 			times = append(times, name.DecodeTime+max(1, media.ConvertToTicks(segment.Duration, int64(name.TimeScale))), name.DecodeTime)

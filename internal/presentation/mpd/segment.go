@@ -134,7 +134,7 @@ func (n SegmentName) FindSegment(timeline []*media.Entry, track presentation.Tra
 			continue
 		}
 		for _, segment := range track.ListStoredSegments(timeline[index]) {
-			if name, isListed := NameSegment(&segment); isListed && name == n && isOwnSegment(&segment, track) {
+			if name, isListed := NameSegment(&segment); isListed && name == n && hasOwnRendition(&segment, track) {
 				return segment, true
 			}
 		}
@@ -142,7 +142,7 @@ func (n SegmentName) FindSegment(timeline []*media.Entry, track presentation.Tra
 	return presentation.Segment{}, false
 }
 
-// isOwnSegment is false for a stand-in. Each period lists its own tracks, so it needs none.
-func isOwnSegment(segment *presentation.Segment, track presentation.Track) bool {
-	return segment.StandInID == "" && (track.TrackID != "" || segment.StorageIndex == track.RenditionIndex)
+// hasOwnRendition is false for a rendition that stands in for track. Each period lists its own, so it needs none.
+func hasOwnRendition(segment *presentation.Segment, track presentation.Track) bool {
+	return track.TrackID != "" || segment.StorageIndex == track.RenditionIndex
 }
