@@ -41,6 +41,8 @@ type Submission struct {
 	HasEncoderDate bool `json:"-"`
 	// ResumesSource says that the encoder is that of the previous process, and may be retrying what that one has missed.
 	ResumesSource bool `json:"-"`
+	// FollowsLastSegment says that its playlists list it directly after that process's last entry, without a discontinuity.
+	FollowsLastSegment bool `json:"-"`
 	// SourceState is spooled atomically with the submission, for Publisher.GetLastSubmission after a crash.
 	SourceState json.RawMessage `json:"-"`
 	// HoldDuration is how long the source held the complete segments, which is no part of its cadence.

@@ -183,9 +183,18 @@ func (c *Clip) GetFrameRate() float64 {
 	return 0
 }
 
-// ListMissingFrames returns the offsets from the Clip's start at which frames are absent
-// from video that otherwise has a constant frame rate. It is empty for any other Clip.
-func (c *Clip) ListMissingFrames() (offsets []time.Duration) {
+// FrameHole is an interval of decode time without frames.
+type FrameHole struct {
+	// Offset counts from the Clip's first frame.
+	Offset, Duration time.Duration
+	// IsSingleFrame means that one frame is absent. IsInsideGOP means that the next one refers to those before the hole.
+	IsSingleFrame, IsInsideGOP bool
+	// FollowsFirstFrame means that only the Clip's first frame precedes the hole.
+	FollowsFirstFrame bool
+}
+
+// ListFrameHoles returns where frames are absent from video that otherwise has a constant frame rate. It is empty for any other Clip.
+func (c *Clip) ListFrameHoles() (holes []FrameHole) {
 	durations := c.listFrameDurations()
 	if len(durations) == 0 {
 		return nil
@@ -194,12 +203,23 @@ func (c *Clip) ListMissingFrames() (offsets []time.Duration) {
 	if durations[len(durations)*3/4] >= limit {
 		return nil
 	}
-	for _, frame := range video.samples {
+	for index, frame := range video.samples {
 		if frame.duration > limit {
-			offsets = append(offsets, convertTicks(frame.decodeTime+durations[0]-video.samples[0].decodeTime, video.timeScale))
+			holes = append(holes, FrameHole{
+				Offset: convertTicks(frame.decodeTime+durations[0]-video.samples[0].decodeTime, video.timeScale), Duration: convertTicks(frame.duration-durations[0], video.timeScale),
+				IsSingleFrame: frame.duration < limit+durations[0], IsInsideGOP: index+1 < len(video.samples) && !video.samples[index+1].isSync, FollowsFirstFrame: index == 0,
+			})
 		}
 	}
-	return offsets
+	return holes
+}
+
+// CountSamples returns the number of samples in all tracks. The parts of a split Clip have as many together.
+func (c *Clip) CountSamples() (count int) {
+	for _, each := range c.tracks {
+		count += len(each.samples)
+	}
+	return count
 }
 
 // listFrameDurations returns the durations of the video frames in ascending order.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/abema/go-mp4"
+
+	"github.com/bolero-sports/spillway/internal/media"
 )
 
 // TrackHeader is what an initialization section says about its first track. Video comes first, then audio.
@@ -19,6 +21,8 @@ type TrackHeader struct {
 	Bitrate int64
 	Description
 	InitDescription
+	// FurtherTracks reads the fragments of the section's other tracks. Their only fields are Handler and Language.
+	FurtherTracks []*TrackHeader
 
 	main     *track
 	defaults mp4.Trex
@@ -38,7 +42,30 @@ func ParseTrackHeader(initSection []byte) (*TrackHeader, error) {
 	if len(tracks) == 0 {
 		return nil, errors.New("box moov must have a trak box with a positive time scale in its mdhd box")
 	}
-	header := &TrackHeader{main: tracks[0], InitDescription: DescribeInitSection(initSection)}
+	header, err := describeTrack(initSection, tracks[0])
+	if err != nil {
+		return nil, err
+	}
+	header.InitDescription = DescribeInitSection(initSection)
+	clearInit, _ := removeProtection(initSection)
+	if parsed, err := parseInitSection(clearInit); err == nil {
+		header.Description = (&Clip{tracks: parsed}).Describe()
+	}
+	for _, each := range tracks {
+		header.Bitrate += readDeclaredBitrate(each)
+	}
+	for _, each := range tracks[1:min(len(tracks), media.MaxTrackCount)] {
+		// A track without a trex box has no fragments.
+		if further, err := describeTrack(initSection, each); err == nil {
+			header.FurtherTracks = append(header.FurtherTracks, further)
+		}
+	}
+	return header, nil
+}
+
+// describeTrack sets only Handler, Language and what ReadFragment needs.
+func describeTrack(initSection []byte, main *track) (*TrackHeader, error) {
+	header := &TrackHeader{main: main}
 	hasDefaults := false
 	for _, box := range extractBoxes(initSection, "moov/mvex/trex") {
 		if defaults, ok := box.Payload.(*mp4.Trex); ok && int(defaults.TrackID) == header.main.initTrack.ID {
@@ -57,13 +84,6 @@ func ParseTrackHeader(initSection []byte) (*TrackHeader, error) {
 				header.Language = string([]byte{language[0] + 0x60, language[1] + 0x60, language[2] + 0x60})
 			}
 		}
-	}
-	clearInit, _ := removeProtection(initSection)
-	if parsed, err := parseInitSection(clearInit); err == nil {
-		header.Description = (&Clip{tracks: parsed}).Describe()
-	}
-	for _, each := range tracks {
-		header.Bitrate += readDeclaredBitrate(each)
 	}
 	return header, nil
 }

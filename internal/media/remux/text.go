@@ -33,10 +33,11 @@ type Cue struct {
 	Offset time.Duration
 }
 
+const repeatTolerance = 2 * time.Millisecond
+
 // IsRepeatOf reports whether both cues show the same text at the same time. Each timestamp map rounds differently.
 func (c Cue) IsRepeatOf(other Cue) bool {
-	const tolerance = 2 * time.Millisecond
-	return (c.Start-other.Start).Abs() <= tolerance && (c.End-other.End).Abs() <= tolerance && c.replaceTiming("") == other.replaceTiming("")
+	return (c.Start-other.Start).Abs() <= repeatTolerance && (c.End-other.End).Abs() <= repeatTolerance && c.replaceTiming("") == other.replaceTiming("")
 }
 
 // FormatPayload returns Payload for a header whose cues have the given Offset, which is at most Start.

@@ -338,3 +338,22 @@ func TestDatesNeverStepBackWithoutADiscontinuity(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartOfThePublisherFollowsThePlaylistsOfAES128(t *testing.T) {
+	encrypted := publisher.Submission{
+		Channel: "final", Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS, Discontinuity: true,
+		Renditions: []media.Rendition{{Bitrate: 1, Keys: "#EXT-X-KEY:METHOD=AES-128,URI=\"https://keys.test/1\"\n"}}, Segments: [][]byte{make([]byte, 32)},
+	}
+	for _, followsLastSegment := range []bool{false, true} {
+		runFixture(t, func(f *fixture) {
+			f.submitLive(1, encrypted)
+			f.sink.Close()
+			f.openSink()
+			first := encrypted
+			first.ResumesSource, first.FollowsLastSegment = true, followsLastSegment
+			if saved := f.submitLive(1, first); saved.Discontinuity == followsLastSegment {
+				t.Errorf("with FollowsLastSegment %t, the entry has discontinuity %t", followsLastSegment, saved.Discontinuity)
+			}
+		})
+	}
+}

@@ -81,6 +81,10 @@ func (s *encoderSession) isContinuedBy(e *entry) bool {
 	if s.isStale || e.describeLadder() != s.Ladder || e.findRendition() == nil {
 		return false
 	}
+	// AES-128 hides the timestamps, so the playlists decide, as they do between any two entries.
+	if slices.ContainsFunc(e.parts, func(p *part) bool { return p.findMedia(0) != nil && p.findMedia(0).isOpaque() }) {
+		return e.FollowsLastSegment
+	}
 	return !slices.ContainsFunc(e.parts, func(p *part) bool {
 		if p.findMedia(0) == nil || p.track != nil && !p.isAudio() {
 			return false

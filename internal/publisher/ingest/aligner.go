@@ -27,6 +27,8 @@ type trackPart struct {
 	start, duration time.Duration
 	// source is the upload that begins with the part, or nil.
 	source *upload
+	// receipt is that of the upload that the part is from, or nil.
+	receipt *receipt
 	// digest and sequence identify the upload that the part is from.
 	digest   media.Digest
 	sequence uint64
@@ -53,6 +55,8 @@ type trackPart struct {
 	isSplit bool
 	// isTruncated means that its last frame is shown beyond its duration.
 	isTruncated bool
+	// isIndivisible means that its video has a dropout at which it must not be split.
+	isIndivisible bool
 	segmentTags
 	// clip is nil if the media was unusable. The part then only keeps time, and becomes a gap.
 	clip *remux.Clip
@@ -74,7 +78,7 @@ func (p trackPart) getHoleTolerance() time.Duration {
 
 // splitParts cuts clear media that is too long for partDuration. The first part has the playlist's tags.
 func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
-	if p.isEncrypted() {
+	if p.isEncrypted() || p.isIndivisible {
 		return []trackPart{p}
 	}
 	clips := p.clip.Split(partDuration, getMaxDuration(partDuration))

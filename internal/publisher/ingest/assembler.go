@@ -24,6 +24,10 @@ type assembler struct {
 	textQueues        map[string]*textQueue
 	// arrivalTime is when the encoder last sent a segment, and burstTime when it last did so far ahead of real time.
 	arrivalTime, burstTime time.Time
+	// pacedTime is when a rendition's segment last followed its predecessor in about real time.
+	pacedTime time.Time
+	// previousTrackCount is that of the channel's earlier encoder, whose viewers are waiting, or 0.
+	previousTrackCount int
 	// overflowTime is the creationTime of the last slot that was submitted because maxSlotCount others followed it.
 	overflowTime time.Time
 	// audioTime is when it last sent separate audio.
@@ -45,7 +49,6 @@ type assembler struct {
 	lastEpoch                    int
 	lastSlot                     *slot
 	lastHeader                   *publisher.Submission
-	lastUnusedTracks             map[string]bool
 	nextProgramTime              time.Time
 	container                    media.Container
 	encodings                    map[string]encoding
@@ -56,6 +59,9 @@ type assembler struct {
 	recentTags string
 	trackTags  []string
 
+	// unusedTracks holds those outside the ladder of which the audit has reported a segment.
+	unusedTracks []string
+
 	outputs   []output
 	errs      []error
 	omissions []string
@@ -65,8 +71,8 @@ func newAssembler(channel string, catalog *catalog, minTargetDuration, rendition
 	return &assembler{
 		channel: channel, catalog: catalog, renditionDeadline: renditionDeadline, aligner: newAligner(minTargetDuration),
 		target:     targetEstimator{minimum: minTargetDuration, current: minTargetDuration},
-		textQueues: make(map[string]*textQueue), lastUnusedTracks: make(map[string]bool),
-		encodings: make(map[string]encoding), fileCursors: make(map[string]fileCursor),
+		textQueues: make(map[string]*textQueue),
+		encodings:  make(map[string]encoding), fileCursors: make(map[string]fileCursor),
 	}
 }
 
@@ -107,7 +113,7 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 	if queue.recordSequence(segment); a.fillTextGap(queue, segment) {
 		return
 	}
-	if !queue.addText(cmp.Or(segment.listing.restoredTime, now), segment.text) {
+	if !queue.addText(cmp.Or(segment.listing.restoredTime, now), segment.text, segment.receipt) {
 		a.recordOmission("cues of the track %s beyond %d bytes that wait for their video", segment.track, maxTextLength)
 	}
 	a.textQueues[segment.track] = queue
@@ -119,7 +125,8 @@ func (a *assembler) addText(now time.Time, segment *parsedSegment) {
 
 // addParts splits an overlong clip and aligns each part. A part that follows a missing keyframe becomes a gap.
 func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
-	missingFrames := whole.clip.ListMissingFrames()
+	holes := whole.clip.ListFrameHoles()
+	missingFrames := listDiscardedFrames(holes)
 	// The publisher has been down during its first segment.
 	isFirst := len(a.aligner.slots) == 0 || len(a.target.durations) == 0 && isNear(a.aligner.slots[0].start, whole.start, minAudioSpan)
 	isDamaged := lacksKeyframes(whole, missingFrames, a.aligner.targetDuration) || len(missingFrames) > 0 && isFirst ||
@@ -133,6 +140,7 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 		}
 	}
 	a.aligner.reserveSlots(now, &whole)
+	whole.isIndivisible = whole.isIndivisible || !isDamaged && hasDropoutInsideGOP(holes) && whole.fitsOneEntry()
 	parts := a.splitToFit(whole)
 	if isDamaged {
 		moveCutsToMissingFrames(parts, whole, missingFrames)
@@ -144,17 +152,29 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 			parts, gap.start, gap.segmentTags = append(parts, gap), gap.getEnd(), segmentTags{}
 		}
 	}
+	return cmp.Or(err, a.alignParts(now, whole, parts, isDamaged))
+}
+
+// alignParts gives slots to parts, which whole has been split into. isDamaged means that it lacks keyframes.
+func (a *assembler) alignParts(now time.Time, whole trackPart, parts []trackPart, isDamaged bool) (err error) {
+	// followsGap means that the previous part has no entry, or that gaps follow it.
+	followsGap := false
 	for index, next := range parts {
 		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
-		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() {
+		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() && !next.isIndivisible {
 			next.duration, next.isTruncated = a.aligner.targetDuration, true
 		}
-		if isDamaged && index > 0 && next.clip != nil && !next.clip.BeginsWithSync() {
+		switch needsReferences := index > 0 && next.clip != nil && !next.clip.BeginsWithSync(); {
+		case needsReferences && isDamaged:
 			next.clip = nil
 			err = fmt.Errorf("segment of %v lacks frames and has no keyframe after %v, so the rest is a gap; "+
 				"ffmpeg discards the keyframes that it fails to upload", whole.duration, next.start-whole.start)
+		case needsReferences && (followsGap || next.start-a.aligner.getEnd() >= a.aligner.targetDuration/2):
+			next.clip = nil
+			err = cmp.Or(err, fmt.Errorf("segment of %v is too long for one entry, and has no keyframe after its dropout, so the frames from %v to the next keyframe are a gap", whole.duration, next.start-whole.start))
 		}
 		target, alignErr := a.aligner.addToSlot(now, next)
+		followsGap = next.isTruncated || next.clip == nil || alignErr != nil
 		if target != nil && target.submission != nil {
 			a.submitLate(target)
 		}
@@ -197,15 +217,19 @@ func (a *assembler) getPromotionTime() (time.Time, bool) {
 // promoteQueuedAudio makes renditions of the audio that waited for video.
 func (a *assembler) promoteQueuedAudio(now time.Time) {
 	for _, queued := range a.aligner.audioQueue {
-		a.recordError(queued.track, a.addParts(now, queued.trackPart))
+		a.recordPartError(queued.trackPart, a.addParts(now, queued.trackPart))
 	}
 	a.aligner.audioQueue = nil
 }
 
-// recordError ignores a nil err.
-func (a *assembler) recordError(subject string, err error) {
-	if err != nil {
-		a.errs = append(a.errs, fmt.Errorf("%s: %w", subject, err))
+// recordPartError names the reason for which part is in no entry, and keeps its upload. It ignores a nil err.
+func (a *assembler) recordPartError(part trackPart, err error) {
+	switch {
+	case err == nil:
+	case part.receipt != nil && part.receipt.file.body != nil:
+		a.errs = append(a.errs, &unplacedError{part.receipt.file, err})
+	default:
+		a.errs = append(a.errs, fmt.Errorf("%s: %w", part.track, err))
 	}
 }
 
@@ -231,14 +255,15 @@ func (a *assembler) getDeadline() (time.Time, bool) {
 // first segment. So does its last: ffmpeg can pause for a second between its final uploads.
 func (a *assembler) getSlotDeadline(pending *slot) time.Time {
 	// The tracks of an encoder that reads a file or sends a backlog are as far apart as the CPU makes them, so the wait begins when it has caught up.
-	// Until its tracks are known, nothing shows when that is, and no viewer waits yet.
+	// A track that has not begun does not show when that is.
 	tracks, isCertain := a.chooseLadder(pending)
 	if pending.isDowntime() && isCertain {
 		return pending.creationTime
 	}
 	startTime, maxDelay := pending.creationTime, maxAudioDelaySegments*a.aligner.targetDuration
 	if a.burstTime.After(startTime) && !a.isOverflowing(pending) {
-		if tracks.mayGrow && !isCertain {
+		hasPreviousTracks := a.previousTrackCount > 0 && tracks.countTracks() >= a.previousTrackCount
+		if tracks.mayGrow && !isCertain && (a.catalog.hasUndeclaredTrack || !hasPreviousTracks && !a.pacedTime.After(startTime)) {
 			return startTime.Add(maxDelay)
 		}
 		startTime = startTime.Add(min(a.burstTime.Sub(startTime), maxDelay))

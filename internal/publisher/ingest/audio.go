@@ -37,7 +37,8 @@ type queuedAudio struct {
 // an outage ffmpeg cuts it into fragments that have no relation to the video's segments.
 func (a *aligner) queueAudio(now time.Time, next trackPart) {
 	if len(a.audioQueue) >= maxPendingCount {
-		a.audioQueue, a.hasLostAudio = a.audioQueue[1:], true
+		a.recordLostAudio(a.audioQueue[0].trackPart)
+		a.audioQueue = a.audioQueue[1:]
 	}
 	a.audioQueue = append(a.audioQueue, queuedAudio{next, now})
 	// Uploads on separate connections can overtake each other.
@@ -57,9 +58,22 @@ func (a *aligner) isVideoOverdue(now time.Time) bool {
 // discardAudio removes queued audio. The few frames by which an encoder's audio outlasts its video are no loss.
 func (a *aligner) discardAudio(isDiscarded func(queuedAudio) bool) {
 	a.audioQueue = slices.DeleteFunc(a.audioQueue, func(queued queuedAudio) bool {
-		a.hasLostAudio = a.hasLostAudio || isDiscarded(queued) && queued.duration > minAudioSpan
-		return isDiscarded(queued)
+		switch {
+		case !isDiscarded(queued):
+			return false
+		case queued.duration > minAudioSpan:
+			a.recordLostAudio(queued.trackPart)
+		default:
+			queued.receipt.markSettled()
+		}
+		return true
 	})
+}
+
+// recordLostAudio makes takeOutputs name the loss of file.
+func (a *aligner) recordLostAudio(file trackPart) {
+	a.hasLostAudio = true
+	file.receipt.markSettled()
 }
 
 // restartAudioTimeouts runs for each segment. If audio and video have both stopped before it, the age of the queued audio says nothing about its video.

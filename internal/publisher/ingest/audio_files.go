@@ -69,10 +69,10 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 	cursor, files := a.getFileCursor(source, path), source.files[path]
 	for index, file := range files {
 		data, initLength, err := a.encodeClip(path, file.clip)
-		if a.recordError(path, err); err != nil {
+		if a.recordPartError(file, err); err != nil {
 			continue
 		}
-		if segment == nil {
+		if file.recordSaved(); segment == nil {
 			segment, cursor.initSection, cursor.initKeys = slices.Clone(data[:initLength]), slices.Clone(data[:initLength]), file.initKeys
 		}
 		a.appendFileGaps(source, &cursor, track, file.start, file.getHoleTolerance(), media.MaxFileCount-len(track.Files)-len(files[index:]))

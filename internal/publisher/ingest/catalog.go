@@ -41,6 +41,8 @@ type upload struct {
 	// digest is set for a segment. firstArrivalTime is zero unless the previous process or another session has received it.
 	digest           media.Digest
 	firstArrivalTime time.Time
+	// receipt is set for a segment.
+	receipt *receipt
 }
 
 // pause is an interval in which this process has read no upload.
@@ -75,8 +77,7 @@ type trackSegment struct {
 // comparePrecedence orders two playlists that list the same track. One of an earlier encoder process
 // yields, and of one process's the fullest wins, because an encoder can also send a subset for some devices.
 func comparePrecedence(a, b multivariant) int {
-	countTracks := func(m multivariant) int { return len(m.Ladder.Variants) + len(m.Ladder.Alternates) }
-	return cmp.Or(preferTrue(a.IsInherited, b.IsInherited), cmp.Compare(countTracks(a), countTracks(b)), a.Time.Compare(b.Time))
+	return cmp.Or(preferTrue(a.IsInherited, b.IsInherited), cmp.Compare(a.Ladder.countTracks(), b.Ladder.countTracks()), a.Time.Compare(b.Time))
 }
 
 // catalog matches segments with the playlists that list them, which arrive in either order. Its tables are keyed by path.
@@ -97,6 +98,8 @@ type catalog struct {
 	// lastPause is that of the channel, and hasDeclaredPeer the result of its method.
 	lastPause       pause
 	hasDeclaredPeer bool
+	// hasUndeclaredTrack is the result of the channel's method.
+	hasUndeclaredTrack bool
 	// successorDuration is the result of channel.measureSuccessors.
 	successorDuration time.Duration
 	// hasWaitingText means that a WebVTT file waits for its playlist.
@@ -173,6 +176,8 @@ func (c *catalog) takeSegments(now time.Time, maxLength int) (ready []trackSegme
 			// The wait for a playlist is not part of the encoder's silence.
 			if segment.arrivalTime = now; !segment.isSaved {
 				ready = append(ready, segment)
+			} else {
+				file.receipt.markSettled()
 			}
 		} else {
 			waiting = append(waiting, file)

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
@@ -40,6 +39,8 @@ type channel struct {
 	dash         dashTable
 	// unlisted holds the segments that no session has taken yet, in order of arrival.
 	unlisted []upload
+	// receipts holds the open ones.
+	receipts []*receipt
 	// earlyVersions holds the playlists for which isEarlyVersion is true, until the backlog ends.
 	earlyVersions []*playlistVersion
 	timer         *time.Timer
@@ -80,13 +81,14 @@ func newChannel(name string, options *Options, reporter *reporter, heldMemory *m
 func (c *channel) recoverFromPanic() {
 	if value := recover(); value != nil {
 		c.options.Logger.Error("ingest panic", "channel", c.name, "stack", string(debug.Stack()))
-		c.reporter.reportError(c.name, fmt.Errorf("the waiting segments are lost after an internal error: %v", value))
 		c.unlisted = nil
 		for _, s := range c.sessions {
 			lastHeader := s.assembler.lastHeader
 			s.resetPipeline(c.name)
 			s.assembler.lastHeader = lastHeader
 		}
+		c.auditReceipts()
+		c.reporter.reportError(c.name, fmt.Errorf("the waiting segments are unplaced after an internal error: %v", value))
 	}
 }
 
@@ -120,8 +122,7 @@ func (c *channel) acceptUpload(file upload) error {
 	case kindInitSection:
 		return c.addInitSection(file)
 	case kindMPEGTS, kindFMP4, kindSelfInitializing, kindPackedAudio, kindWebVTT, kindCiphertext:
-		file.digest = media.ComputeDigest(file.body)
-		c.unlisted = append(c.unlisted, file)
+		c.unlisted = append(c.unlisted, c.openReceipt(file))
 	case kindSideFile:
 		c.reporter.reportOmissions(c.name, []string{"files of the type " + path.Ext(file.path)})
 	case kindContentKey:
@@ -151,7 +152,11 @@ func (c *channel) addPlaylist(file upload) error {
 		err = c.requestEnd(file)
 	}
 	c.unlisted = slices.DeleteFunc(c.unlisted, func(part upload) bool {
-		return part.id == file.id && version.partPaths[part.path] && version.findPath(part.path) < 0
+		isPart := part.id == file.id && version.partPaths[part.path] && version.findPath(part.path) < 0
+		if isPart {
+			part.receipt.markSettled()
+		}
+		return isPart
 	})
 	return err
 }
@@ -165,7 +170,7 @@ func (c *channel) submitDue(now time.Time) {
 	c.detectPause(now)
 	c.translateMPDs(now)
 	c.routeEarlyVersions(!now.Before(c.lastPause.getBacklogEnd()))
-	if c.hasUnsavedState {
+	if c.reuniteSessions(now); c.hasUnsavedState {
 		// The checkpoint of a submission needs its session in the state.
 		c.saveChanges()
 	}
@@ -176,6 +181,7 @@ func (c *channel) submitDue(now time.Time) {
 		}
 	}
 	c.finishSessions(now)
+	c.auditReceipts()
 	c.heldMemory.setLength(c.measureWaiting())
 	c.saveChanges()
 	if err := c.storeWaitingUploads(); err != nil {
@@ -229,6 +235,7 @@ func (c *channel) passSegments(now time.Time) {
 	c.moveRestartedTracks(now)
 	for _, s := range c.sessions {
 		s.catalog.lastPause, s.catalog.hasDeclaredPeer = c.lastPause, c.hasDeclaredPeer(s)
+		s.catalog.hasUndeclaredTrack = c.hasUndeclaredTrack(s)
 		s.catalog.hasWaitingText = slices.ContainsFunc(c.unlisted, func(file upload) bool { return file.id == s.id && classifyFile(file) == kindWebVTT })
 		if measureUploads(s.history) > maxLength/maxSessionCount {
 			s.isProvisional, s.history = false, nil
@@ -376,6 +383,7 @@ func (c *channel) removeChannel() error {
 		c.removeSession(c.sessions[0])
 	}
 	c.assignUnlisted(time.Now(), 0)
+	c.auditReceipts()
 	c.isClosed = true
 	return errors.Join(os.RemoveAll(c.getStatePath()), os.RemoveAll(c.getWaitingDirectory()), os.RemoveAll(c.getFormatDirectory()))
 }

@@ -53,9 +53,9 @@ type cmafTrack struct {
 	UseTime time.Time `json:"use_time"`
 	// restartTime is the headerTime of the encoder process that has sent the track's first segment.
 	restartTime time.Time
-	// declareTime is when a segment of the track was last sent with a multivariant playlist, and firstSegmentTime when its first was sent.
-	declareTime, firstSegmentTime time.Time
-	requestCount                  int
+	// firstSegmentTime is when the track's first segment was sent.
+	firstSegmentTime time.Time
+	requestCount     int
 }
 
 // cmafTable holds the tracks of one channel.
@@ -114,7 +114,7 @@ func (c *channel) restoreCMAFTracks() error {
 }
 
 // declareTracks records the state of updated, whose mutex the caller holds, and returns the multivariant playlist of its encoder.
-// That omits the tracks that have stopped, and those of an earlier process. It is nil while headers of other tracks may be about to arrive.
+// That omits the tracks that have stopped, and those of an earlier process. It is nil while the header of the first video track may be about to arrive.
 func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -123,9 +123,7 @@ func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 	if updated.declaration, updated.UseTime = updated.State.Declaration, time.Now(); hasHeader {
 		updated.headerTime = updated.UseTime
 	} else if playlist := &updated.State.Playlist; playlist.FirstSequence == 0 && len(playlist.Listings) == 1 {
-		if updated.restartTime, updated.firstSegmentTime = updated.headerTime, updated.UseTime; updated.UseTime.Sub(updated.headerTime) < reorderWindow && !t.hasJustDeclared(updated) {
-			return nil
-		}
+		updated.restartTime, updated.firstSegmentTime = updated.headerTime, updated.UseTime
 	}
 	var declarations []translate.Declaration
 	for _, track := range t.tracks {
@@ -144,20 +142,7 @@ func (t *cmafTable) declareTracks(updated *cmafTrack, hasHeader bool) []byte {
 		return nil
 	}
 	slices.SortFunc(declarations, func(a, b translate.Declaration) int { return cmp.Compare(a.PlaylistURI, b.PlaylistURI) })
-	if !hasHeader {
-		updated.declareTime = updated.UseTime
-	}
 	return translate.RenderMultivariant(declarations)
-}
-
-// hasJustDeclared reports whether the encoder of updated has declared a ladder at about the time of updated's header, so that the first entry would lack updated.
-func (t *cmafTable) hasJustDeclared(updated *cmafTrack) bool {
-	for _, track := range t.tracks {
-		if track != updated && track.Key.ID == updated.Key.ID && updated.headerTime.Sub(track.declareTime) < reorderWindow && !track.declareTime.Before(track.headerTime) {
-			return true
-		}
-	}
-	return false
 }
 
 // cmafRequest is one POST to a track, which can have a single fragment or last as long as the stream.
@@ -192,7 +177,14 @@ func receiveCMAF(target *registeredChannel, key fileKey, sender uint32, body io.
 			err = r.updateTrack(string(box[4:8]) == "moov", func(state *translate.CMAFTrack) error { return r.addBox(state, box) })
 		}
 	}
-	if endErr := r.updateTrack(false, (*translate.CMAFTrack).EndRequest); errors.Is(err, io.EOF) {
+	endErr := r.updateTrack(false, (*translate.CMAFTrack).EndRequest)
+	r.track.mutex.Lock()
+	defer r.track.mutex.Unlock()
+	// The response also acknowledges the fragments that wait for their video.
+	if len(r.track.State.Further.Held) > 0 {
+		target.writeFormatState(cmafFilePrefix, r.track.Key, r.track)
+	}
+	if errors.Is(err, io.EOF) {
 		return endErr
 	}
 	return err
@@ -252,6 +244,9 @@ func (r *cmafRequest) updateTrack(hasHeader bool, update func(*translate.CMAFTra
 		r.chargedLength = length
 	} else {
 		err = cmp.Or(err, errOutOfMemory)
+	}
+	if track.State.Further.TakeLoss() {
+		c.reporter.reportOmissions(c.name, []string{fmt.Sprintf("audio in the CMAF track %s that no video fragment has followed", track.Key.Path)})
 	}
 	files := track.State.TakeFiles()
 	if hasHeader = hasHeader && err == nil; len(files) == 0 && !hasHeader {

@@ -90,7 +90,9 @@ func (c *channel) addMPD(file upload) error {
 		push = &dashPush{Key: key, channel: c}
 		c.dash.pushes[key] = push
 	}
-	push.state.SetMPD(parsed)
+	if !push.state.SetMPD(parsed) {
+		return nil
+	}
 	if push.updateTime = file.arrivalTime; parsed.HasOpenTemplate() && !bytes.Equal(push.Body, file.body) {
 		push.Body = file.body
 		c.writeFormatState(mpdFilePrefix, key, push)

@@ -111,7 +111,7 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	}
 	submission.Container = cmp.Or(a.container, media.ContainerMPEGTS)
 	if pending.duration > getMaxDuration(submission.TargetDuration) {
-		// Encrypted media is not split.
+		// Encrypted media is not split, nor is a GOP with a dropout.
 		submission.TargetDuration = media.RoundTargetDuration(pending.duration)
 	}
 	for _, listed := range tracks.Alternates {
@@ -119,13 +119,13 @@ func (a *assembler) submitSlot(pending *slot, tracks ladder, holdDuration time.D
 	}
 	submission.HasEncoderDate = slices.ContainsFunc(tracks.Variants, func(listed variant) bool { return !pending.getTags(listed.Track).programTime.IsZero() })
 	submission.ResumesSource = a.entryCount == 1 && a.catalog.findSavedPosition(tracks) != nil
+	submission.FollowsLastSegment = submission.ResumesSource && a.followsSavedPosition(pending, tracks)
 	a.activeLadder, a.lastEpoch, a.nextProgramTime = tracks, pending.epoch, submission.ProgramTime.Add(pending.duration)
 	a.lastHeader = newGapSubmission(submission)
 	pending.submission.header, submission.BeginsEncoder = *a.lastHeader, isNewEncoder
 	a.outputs = append(a.outputs, output{submission, pending.submission, false})
 	a.recordFileGaps(pending, tracks, submission, withheldTracks)
 	a.reportTrackTags(pending, submission.Tags)
-	a.reportUnusedTracks(pending)
 	releaseClips(pending)
 }
 
@@ -139,19 +139,6 @@ func (a *assembler) resetTracks(first *slot, tracks ladder) {
 				a.recordOmission("cues of the track %s that have arrived too late for their video", track)
 			}
 		}
-	}
-}
-
-func (a *assembler) reportUnusedTracks(submitted *slot) {
-	for track, part := range submitted.parts {
-		// A track's first segment can precede the multivariant playlist that adds it.
-		if part.clip != nil && !a.activeLadder.hasTrack(track) && a.lastUnusedTracks[track] {
-			a.recordOmission("the track %s, which is not in the channel's ladder", track)
-		}
-	}
-	clear(a.lastUnusedTracks)
-	for track := range submitted.parts {
-		a.lastUnusedTracks[track] = !a.activeLadder.hasTrack(track)
 	}
 }
 
@@ -268,9 +255,10 @@ func (a *assembler) encodeRendition(source *slot, index int, submission *publish
 		err = errors.New("all renditions must have the same container")
 	}
 	if err != nil {
-		a.recordError(listed.Track, err)
+		a.recordPartError(part, err)
 		return nil
 	}
+	part.recordSaved()
 	submission.Container, submission.Segments[index], rendition.InitLength = clip.Container, segment, initLength
 	rendition.Keys, rendition.InitKeys, rendition.Layout = part.keys, part.initKeys, clip.ComputeLayout()
 	return clip

@@ -93,6 +93,9 @@ func (c *channel) assignMultivariants(s *encoderSession) {
 		if declared.ID != s.id || !declared.Ladder.mentionsTrack(track) || hasOwn && cmp.Or(preferTrue(isOwnSender(declared), isOwnSender(own)), own.Time.Compare(declared.Time)) > 0 {
 			continue
 		}
+		if hasOwn && s.omitsRunningTracks(declared.Ladder, own.Ladder) {
+			continue
+		}
 		declared.IsInherited = declared.IsInherited || slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *encoderSession) bool {
 			return earlier.id == s.id && earlier.catalog.multivariants[declared.Path].Time.Equal(declared.Time) && declared.Time.Before(earlier.updateTime.Add(maxUploadSkew))
 		})
@@ -101,6 +104,19 @@ func (c *channel) assignMultivariants(s *encoderSession) {
 		declared.Ladder.mayGrow = own.Ladder.mayGrow || !declared.Ladder.hasSameTracks(own.Ladder) && !isComplete
 		s.catalog.addMultivariant(declared)
 	}
+}
+
+// omitsRunningTracks reports whether declared is own without tracks that s still receives.
+// A packager declares only those that have begun, so own has then overtaken declared.
+func (s *encoderSession) omitsRunningTracks(declared, own ladder) (isOmitted bool) {
+	for track, position := range s.tracks {
+		if declared.hasTrack(track) && !own.hasTrack(track) {
+			return false
+		}
+		isRunning := !position.IsEnded && s.updateTime.Sub(position.Time) <= s.getTimeout()
+		isOmitted = isOmitted || isRunning && own.hasTrack(track) && !declared.mentionsTrack(track)
+	}
+	return isOmitted && own.mayGrow && declared.countTracks() < own.countTracks()
 }
 
 func (c *channel) addInitSection(file upload) error {

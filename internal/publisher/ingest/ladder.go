@@ -90,6 +90,8 @@ func (l *ladder) sortVariants() {
 
 func (l ladder) isEmpty() bool { return len(l.Variants) == 0 }
 
+func (l ladder) countTracks() int { return len(l.Variants) + len(l.Alternates) }
+
 func (l ladder) hasVariant(track string) bool {
 	return slices.ContainsFunc(l.Variants, func(v variant) bool { return v.Track == track })
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ type fileGaps struct {
 	trackIndex    int
 	track         media.Track
 	firstSequence uint64
-	// lateFiles is parallel to the track's Files. It is nil if they cannot be filled.
-	lateFiles []trackPart
+	// lateFiles is parallel to the track's Files, and has in order the files that share each. It is nil if they cannot be filled.
+	lateFiles [][]trackPart
 	// deadline is when they are submitted, or zero before the first has arrived.
 	deadline time.Time
 	// isRetained means that a shutdown has left lateFiles to the next process.
@@ -48,16 +49,26 @@ func (a *assembler) postponeOvertakers(source *slot) (withheldTracks []string) {
 			source.files[track], source.holeEnds[track] = files[:index], files[index].start
 		}
 	}
+	// The gap of a track that has been overtaken in the next slot belongs here, so that it postpones nothing there.
+	if next := a.aligner.findNextSlot(source); next != nil && !source.isRemainder && !a.embedsAudio && next.isContinuationOf(source) {
+		for track, files := range next.files {
+			if source.files[track] == nil && len(files) > 0 && files[0].followsMissingFile() && files[0].start < next.start+next.duration/2 &&
+				files[0].start-a.getFileCursor(source, track).end > minAudioSpan {
+				source.holeEnds[track] = files[0].start
+			}
+		}
+	}
 	return withheldTracks
 }
 
 // withholdFiles turns the track's files in submission into gaps, and keeps them as late files.
 func (g *fileGaps) withholdFiles(submission *publisher.Submission) {
 	files, track := g.slot.files[g.path], &submission.Tracks[g.trackIndex]
-	track.Files, g.lateFiles = slices.Clone(track.Files), make([]trackPart, len(track.Files))
+	track.Files, g.lateFiles = slices.Clone(track.Files), make([][]trackPart, len(track.Files))
 	for index := range track.Files {
 		if file := &track.Files[index]; file.Length > 0 {
-			g.lateFiles[index], files, file.Length, file.Keys = files[0], files[1:], 0, ""
+			files[0].receipt.addSaved(-files[0].clip.CountSamples())
+			g.lateFiles[index], files, file.Length, file.Keys = []trackPart{files[0]}, files[1:], 0, ""
 		}
 	}
 	track.InitLength, track.InitKeys, submission.Segments[len(submission.Renditions)+g.trackIndex] = 0, "", nil
@@ -79,7 +90,7 @@ func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publ
 		added := &fileGaps{slot: source, owner: owner, path: tracks.Alternates[index].Path, trackIndex: index, track: track}
 		added.firstSequence = a.fileCursors[added.path].nextSequence - uint64(len(track.Files))
 		if submission.Segments[len(submission.Renditions)+index] == nil {
-			added.lateFiles = make([]trackPart, len(track.Files))
+			added.lateFiles = make([][]trackPart, len(track.Files))
 		} else if slices.Contains(withheldTracks, added.path) {
 			added.withholdFiles(submission)
 			added.deadline = source.creationTime.Add(maxLateness)
@@ -127,15 +138,37 @@ func (a *assembler) takeLateAudio(now time.Time, file trackPart) (hasGap bool) {
 	return hasGap
 }
 
+// fillFileGap lets short files share a gap, because its duration is a guess. A packager cuts its first file at a multiple of the segment duration.
 func (a *assembler) fillFileGap(now time.Time, gaps *fileGaps, index int, file trackPart) {
-	if gaps.lateFiles == nil || gaps.lateFiles[index].clip != nil || gaps.track.Container != file.clip.Container {
-		a.aligner.hasLostAudio = true
+	if gaps.lateFiles == nil || gaps.track.Container != file.clip.Container || slices.ContainsFunc(gaps.lateFiles[index], file.conflictsWith) {
+		a.aligner.recordLostAudio(file)
 		return
 	}
-	gaps.lateFiles[index], gaps.deadline = file, now
-	if slices.ContainsFunc(gaps.lateFiles, func(late trackPart) bool { return late.clip == nil }) {
-		gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
+	gaps.lateFiles[index], gaps.deadline = append(gaps.lateFiles[index], file), now
+	slices.SortFunc(gaps.lateFiles[index], func(a, b trackPart) int { return cmp.Compare(a.start, b.start) })
+	for position, files := range gaps.lateFiles {
+		if gap := gaps.track.Files[position]; expectsFile(gaps.slot.start+gap.StartOffset, gap.Duration, files) {
+			gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
+		}
 	}
+}
+
+// expectsFile reports whether the middle of a file before or after files lies in their gap.
+func expectsFile(gapStart, gapDuration time.Duration, files []trackPart) bool {
+	if len(files) == 0 || files[0].isOpaque {
+		return len(files) == 0
+	}
+	if skipped := files[0].skipped; len(skipped) > 0 && skipped[len(skipped)-1].getEnd()-skipped[len(skipped)-1].duration/2 >= gapStart {
+		return true
+	}
+	last := files[len(files)-1]
+	return !last.isLast && last.getEnd() < gapStart+gapDuration/2
+}
+
+// conflictsWith reports whether p overlaps other, or its bytes cannot be concatenated with those of other.
+func (p trackPart) conflictsWith(other trackPart) bool {
+	return p.isOpaque || other.isOpaque || p.keys != other.keys || p.clip.Describe() != other.clip.Describe() ||
+		min(p.getEnd(), other.getEnd())-max(p.start, other.start) > min(p.duration, other.duration)/2
 }
 
 // submitLateAudio submits the late files that are due at now.
@@ -152,15 +185,17 @@ func (a *assembler) submitLateAudio(now time.Time) {
 		track, segment := &submission.Tracks[gaps.trackIndex], &submission.Segments[len(submission.Renditions)+gaps.trackIndex]
 		// The times stay those of the gaps, which live playlists still list.
 		track.Files = slices.Clone(gaps.track.Files)
-		for index, file := range gaps.lateFiles {
-			if file.clip == nil {
-				continue
+		for index, files := range gaps.lateFiles {
+			for _, file := range files {
+				data, initLength, err := a.encodeClip(gaps.path, file.clip)
+				if a.recordPartError(file, err); err != nil {
+					continue
+				}
+				if file.recordSaved(); len(*segment) == 0 {
+					*segment, track.InitLength, track.InitKeys = slices.Clone(data[:initLength]), initLength, file.initKeys
+				}
+				*segment, track.Files[index].Length, track.Files[index].Keys = append(*segment, data[initLength:]...), track.Files[index].Length+len(data)-initLength, file.keys
 			}
-			data, initLength, err := a.encodeClip(gaps.path, file.clip)
-			if a.recordError(gaps.path, err); len(*segment) == 0 {
-				*segment, track.InitLength, track.InitKeys = slices.Clone(data[:initLength]), initLength, file.initKeys
-			}
-			*segment, track.Files[index].Length, track.Files[index].Keys = append(*segment, data[initLength:]...), len(data)-initLength, file.keys
 		}
 		a.outputs = append(a.outputs, output{submission, gaps.slot.submission, true})
 		gaps.lateFiles, gaps.deadline = nil, time.Time{}

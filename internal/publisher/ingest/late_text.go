@@ -9,6 +9,9 @@ import (
 // A late cue travels in the next entry, unless that has other timestamps. Before a splice, a subtitle file
 // that has not arrived therefore gets a gap, which it can fill. See journal/bug-cue-overtaken-by-splice.md.
 
+// maxUndeclaredEntryCount entries can precede an encoder's multivariant playlist. After more, it is taken to send none.
+const maxUndeclaredEntryCount = 4
+
 // textGap is a submitted slot without a segment for the subtitle file with sequence.
 type textGap struct {
 	slot     *slot
@@ -74,7 +77,7 @@ func (a *assembler) takeText(source *slot, tracks ladder, track string) (segment
 	}
 	listedDuration, _ := a.catalog.findNextListing(track)
 	needsGap := source.isRemainder || queue.uploadCredit <= 0 && listedDuration > 0
-	cues := queue.takeCues(source)
+	cues := a.repeatUndeclaredCues(queue, track, queue.takeCues(source))
 	if len(cues) > 0 || !isMissing || !needsGap {
 		return queue.encodeCues(cues)
 	}
@@ -86,6 +89,27 @@ func (a *assembler) takeText(source *slot, tracks ladder, track string) (segment
 	}
 	queue.gaps = append(queue.gaps[max(0, len(queue.gaps)+1-2*maxAudioDelaySegments):], gap)
 	return nil, 0
+}
+
+// repeatUndeclaredCues returns the cues of an entry. The first entry with the encoder's name for track also
+// gets those that have left under an inferred one, because viewers select a track by its name.
+func (a *assembler) repeatUndeclaredCues(queue *textQueue, track string, cues []queuedCue) []queuedCue {
+	isDeclared := a.declaredLadder.hasTrack(track)
+	earlier := queue.undeclaredCues
+	if queue.undeclaredCues = nil; !isDeclared && a.entryCount > maxUndeclaredEntryCount || isDeclared && len(earlier) == 0 {
+		return cues
+	}
+	// A cue that is taken again lasts into this entry.
+	var taken remux.CueIndex
+	for _, cue := range cues {
+		taken.AddCue(cue.Cue)
+	}
+	all := append(slices.DeleteFunc(earlier, func(cue queuedCue) bool { return taken.FindRepeat(cue.Cue) >= 0 }), cues...)
+	if isDeclared {
+		return all
+	}
+	queue.undeclaredCues = all
+	return cues
 }
 
 // fillTextGap reports whether segment has a gap before a splice that has left, and then submits its cues there.
@@ -105,7 +129,8 @@ func (a *assembler) fillTextGap(queue *textQueue, segment *parsedSegment) bool {
 		return false
 	}
 	var late textQueue
-	late.addText(segment.arrivalTime, segment.text)
+	late.addText(segment.arrivalTime, segment.text, segment.receipt)
+	segment.receipt.addSaved(len(late.cues))
 	submission := newGapSubmission(&gap.slot.submission.header)
 	for _, trackIndex := range gap.trackIndexes {
 		submission.Segments[len(submission.Renditions)+trackIndex], submission.Tracks[trackIndex].InitLength = late.encodeCues(late.cues)

@@ -26,6 +26,8 @@ type listing struct {
 	isUsed bool
 	// digest is that of the last file that has matched the listing with the same clock and sequence.
 	digest media.Digest
+	// playlist is the last version that has had the listing, or nil if that exceeds maxRetainedPlaylistLength.
+	playlist *upload
 }
 
 // lacksFile reports whether a playlist lists the path of file, and no segment has arrived for that listing.
@@ -155,6 +157,10 @@ func (c *catalog) addListings(playlist upload, segments []listedSegment) (isOutd
 	isOutdated = c.listings[last.path].clock == clock && c.listings[last.path].sequence == last.sequence && last.sequence < clock.nextSequence
 	// A date range can be added anywhere in a playlist, so each segment also gets the earlier ones.
 	var dateRanges []string
+	var retained *upload
+	if len(playlist.body) <= maxRetainedPlaylistLength {
+		retained = &playlist
+	}
 	for index, segment := range segments {
 		ownTags := segment.tags
 		if index >= len(segments)-maxListedSegments {
@@ -170,7 +176,7 @@ func (c *catalog) addListings(playlist upload, segments []listedSegment) (isOutd
 			if known.clock != clock || known.sequence != segment.sequence {
 				known.digest = media.Digest{}
 			}
-			c.addListing(listing{segment, track, clock, updateTime, isUsed, known.digest})
+			c.addListing(listing{segment, track, clock, updateTime, isUsed, known.digest, retained})
 		}
 		for _, line := range ownTags {
 			if strings.HasPrefix(line, dateRangeTag) {

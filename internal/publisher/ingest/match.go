@@ -121,7 +121,8 @@ func (c *channel) matchSession(s *encoderSession, track string, listed *listedSe
 	}
 	match.hasOtherSender = position.hasOtherSender(arrival)
 	match.arrivalError = (arrival.arrivalTime.Sub(position.Time) - time.Duration(listed.sequence-position.Sequence)*listed.duration).Abs()
-	match.isNext = step == 1 && !c.isAheadOfRealTime(s, track, listed, arrival.arrivalTime) || position.isRestored && match.arrivalError <= maxUploadSkew
+	// The time since the last version can explain those that are lost.
+	match.isNext = step == 1 && !c.isAheadOfRealTime(s, track, listed, arrival.arrivalTime) || (position.isRestored || step > 1) && match.arrivalError <= maxUploadSkew
 	if last := s.sequencer.passed[track]; file != nil && len(last.counters) > 0 && last.sequence+1 == listed.sequence && !listed.isOpaque {
 		match.hasCounters, match.continuesCounters = true, maps.Clone(last.counters).Advance(file.body)
 	}

@@ -265,6 +265,8 @@ func (s *sequencer) recordPassed(now time.Time, segment *parsedSegment) {
 	}
 	if segment.arrivalTime.Sub(last.arrivalTime) < part.duration/2 {
 		s.assembler.burstTime = now
+	} else if !last.arrivalTime.IsZero() && s.isLead(segment) {
+		s.assembler.pacedTime = now
 	}
 	last.missed = slices.DeleteFunc(last.missed, func(missed missedSegment) bool { return missed.sequence == segment.listing.sequence })
 	for index, skipped := range part.skipped {

@@ -167,6 +167,17 @@ func (c *catalog) findSavedPosition(tracks ladder) (position *timelinePosition) 
 	return position
 }
 
+// followsSavedPosition reports whether each rendition of first has the number after that in the previous process's last entry, and no track a discontinuity.
+func (a *assembler) followsSavedPosition(first *slot, tracks ladder) bool {
+	for track, part := range first.parts {
+		saved := a.catalog.savedProgress[track].Timeline
+		if part.isDiscontinuity || tracks.hasVariant(track) && (saved == nil || part.sequence != saved.NextSequence) {
+			return false
+		}
+	}
+	return !first.isMarked
+}
+
 // resumeTimeline prepares for first, this process's first slot, what the previous process's last entry has deferred.
 func (a *assembler) resumeTimeline(first *slot, tracks ladder) {
 	position := a.catalog.findSavedPosition(tracks)

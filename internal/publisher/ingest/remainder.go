@@ -24,10 +24,7 @@ func (a *assembler) submitRemainders(now time.Time, next *slot) {
 		if next == nil {
 			remainder.finalSlot = last
 		}
-		hasFile := slices.ContainsFunc(a.aligner.audioQueue, func(queued queuedAudio) bool {
-			// A crashed encoder's audio can outlast its video.
-			return a.isLeftover(remainder, next, queued.trackPart) && (next != nil || last.isLast || queued.getEnd() < remainder.start+minAudioSpan)
-		})
+		hasFile := slices.ContainsFunc(a.aligner.audioQueue, func(queued queuedAudio) bool { return a.isLeftover(remainder, next, queued.trackPart) })
 		awaitsFile := slices.ContainsFunc(a.activeLadder.listAudioTracks(), func(track string) bool { return a.awaitsAudio(remainder, next, track) })
 		if !hasFile && !awaitsFile && !a.awaitsText(next) && !a.hasLeftoverCue(remainder, next) {
 			return

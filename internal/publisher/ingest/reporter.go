@@ -160,6 +160,7 @@ func (r *reporter) reportSessions(channel string, sessions []SessionStatus, hasS
 func (r *reporter) reportError(channel string, err error) {
 	unplaced, isUnplaced := errors.AsType[*unplacedError](err)
 	if isUnplaced {
+		unplaced.file.receipt.markSettled()
 		if path, keepErr := r.unplaced.keepFile(channel, unplaced.file); keepErr != nil {
 			err = fmt.Errorf("%w; the file cannot be kept: %w", err, keepErr)
 		} else {

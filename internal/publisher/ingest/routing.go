@@ -77,6 +77,14 @@ func (c *channel) findSession(version *playlistVersion, file *upload) *encoderSe
 		}
 		return !s.canContinue(version, c.unlisted) || c.hasForeignTimestamps(s, version.path, version.getNewest(), file) || c.hasLeftSession(s, version)
 	})
+	// A delayed playlist can have opened a later session. That takes no track from its encoder's own.
+	if index := slices.IndexFunc(candidates, func(s *encoderSession) bool { return s.tracks[version.path] != nil }); index >= 0 {
+		if owner := candidates[index]; !owner.tracks[version.path].hasOtherSender(version.upload) {
+			candidates = slices.DeleteFunc(candidates, func(s *encoderSession) bool {
+				return s.openTime.After(owner.openTime) && (!s.sharesTrack(owner) || s.hasOnlyPlaylists() && owner.tracks[version.path].measureStep(version) >= 0 && len(version.segments) > 1)
+			})
+		}
+	}
 	if len(candidates) < 2 {
 		return cmp.Or(candidates...)
 	}
@@ -120,7 +128,7 @@ func (c *channel) canJoin(s *encoderSession, version *playlistVersion, file *upl
 	case version.arrivalTime.Sub(s.getLastUploadTime()) > pendingTimeout && (isFirstVersion || len(s.catalog.clocks) > 0), s.isEnded:
 		return false
 	case isFirstVersion && !s.isProvisional && len(s.catalog.clocks) > 0 && version.getNewest().duration > 0 && version.getOriginTime().After(s.getLastUploadTime()):
-		// The segment has begun after the last upload. If the encoder has only stalled, hasLeftSession reunites its tracks.
+		// The segment has begun after the last upload. If the encoder has only stalled, reuniteSessions joins its tracks.
 		return false
 	case s.id != "":
 		return true
@@ -138,17 +146,36 @@ func (c *channel) sharesMultivariant(s *encoderSession, track string) bool {
 	return s.catalog.findLadder(s.getMainTrack()).mentionsTrack(track) || c.headers.mentionsTracks(s.id, track, s.getMainTrack())
 }
 
-// hasLeftSession reports whether a track of s turns out to belong elsewhere: a multivariant playlist
-// gives it to another encoder, or an earlier session runs with only the other tracks of the same one.
+// hasLeftSession reports whether a multivariant playlist gives a track of s to another encoder.
 func (c *channel) hasLeftSession(s *encoderSession, version *playlistVersion) bool {
-	if s.id == "" && c.headers.mentionsTracks("", version.path) && !c.sharesMultivariant(s, version.path) {
-		return true
+	return s.id == "" && c.headers.mentionsTracks("", version.path) && !c.sharesMultivariant(s, version.path)
+}
+
+func (s *encoderSession) sharesTrack(other *encoderSession) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.tracks)), func(track string) bool { return other.tracks[track] != nil })
+}
+
+func (s *encoderSession) hasOnlyPlaylists() bool {
+	return s.isProvisional && !slices.ContainsFunc(s.history, func(file upload) bool { return classifyFile(file) != kindPlaylist })
+}
+
+// reuniteSessions dissolves each session beside which an earlier one runs with only the other tracks of the same encoder.
+// All its tracks move at once, with the uploads that it has not submitted.
+func (c *channel) reuniteSessions(now time.Time) {
+	for _, s := range slices.Clone(c.sessions) {
+		index := slices.Index(c.sessions, s)
+		if index < 0 || len(s.tracks) == 0 || !slices.ContainsFunc(c.sessions[:index], func(earlier *encoderSession) bool {
+			return earlier.id == s.id && len(earlier.tracks) > 0 && !s.sharesTrack(earlier) && earlier.updateTime.After(s.openTime) && earlier.isRunning(now) &&
+				(s.id != "" || c.sharesMultivariant(earlier, s.firstTrack))
+		}) {
+			continue
+		}
+		if s.isProvisional {
+			c.regroupSessions("", func(other *encoderSession) bool { return other == s }, 1)
+		} else {
+			c.removeSession(s)
+		}
 	}
-	return slices.ContainsFunc(c.sessions[:slices.Index(c.sessions, s)], func(earlier *encoderSession) bool {
-		sharesTrack := slices.ContainsFunc(slices.Collect(maps.Keys(s.tracks)), func(track string) bool { return earlier.tracks[track] != nil })
-		return earlier.id == s.id && !sharesTrack && earlier.updateTime.After(s.openTime) && earlier.isRunning(version.arrivalTime) &&
-			(s.id != "" || c.sharesMultivariant(earlier, version.path))
-	})
 }
 
 // hasDeclaredPeer reports whether s has no multivariant playlist, and runs beside a session that has one.
@@ -157,6 +184,15 @@ func (c *channel) hasDeclaredPeer(s *encoderSession) bool {
 	return s.id == "" && !s.hasMultivariant() && s.assembler.activeLadder.isEmpty() && slices.ContainsFunc(c.sessions, func(other *encoderSession) bool {
 		return other.id == "" && other.hasMultivariant() &&
 			(s.updateTime.Sub(other.getLastUploadTime()) <= other.getTimeout() || len(s.assembler.aligner.audioQueue) > 0 && !other.updateTime.Before(s.openTime))
+	})
+}
+
+// hasUndeclaredTrack reports whether s has had no entry, and its encoder may have begun a track that its multivariant playlist lacks.
+func (c *channel) hasUndeclaredTrack(s *encoderSession) bool {
+	declared := s.catalog.findLadder(s.getMainTrack())
+	return s.isProvisional && slices.ContainsFunc(c.sessions[slices.Index(c.sessions, s):], func(other *encoderSession) bool {
+		return (other == s || other.id == s.id && !other.hasMultivariant()) &&
+			slices.ContainsFunc(slices.Collect(maps.Keys(other.tracks)), func(track string) bool { return !declared.mentionsTrack(track) })
 	})
 }
 
@@ -181,6 +217,9 @@ func (c *channel) openSession(version *playlistVersion, file *upload) (*encoderS
 		c.removeSession(oldest)
 	}
 	opened := c.addSession(drawSessionNumber(), version.id)
+	if previous := c.findLastAssembler(); previous != nil && previous.aligner.findPendingSlot() == nil {
+		opened.assembler.previousTrackCount = len(previous.lastHeader.Segments)
+	}
 	opened.isProvisional, opened.openTime, c.hasUnsavedState = true, version.arrivalTime, true
 	opened.embedsAudio = !c.isEnded && slices.ContainsFunc(c.sessions, func(s *encoderSession) bool { return s.embedsAudio && s.assembler.lastHeader != nil })
 	return opened, nil

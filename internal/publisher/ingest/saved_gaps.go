@@ -61,11 +61,11 @@ func (a *assembler) listSavedEntries(now time.Time) []savedEntry {
 // canResume reports whether g lacks a file, and fillSavedGap of the next process will restore the others.
 // The origin fills a track once, so submitting those now would lose the missing one.
 func (g *fileGaps) canResume(isRestorable func(*upload) bool) (lacksFile bool) {
-	for index, file := range g.lateFiles {
+	for index, files := range g.lateFiles {
 		gap := g.track.Files[index]
-		if file.clip == nil {
+		if len(files) == 0 {
 			lacksFile = true
-		} else if file.source == nil || !isRestorable(file.source) || file.sequence != g.firstSequence+uint64(index) ||
+		} else if file := files[0]; len(files) > 1 || file.source == nil || !isRestorable(file.source) || file.sequence != g.firstSequence+uint64(index) ||
 			!matchesGap(gap, g.slot.start, file, !file.isOpaque) || file.isSplit {
 			return false
 		}
@@ -110,7 +110,7 @@ func (a *assembler) fillSavedFile(now time.Time, entry savedEntry, gap *savedGap
 	}
 	if gap.audio == nil {
 		trackIndex := gap.SegmentIndex - renditionCount
-		gap.audio = &fileGaps{slot: target, path: gap.Track, trackIndex: trackIndex, track: entry.Header.Tracks[trackIndex], lateFiles: make([]trackPart, len(gap.Files))}
+		gap.audio = &fileGaps{slot: target, path: gap.Track, trackIndex: trackIndex, track: entry.Header.Tracks[trackIndex], lateFiles: make([][]trackPart, len(gap.Files))}
 		gap.audio.track.Files, gap.audio.firstSequence, a.fileGaps = gap.Files, gap.FirstSequence, append(a.fileGaps, gap.audio)
 	}
 	a.fillFileGap(now, gap.audio, fileIndex, part)

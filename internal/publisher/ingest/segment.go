@@ -22,7 +22,7 @@ type parsedSegment struct {
 // parseSegment reads segment. Timestamps that wrap get the value nearest to expectedStart.
 func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSegment, error) {
 	parsed := &parsedSegment{trackSegment: segment, part: trackPart{
-		track: segment.track, source: &segment.upload, digest: segment.digest, uploadLength: len(segment.body),
+		track: segment.track, source: &segment.upload, receipt: segment.receipt, digest: segment.digest, uploadLength: len(segment.body),
 		sequence: segment.listing.sequence,
 	}}
 	var clip *remux.Clip
@@ -50,7 +50,10 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	if err != nil || clip == nil {
 		return parsed, err
 	}
-	if isListedDurationBetter(segment.listing.duration, clip.GetDuration()) {
+	// Gaps would cover the rest of a longer duration, for which the next fMP4 segment can have the timestamps.
+	isOverlong := clip.Container == media.ContainerFMP4 && clip.HasVideo() && clip.GetDuration() > 0 && segment.listing.usualDuration > 0 &&
+		segment.listing.duration > getMaxDuration(max(segment.listing.usualDuration, clip.GetDuration()))
+	if parsed.part.isTruncated = isOverlong; !isOverlong && isListedDurationBetter(segment.listing.duration, clip.GetDuration()) {
 		clip = clip.WithDuration(segment.listing.duration)
 	}
 	if duration := clip.GetDuration(); duration <= 0 || duration > maxOutage {

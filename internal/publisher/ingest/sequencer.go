@@ -37,10 +37,12 @@ func (s *sequencer) addSegment(now time.Time, segment trackSegment) {
 		return
 	}
 	if parsed.text != nil {
+		segment.receipt.recordParsed(s.assembler, segment.track, len(parsed.text.Cues))
 		s.updateLadder(segment.track)
 		s.assembler.addSegment(now, parsed)
 		return
 	}
+	segment.receipt.recordParsed(s.assembler, segment.track, parsed.part.clip.CountSamples())
 	if s.chooseTimeSource(parsed); segment.hasSavedProgress && s.assembler.fillSavedGap(now, parsed) {
 		return
 	}
@@ -73,6 +75,7 @@ func (s *sequencer) passSegment(now time.Time, segment *parsedSegment) {
 	} else {
 		s.chooseTimeSource(segment)
 	}
+	s.skipHeldFrame(segment)
 	s.assignPeriod(now, segment)
 	s.recordPassed(now, segment)
 	if isLead {

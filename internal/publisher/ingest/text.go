@@ -37,6 +37,8 @@ type textQueue struct {
 	missedSequences []uint64
 	lastCueStart    time.Duration
 	gaps            []textGap
+	// undeclaredCues holds those that have been sent before a multivariant playlist has named the track.
+	undeclaredCues []queuedCue
 }
 
 type queuedCue struct {
@@ -45,6 +47,7 @@ type queuedCue struct {
 	listedSpan span
 	// source is its upload, which has header.
 	source      *upload
+	receipt     *receipt
 	header      []byte
 	arrivalTime time.Time
 	spliceCount int
@@ -89,8 +92,8 @@ func (c queuedCue) getSpan(isOpaque bool) span {
 	return span{start, max(c.listedSpan.end, c.listedSpan.start+c.End-c.Start) - margin}
 }
 
-// addText reports false if the queue is full.
-func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
+// addText takes the cues of the upload with receipt. It reports false if the queue is full.
+func (q *textQueue) addText(now time.Time, text *remux.Text, receipt *receipt) bool {
 	// An upload just after a slot that had none was meant for that slot, so the next one waits again.
 	if delay := now.Sub(q.slotTime); delay > DefaultRenditionDeadline {
 		q.uploadCredit = max(q.uploadCredit, 0)
@@ -106,16 +109,23 @@ func (q *textQueue) addText(now time.Time, text *remux.Text) bool {
 			length += len(queued.header)
 		}
 	}
+	var known remux.CueIndex
+	for _, queued := range q.cues {
+		known.AddCue(queued.Cue)
+	}
 	for _, cue := range text.Cues {
 		// Each segment that a cue overlaps repeats it.
-		if index := slices.IndexFunc(q.cues, func(queued queuedCue) bool { return queued.IsRepeatOf(cue) }); index >= 0 {
+		if index := known.FindRepeat(cue); index >= 0 {
 			q.cues[index].listedSpan.end, q.cues[index].arrivalTime = q.listedSpan.end, now
+			receipt.addSaved(1)
 			continue
 		}
 		if length += len(cue.Payload); length > maxTextLength {
+			receipt.markSettled()
 			return false
 		}
-		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, header: text.Header, arrivalTime: now, spliceCount: q.spliceCount})
+		known.AddCue(cue)
+		q.cues = append(q.cues, queuedCue{Cue: cue, listedSpan: q.listedSpan, source: q.source, receipt: receipt, header: text.Header, arrivalTime: now, spliceCount: q.spliceCount})
 	}
 	return true
 }
@@ -185,6 +195,9 @@ func (q *textQueue) takeCues(target *slot) []queuedCue {
 		isAfterSplice := cue.spliceCount > q.videoSpliceCount && (shown.end < target.start || shown.start >= end)
 		isAhead := isAfterSplice || shown.start >= end && shown.start < end+maxOutage
 		if !isAhead && !cue.isSent || shown.start < end && shown.end > target.start {
+			if !cue.isSent {
+				cue.receipt.addSaved(1)
+			}
 			taken, cue.isSent = append(taken, cue), true
 		}
 		if isAhead || shown.start < end && shown.end > end {
@@ -215,14 +228,25 @@ func (q *textQueue) encodeCues(cues []queuedCue) (segment []byte, initLength int
 
 // removeSentCues keeps a cue from lasting beyond a change of timestamps.
 func (q *textQueue) removeSentCues() {
+	q.undeclaredCues = nil
 	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return cue.isSent })
 }
 
 // removeEarlierPeriod prepares for first, at which timestamps change. It reports whether
 // a cue from before that splice has arrived too late, and would be shown over other video.
 func (q *textQueue) removeEarlierPeriod(first *slot) bool {
+	return q.discardCues(func(cue queuedCue) bool { return q.isFromEarlierPeriod(cue, first) })
+}
+
+// discardCues reports whether it has removed a cue. The caller names that omission.
+func (q *textQueue) discardCues(isDiscarded func(queuedCue) bool) bool {
 	count := len(q.cues)
-	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool { return q.isFromEarlierPeriod(cue, first) })
+	q.cues = slices.DeleteFunc(q.cues, func(cue queuedCue) bool {
+		if isDiscarded(cue) {
+			cue.receipt.markSettled()
+		}
+		return isDiscarded(cue)
+	})
 	return len(q.cues) < count
 }
 
@@ -234,7 +258,7 @@ func (q *textQueue) isFromEarlierPeriod(cue queuedCue, first *slot) bool {
 func (a *assembler) discardQueuedTracks() {
 	a.aligner.discardAudio(func(queuedAudio) bool { return true })
 	for track, queue := range a.textQueues {
-		if queue.removeSentCues(); len(queue.cues) > 0 {
+		if queue.removeSentCues(); queue.discardCues(func(queuedCue) bool { return true }) {
 			a.recordOmission("cues of the track %s after the end of the video", track)
 		}
 	}

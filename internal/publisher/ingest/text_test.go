@@ -19,7 +19,7 @@ func TestCuesAreCutAtTheSlotsBoundaries(t *testing.T) {
 		spanning + "00:04.500 --> 00:05.000\r\nearly\r\n", spanning, "", "00:05.200 --> 00:05.900\r\nlate\r\n", "",
 	} {
 		start := 10*time.Second + time.Duration(index)*2*time.Second
-		queue.addText(time.Time{}, remux.ParseWebVTT([]byte(header+upload), start))
+		queue.addText(time.Time{}, remux.ParseWebVTT([]byte(header+upload), start), nil)
 		segment, _ := queue.encodeCues(queue.takeCues(&slot{start: start, duration: 2 * time.Second}))
 		var words []string
 		for _, cue := range remux.ParseWebVTT(segment, start).Cues {

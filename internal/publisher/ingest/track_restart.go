@@ -85,7 +85,7 @@ func (c *channel) moveTrack(owner, current *encoderSession, versions []recentVer
 	c.hasUnsavedState = true
 	switch {
 	case len(current.tracks) > 0:
-	case current.isProvisional && !slices.ContainsFunc(current.history, func(file upload) bool { return classifyFile(file) != kindPlaylist }):
+	case current.hasOnlyPlaylists():
 		// owner has all its segments.
 		c.sessions = slices.DeleteFunc(c.sessions, func(other *encoderSession) bool { return other == current })
 	default:

@@ -18,6 +18,7 @@ func (c *channel) assignUnlisted(now time.Time, maxLength int) {
 	var remaining []upload
 	for _, file := range c.unlisted {
 		if c.isEncryptedInit(file) {
+			file.receipt.markSettled()
 			if err := c.addInitSection(file); err != nil {
 				c.reporter.reportError(c.name, &unplacedError{file, err})
 			}
@@ -26,10 +27,12 @@ func (c *channel) assignUnlisted(now time.Time, maxLength int) {
 		} else if now.Sub(c.getWaitStart(file)) < predecessorTimeout || !c.isRepeat(file) {
 			// A repeat waits too, because another process can send the same bytes.
 			remaining = append(remaining, file)
+		} else {
+			file.receipt.markSettled()
 		}
 	}
 	for len(remaining) > 0 && (len(remaining) > maxPendingCount || measureUploads(remaining) > maxLength || now.Sub(c.getWaitStart(remaining[0])) >= pendingTimeout) {
-		if !c.isRepeat(remaining[0]) {
+		if remaining[0].receipt.markSettled(); !c.isRepeat(remaining[0]) {
 			c.reporter.reportError(c.name, &unplacedError{remaining[0], errors.New("no media playlist lists the segment")})
 		}
 		remaining = slices.Delete(remaining, 0, 1)

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 )
 
@@ -23,6 +22,9 @@ const waitingNameFormat, waitingSessionFormat = "%020d-%08x", "-%016x"
 
 // maxStoredPlaylistLength bounds a playlist that is stored beside its waiting segments. They wait for the next version of a longer one.
 const maxStoredPlaylistLength = 512 << 10
+
+// maxRetainedPlaylistLength bounds a version that remains in memory after a later one has arrived.
+const maxRetainedPlaylistLength = 32 << 10
 
 func (c *channel) getWaitingDirectory() string {
 	return filepath.Join(c.options.StateDirectory, c.name+".waiting")
@@ -36,7 +38,7 @@ func (s *encoderSession) listWaitingUploads() (files []*upload) {
 	isNil := func(file *upload) bool { return file == nil }
 	files = slices.DeleteFunc(append(files, s.assembler.listWaitingUploads()...), isNil)
 	for _, file := range files {
-		files = append(files, s.catalog.findPlaylist(file.path))
+		files = append(files, s.catalog.listPlaylists(file.path)...)
 	}
 	return slices.DeleteFunc(files, isNil)
 }
@@ -49,8 +51,13 @@ func (c *catalog) findPlaylist(path string) *upload {
 	return nil
 }
 
-func (a *assembler) listWaitingUploads() (files []*upload) {
-	var parts []trackPart
+// listPlaylists returns the result of findPlaylist, and the last version that has listed path, which a sliding playlist can have passed. Either can be nil.
+func (c *catalog) listPlaylists(path string) []*upload {
+	return []*upload{c.findPlaylist(path), c.listings[path].playlist}
+}
+
+// listWaitingParts returns the audio and video that is in no submission yet. An element can be a repeat.
+func (a *assembler) listWaitingParts() (parts []trackPart) {
 	for _, pending := range a.aligner.slots {
 		for track, part := range pending.parts {
 			if pending.submission == nil {
@@ -59,17 +66,21 @@ func (a *assembler) listWaitingUploads() (files []*upload) {
 		}
 	}
 	for _, gaps := range a.fileGaps {
-		parts = append(parts, gaps.lateFiles...)
-	}
-	for _, part := range parts {
-		files = append(files, part.source)
+		parts = append(parts, slices.Concat(gaps.lateFiles...)...)
 	}
 	for _, queued := range a.aligner.audioQueue {
-		files = append(files, queued.source)
+		parts = append(parts, queued.trackPart)
+	}
+	return parts
+}
+
+func (a *assembler) listWaitingUploads() (files []*upload) {
+	for _, part := range a.listWaitingParts() {
+		files = append(files, part.source)
 	}
 	for _, queue := range a.textQueues {
 		for _, cue := range queue.cues {
-			if !cue.isSent {
+			if !cue.isSent && (len(files) == 0 || files[len(files)-1] != cue.source) {
 				files = append(files, cue.source)
 			}
 		}
@@ -152,7 +163,7 @@ func (c *channel) syncWaitingUpload(uploadPath string, body []byte) {
 	files := []*upload{{body: body}}
 	for _, s := range c.sessions {
 		if key := parseFileKey(uploadPath); key.ID == s.id {
-			files = append(files, s.catalog.findPlaylist(key.Path))
+			files = append(files, s.catalog.listPlaylists(key.Path)...)
 		}
 	}
 	for _, file := range files {
@@ -241,7 +252,8 @@ func (c *channel) restoreWaitingUploads() error {
 			playlists[owner] = append(playlists[owner], file)
 			continue
 		}
-		file.digest, file.firstArrivalTime, file.arrivalTime = media.ComputeDigest(body), file.arrivalTime, time.Now()
+		file = c.openReceipt(file)
+		file.firstArrivalTime, file.arrivalTime = file.arrivalTime, time.Now()
 		if segments = append(segments, file); fieldCount > 2 {
 			c.restoreSession(number, file.id).addSegment(file)
 		} else {

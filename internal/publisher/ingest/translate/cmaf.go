@@ -49,6 +49,7 @@ type CMAFTrack struct {
 	// SentLength and SentDuration give the mean bitrate.
 	SentLength   int64         `json:"sent_length,omitempty"`
 	SentDuration time.Duration `json:"sent_duration,omitempty"`
+	Further      FurtherTracks `json:"further,omitzero"`
 	// TargetDuration is the least duration of a segment, unless the keyframes are over half of that apart.
 	TargetDuration time.Duration `json:"-"`
 	// HasRestartedPeer means that another track of the encoder has restarted since the previous fragment of this one.
@@ -75,7 +76,9 @@ type CMAFTrack struct {
 }
 
 // CountBufferedBytes returns the length of the boxes that are in no File yet.
-func (t *CMAFTrack) CountBufferedBytes() int { return len(t.prefix) + len(t.segment) }
+func (t *CMAFTrack) CountBufferedBytes() int {
+	return len(t.prefix) + len(t.segment) + len(t.Further.Held) + len(t.Further.repeated)
+}
 
 // TakeFiles returns the files that are complete, in the order in which an HLS encoder uploads them.
 func (t *CMAFTrack) TakeFiles() (files []File) {
@@ -99,6 +102,7 @@ func (t *CMAFTrack) AddBox(boxType string, box []byte) error {
 		return t.endFragment(box)
 	case "mfra":
 		t.cutSegment()
+		t.Further.discardHeld()
 		if !t.Playlist.IsEnded && len(t.Playlist.Listings) > 0 {
 			t.Playlist.IsEnded = true
 			t.files = append(t.files, File{t.Declaration.PlaylistURI, t.Playlist.Render()})
@@ -132,7 +136,10 @@ func (t *CMAFTrack) addHeader(moov []byte) error {
 	if err != nil {
 		return err
 	}
-	t.cutSegment()
+	if t.cutSegment(); !bytes.Equal(section, t.InitSection) {
+		t.Further.discardHeld()
+		t.Further.isInterleaved = false
+	}
 	t.header, t.InitSection, t.isDeclared, t.followsHeader = header, section, false, true
 	t.Declaration = Declaration{
 		PlaylistURI: t.Directory + "/index.m3u8", Kind: cmp.Or(trackKinds[header.Handler], Kind(header.Handler)), Language: strings.TrimPrefix(header.Language, "und"),
@@ -156,7 +163,7 @@ func (t *CMAFTrack) beginFragment(moof []byte) (err error) {
 		}
 	}
 	info, hasSamples, err := t.header.ReadFragment(moof)
-	if err != nil {
+	if err = cmp.Or(err, t.Further.readFragment(t.header, moof, hasSamples)); err != nil {
 		return err
 	}
 	if len(t.prefix) >= 8 && string(t.prefix[4:8]) == "ftyp" {
@@ -175,15 +182,19 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 	if t.prefix, t.fragment = nil, nil; info == nil {
 		return errors.New("box moof must precede box mdat: the track must be fragmented MP4")
 	}
-	if !t.IsCarried() || !t.hasSamples && len(t.segment) == 0 {
+	if !t.IsCarried() {
 		return nil
 	}
-	if !t.hasSamples { // It belongs to another track of the same header.
-		t.segment = append(append(t.segment, prefix...), mdat...)
+	if !t.hasSamples {
+		// A fragment without any samples is no loss.
+		if len(t.segment) > 0 || slices.ContainsFunc(t.Further.current, func(further remux.FragmentInfo) bool { return further != remux.FragmentInfo{} }) {
+			t.Further.addFragment(slices.Concat(prefix, mdat))
+			t.completeFragment()
+		}
 		return nil
 	}
 	// An encoder that reconnects can number its moof boxes anew.
-	checksum, goesBack := crc32.Update(uint32(info.Start.Microseconds()), crc32.IEEETable, mdat), info.Start < t.End-min(cutTolerance, info.Duration/2)
+	checksum, goesBack := crc32.Update(uint32(info.Start.Microseconds()), crc32.IEEETable, mdat), precedesEnd(*info, t.End)
 	isRepeat := goesBack && t.isRepeat(info, checksum)
 	switch t.followsHeader = false; {
 	case isRepeat:
@@ -194,7 +205,7 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		t.Playlist, t.Remembered, t.hasSync, t.hasChunks, t.syncInterval, t.isDeclared = Playlist{}, nil, false, false, 0, false
 		t.RestartCount++
 	}
-	if len(t.segment) == 0 {
+	if t.Further.followMainFragment(goesBack); len(t.segment) == 0 {
 		t.segmentStart = info.Start
 	}
 	t.segment, t.End = append(append(t.segment, prefix...), mdat...), info.Start+info.Duration
@@ -205,13 +216,22 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		}
 		t.syncTime, t.hasSync = info.Start, true
 	}
-	if t.expectsKeyframe() && t.endsSegment(t.End) || t.End-t.segmentStart >= maxSegmentDuration || len(t.segment) >= maxSegmentLength {
-		t.cutSegment()
-	}
+	t.completeFragment()
 	if brands, _, _ := bytes.Cut(prefix, []byte("moof")); len(brands) > 8 && string(brands[4:8]) == "styp" && bytes.Contains(brands, []byte("lmsg")) {
 		return t.AddBox("mfra", nil)
 	}
 	return nil
+}
+
+// completeFragment adds the held fragments to the open segment, and cuts that if no further fragment belongs to it.
+func (t *CMAFTrack) completeFragment() {
+	if len(t.segment) == 0 {
+		return
+	}
+	t.segment, t.Further.Held = append(t.segment, t.Further.Held...), nil
+	if t.expectsKeyframe() && t.endsSegment(t.End) && t.Further.hasAudioUntil(t.header, t.End) || t.End-t.segmentStart >= maxSegmentDuration || len(t.segment) >= maxSegmentLength {
+		t.cutSegment()
+	}
 }
 
 // isRepeat reports whether a fragment that goes back is a retransmission. An encoder that restarts on the same file sends equal bytes too,

@@ -26,11 +26,50 @@ type DASHPush struct {
 	mpd *MPD
 	// playlists has the latest playlist of each track, by its URI.
 	playlists map[string]*Playlist
-	isChanged bool
+	// firstVersions has the playlist of each track that an MPD has shown with only one segment.
+	firstVersions map[string]*Playlist
+	isChanged     bool
 }
 
-// SetMPD replaces the previous version.
-func (p *DASHPush) SetMPD(mpd *MPD) { p.mpd, p.isChanged = mpd, true }
+// SetMPD replaces the previous version, and reports true, unless that has overtaken mpd.
+func (p *DASHPush) SetMPD(mpd *MPD) bool {
+	if p.mpd != nil && mpd.isOvertakenBy(p.mpd) {
+		return false
+	}
+	firstVersions := map[string]*Playlist{}
+	for _, track := range mpd.Tracks {
+		if first := p.firstVersions[track.PlaylistURI]; len(track.playlist.Listings) == 1 {
+			firstVersions[track.PlaylistURI] = track.numberTimeline(nil)
+		} else if first != nil && len(track.playlist.Listings) > 1 && track.playlist.Listings[0].URI == first.Listings[0].URI {
+			firstVersions[track.PlaylistURI] = first
+		}
+	}
+	p.mpd, p.firstVersions, p.isChanged = mpd, firstVersions, true
+	return true
+}
+
+// isOvertakenBy reports whether m is an earlier version from the process of current. The encoder's clock can step back,
+// and Shaka Packager's publishTime has whole seconds, so m must also list no segment after those of current.
+func (m *MPD) isOvertakenBy(current *MPD) bool {
+	if m.isEnded || m.publishTime.IsZero() || m.publishTime.After(current.publishTime) || m.startTime != current.startTime {
+		return false
+	}
+	isEarlier := m.publishTime.Before(current.publishTime)
+	isBehind := len(m.Tracks) < len(current.Tracks)
+	for _, track := range m.Tracks {
+		index := slices.IndexFunc(current.Tracks, func(other *MPDTrack) bool { return other.PlaylistURI == track.PlaylistURI })
+		if index < 0 || track.open != nil {
+			return false
+		}
+		own, known := &track.playlist, &current.Tracks[index].playlist
+		isListed := len(own.Listings) == 0 || slices.ContainsFunc(known.Listings, func(listed Listing) bool { return listed.URI == own.Listings[len(own.Listings)-1].URI })
+		if !isListed && (!isEarlier || own.getNextSequence() >= known.getNextSequence()) {
+			return false
+		}
+		isBehind = isBehind || own.getNextSequence() < known.getNextSequence()
+	}
+	return isBehind
+}
 
 // HasSegments reports whether the first call of TakePlaylists would list a segment.
 func (p *DASHPush) HasSegments(uploads Uploads) bool {
@@ -71,6 +110,10 @@ func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []
 		declarations[len(declarations)-1].ChannelCount = header.ChannelCount
 		var versions []*Playlist
 		if track.open == nil && len(track.playlist.Listings) > 0 {
+			// Only after that version does a session wait for a first segment that later ones have overtaken.
+			if first := p.firstVersions[track.PlaylistURI]; last == nil && first != nil && len(track.playlist.Listings) > 1 {
+				versions = append(versions, first)
+			}
 			versions = append(versions, track.numberTimeline(last))
 		}
 		for _, segment := range openSegments {

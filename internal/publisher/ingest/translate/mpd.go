@@ -44,6 +44,8 @@ type mpdElement struct {
 	Codecs      string `xml:"codecs,attr"`
 	Language    string `xml:"lang,attr"`
 	Bandwidth   string `xml:"bandwidth,attr"`
+	StartTime   string `xml:"availabilityStartTime,attr"`
+	PublishTime string `xml:"publishTime,attr"`
 
 	BaseURLs        []string         `xml:"BaseURL"`
 	Labels          []string         `xml:"Label"`
@@ -97,6 +99,9 @@ type MPD struct {
 	// Omissions names what is not carried.
 	Omissions []string
 	isEnded   bool
+	// startTime is the text of availabilityStartTime. publishTime is zero if the MPD has none with a time zone.
+	startTime   string
+	publishTime time.Time
 }
 
 // MPDTrack is the Representations with one ID. Its URIs are relative to the MPD.
@@ -136,7 +141,8 @@ func ParseMPD(name string, body []byte) (*MPD, error) {
 	if len(root.Periods) == 0 {
 		return nil, errors.New("MPD must have at least one Period, got none")
 	}
-	parsed, defaults := &MPD{isEnded: !strings.EqualFold(root.Type, "dynamic")}, root.inherit(&mpdElement{})
+	parsed, defaults := &MPD{isEnded: !strings.EqualFold(root.Type, "dynamic"), startTime: root.StartTime}, root.inherit(&mpdElement{})
+	parsed.publishTime, _ = time.Parse(time.RFC3339, strings.TrimSpace(root.PublishTime)) // The attribute is optional in a static MPD.
 	for _, period := range root.Periods[max(0, len(root.Periods)-maxMPDPeriodCount):] {
 		cues, err := parsed.listCues(period.EventStreams)
 		if err != nil {
