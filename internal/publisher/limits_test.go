@@ -42,13 +42,21 @@ func requireExactTakeover(t *testing.T, count int, takeover func(a, b *simulated
 }
 
 // requireSharedTimestamps runs a takeover in which arrival times misjudge an encoder's delay, and shared timestamps do not.
-// journal/bug-takeover-misjudges-encoder-delay.md shows why no receiver can do without them.
+// journal/bug-takeover-misjudges-encoder-delay.md shows why no receiver can do without them. The origin must still keep every segment.
 func requireSharedTimestamps(t *testing.T, count int, takeover func(a, b *simulatedPublisher)) {
 	t.Helper()
 	requireExactTakeover(t, count, takeover)
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
-		if takeover(a, b); origin.checkSegmentCounts(count) == nil {
-			origin.Error("the takeover needs no shared timestamps, so the manual's limit is outdated")
+		takeover(a, b)
+		testutil.ExpectFailure(origin, "takeover-misjudges-encoder-delay", "at most 1 repeat", func() error { return origin.checkSegmentCounts(count) })
+		isSaved := map[string]bool{}
+		for _, entry := range slices.Concat(origin.saved, origin.missed, origin.copies) {
+			if !entry.IsEnd {
+				isSaved[origin.getLabel(entry)[1:]] = true
+			}
+		}
+		if len(isSaved) != count {
+			origin.Errorf("expected %d different segments in the channel and its missed media, got %v", count, isSaved)
 		}
 	})
 }
@@ -65,10 +73,15 @@ func TestTakeoverFromAnEncoderThatStartedBehind(t *testing.T) {
 func TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource(t *testing.T) {
 	t.Parallel()
 	const standbyIndex = 8
-	requireSharedTimestamps(t, 20, func(a, b *simulatedPublisher) {
+	takeover := func(a, b *simulatedPublisher) {
 		go a.submitWithDelays(listSegmentLabels("a", 0, 15), -1, getStallDelay)
 		time.Sleep(standbyIndex*segmentDuration + getStallDelay(standbyIndex) + 800*time.Millisecond)
 		b.submitLabels(listSegmentLabels("b", standbyIndex, 20)...)
+	}
+	requireExactTakeover(t, 20, takeover)
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		takeover(a, b)
+		testutil.RequireSuccess(origin, origin.checkSegmentCounts(20))
 	})
 }
 

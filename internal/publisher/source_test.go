@@ -31,8 +31,8 @@ func (p *simulatedPublisher) submitWithSplice(labels []string, spliceIndex int, 
 }
 
 // runWithDelayedEncoder checks a takeover after primaryCount segments, with getDelay for the encoder of each publisher in turn.
-// A delayed standby needs shared timestamps, and so does a delayed primary if isPrimaryMisjudged.
-func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, primaryCount, spliceIndex int, isRestart, isPrimaryMisjudged bool) {
+// A delayed standby needs shared timestamps.
+func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, primaryCount, spliceIndex int, isRestart bool) {
 	for delayedIndex, role := range []string{"primary", "standby"} {
 		t.Run(fmt.Sprint(role, ", takeover ", primaryCount, ", splice ", spliceIndex, ", restart ", isRestart), func(t *testing.T) {
 			schedules := [2]func(int) time.Duration{newDelaySchedule(), newDelaySchedule()}
@@ -42,7 +42,7 @@ func runWithDelayedEncoder(t *testing.T, getDelay func(int) time.Duration, prima
 				time.Sleep(500 * time.Millisecond)
 				b.submitWithSplice(append(listSegmentLabels("b", 0, 22), "end"), spliceIndex, isRestart, schedules[1])
 			}
-			if role == "standby" || isPrimaryMisjudged {
+			if role == "standby" {
 				requireSharedTimestamps(t, 22, takeover)
 				return
 			}
@@ -59,15 +59,15 @@ func TestEncoderThatFallsBehindAfterADiscontinuityKeepsItsLag(t *testing.T) {
 	t.Parallel()
 	getDelay := newDelaySchedule(2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800, 2800)
 	for _, primaryCount := range []int{11, 14} {
-		runWithDelayedEncoder(t, getDelay, primaryCount, 3, false, primaryCount == 14)
-		runWithDelayedEncoder(t, getDelay, primaryCount, 6, true, primaryCount == 14)
+		runWithDelayedEncoder(t, getDelay, primaryCount, 3, false)
+		runWithDelayedEncoder(t, getDelay, primaryCount, 6, true)
 	}
 }
 
 func TestOneRealTimeIntervalDoesNotEndABacklog(t *testing.T) {
 	t.Parallel()
 	getDelay := newDelaySchedule(14000, 1000, 2000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000)
-	runWithDelayedEncoder(t, getDelay, 12, -1, false, false)
+	runWithDelayedEncoder(t, getDelay, 12, -1, false)
 	// The standby is disconnected while the primary saves a part of its backlog.
 	requireSharedTimestamps(t, 20, func(a, b *simulatedPublisher) {
 		b.setLinkCut(true)

@@ -245,7 +245,7 @@ func TestLateSourceCoversOnlyItsOwnContent(t *testing.T) {
 			a.submitLabels(label)
 			time.Sleep(time.Second)
 		}
-		origin.requireLabels("a0 a1 a2 a3 a4 b4 b5 b6 b7")
+		origin.requireLabels("a0 a1 a2 a3 b3 b4 b5 b6 b7")
 	})
 }
 

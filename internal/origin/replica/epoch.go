@@ -39,6 +39,7 @@ func (r *Replica) confirmReads() {
 func (r *Replica) encodeEpochCommand() []byte {
 	command := r.newCommand(nil)
 	command.ShieldEnds, command.ShieldPosition = r.state.ListShieldEnds(r.shieldStatus.Channels), r.shieldStatus.Position
+	command.HasNoWitness = r.reads.confirmedID == 0 && command.ShieldPosition == 0
 	return mustGet(json.Marshal(controlCommand{Control: control{BeginsEpoch: true}, Command: command}))
 }
 

@@ -179,7 +179,7 @@ func (b *broadcast) applyCommands(restoreTime time.Duration) (decisions []Decisi
 		}
 	}
 	slices.SortStableFunc(commands, func(x, y command) int { return cmp.Compare(x.time, y.time) })
-	selector := &Selector{}
+	selector := &Selector{IsVersion7: true}
 	for _, next := range commands {
 		if next.time == restoreTime {
 			snapshot, encodeErr := json.Marshal(selector)

@@ -193,6 +193,9 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	}
 	if isChange {
 		s.ChangeClock = clock
+		for _, session := range s.Sessions {
+			session.Delay = 0
+		}
 	}
 	if candidate.SaveClock < s.ChangeClock {
 		s.DueClock, decision.HoldDuration = s.DueClock+candidate.Duration, min(clock-s.ChangeClock, candidate.TargetDuration)

@@ -129,6 +129,11 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 			candidate.Predecessor = continued.Last.Predecessor
 		}
 	}
+	if s.IsVersion7 {
+		s.correctRestoredAges(session, &candidate)
+		s.inheritLag(session, &candidate, clock)
+		session.updateDelay(&candidate)
+	}
 	if candidate.IsOperatorEnd {
 		// The error of the ages must not make a segment that follows the request precede it.
 		candidate.MinEnd -= tolerance
@@ -186,15 +191,22 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 // ForgetSessions follows a loss of entries, after which no session continues the timeline and any upload may be repeated.
 // Held media becomes missed, because the lost entries may have had its time. So does earlier media, which they may have covered.
 func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
-	s.Spans, s.IsSpanOpen = nil, false
-	decisions = s.resolveReserve(nil, 0)
-	for _, session := range s.Sessions {
-		for _, held := range session.Held {
-			decisions = append(decisions, dropCandidate(held, true, upload.CandidateKey{}))
-		}
-	}
+	decisions = s.DropHeld()
 	s.Sessions, s.Newest, s.NewestPictures, s.IsOpen = nil, Candidate{}, Candidate{}, isOpen
 	s.Skips = []Skip{{End: s.VideoEnd}}
+	return decisions
+}
+
+// DropHeld makes all held media missed, and all reserved media copies.
+func (s *Selector) DropHeld() []Decision {
+	s.Spans, s.IsSpanOpen = nil, false
+	decisions := s.resolveReserve(nil, 0)
+	for _, session := range s.Sessions {
+		for len(session.Held) > 0 {
+			decisions = append(decisions, dropCandidate(session.takeOldest(), true, upload.CandidateKey{}))
+		}
+		session.IsRewound = false
+	}
 	return decisions
 }
 

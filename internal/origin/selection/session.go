@@ -39,6 +39,14 @@ type EncoderSession struct {
 	PreviousOffset time.Duration
 	// IsVerified means that it has been on air, or has had the input of a session while that was on air.
 	IsVerified bool
+	// Delay is how far its uploads have fallen behind real time since the last change of session.
+	Delay time.Duration
+	// InheritedLag is what inheritLag subtracts from its estimates. OwnLag is the part of its lag that another session has lacked.
+	InheritedLag, OwnLag time.Duration
+	// HasConstantLag means that the Lag of its last two candidates with pictures is equal.
+	HasConstantLag bool
+	// SpoolTime is the origin's time at which Last was spooled, and AgeCorrection what correctRestoredAges has added to it.
+	SpoolTime, AgeCorrection time.Duration
 }
 
 // IsLive reports whether the next candidate of s is expected at the log's clock.

@@ -80,6 +80,11 @@ func (s *Selector) isTruncated(session *EncoderSession, clock time.Duration) boo
 	if !next.hasPictures() || next.Shortfall <= maxTimestampError || session.findLastPictures() > 0 {
 		return false
 	}
+	// A standby that the origin does not know yet can begin with that segment.
+	if s.IsVersion7 && next.HasTimestamp && next.HasEndList && clock < next.SaveClock+reconnectTimeout &&
+		!slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool { return other != session && other.holdsMedia() }) {
+		return true
+	}
 	isWhole := func(held Candidate) bool {
 		return held.hasPictures() && (held.getStart()-next.getStart()).Abs() <= maxTimestampError && held.MinEnd > next.MinEnd+maxTimestampError
 	}

@@ -43,16 +43,20 @@ func (t Tracks) isBetterThan(other Tracks) bool {
 	return cmp.Or(cmp.Compare(t.AudioCount, other.AudioCount), cmp.Compare(t.RenditionCount, other.RenditionCount)) > 0
 }
 
-// findSubstitute returns a live session with better tracks than the next candidate of session, if that has a stopped track, or else nil.
+// findSubstitute returns a live session with better tracks than the next candidate of session, if that has a stopped track,
+// or one that outpaces session, or else nil.
 // A change to it skips no pictures. It may not have reached the candidate's time yet.
 func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) *EncoderSession {
 	next := &session.Held[0]
-	if !next.HasStoppedTrack || !next.hasPictures() {
+	if !next.hasPictures() {
 		return nil
 	}
 	for _, other := range s.Sessions {
 		skipsPictures := len(other.Held) > 0 && other.getResumeTime() > max(next.getStart(), s.VideoEnd)+tolerance
-		isBetter := !slices.ContainsFunc(other.Held, func(held Candidate) bool {
+		if next.Session == s.Newest.Session && session.isOutpacedBy(other) && !other.IsRewound && other.IsLive(clock) && !skipsPictures {
+			return other
+		}
+		isBetter := next.HasStoppedTrack && !slices.ContainsFunc(other.Held, func(held Candidate) bool {
 			return (held.Index == other.Held[0].Index || held.getStart() < next.MinEnd-tolerance) && (!held.hasPictures() || !held.Tracks.isBetterThan(next.Tracks))
 		})
 		if last := &other.Last; isBetter && !other.IsRewound && other.IsLive(clock) && last.hasPictures() && last.LiveTracks.isBetterThan(next.Tracks) &&

@@ -19,6 +19,8 @@ type Selection struct {
 	Held []*upload.Entry
 	// MissedEndClock, unless 0, is the State.Clock at which the open stream of missed media ends.
 	MissedEndClock time.Duration
+	// UploadDeadline, unless 0, is the State.Clock until which Held waits for an upload. Only that can show whether the log has lost entries.
+	UploadDeadline time.Duration
 }
 
 // Placement says which entry a candidate has become.
@@ -125,6 +127,7 @@ func (s *State) saveCandidates(command *Command, change *Change) {
 	if s.Selections[name] == nil {
 		s.addSelection(name, channel, command)
 	}
+	s.Selections[name].UploadDeadline = 0
 	for index := range command.Entries {
 		request := &command.Entries[index]
 		s.applySpoolEnd(channel, request, command, change)
@@ -249,9 +252,26 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 // advanceSelections follows a step of the Clock.
 func (s *State) advanceSelections(command *Command, change *Change) {
 	for _, name := range slices.Sorted(maps.Keys(s.Selections)) {
-		s.advanceSelection(name, command, change)
-		if selected := s.Selections[name]; selected.MissedEndClock != 0 && s.Clock >= selected.MissedEndClock {
+		selected := s.Selections[name]
+		if s.Clock < selected.UploadDeadline {
+			continue
+		}
+		if selected.UploadDeadline != 0 {
+			selected.UploadDeadline = 0
+			s.applyDecisions(name, selected.DropHeld(), command, change)
+		}
+		if s.advanceSelection(name, command, change); selected.MissedEndClock != 0 && s.Clock >= selected.MissedEndClock {
 			s.endMissedStream(name, command, change)
+		}
+	}
+}
+
+// awaitUploads keeps clock steps from numbering held candidates, because the log may be a backup whose next numbers a spool knows to be used.
+func (s *State) awaitUploads() {
+	const uploadTimeout = time.Minute
+	for _, selected := range s.Selections {
+		if selected.IsVersion7 && len(selected.Held) > 0 {
+			selected.UploadDeadline = s.Clock + uploadTimeout
 		}
 	}
 }

@@ -207,3 +207,53 @@ func TestHoldOfAnEarlyUploadEndsWithinTheLease(t *testing.T) {
 	l.uploadAt(4*second+l.LimitHold("match", 5*second), l.newCandidate("a2"))
 	l.requireLabels("match", "a1 a2")
 }
+
+func TestRestoredLogNumbersNoHeldCandidateBeforeAnUpload(t *testing.T) {
+	for _, outage := range []time.Duration{10 * second, 5 * time.Minute} {
+		l := newTestLog(t)
+		l.uploadRuns(l.scheduleRun("a", 1, 3, 0), l.scheduleRun("b", 3, 3, 400*millisecond))
+		known := l.GetChannelStatus("match")
+		known.LastSequence, known.End = 5, 10*second
+		l.applyCommand(Command{ID: 1, Version: CommandVersion, HasNoWitness: true})
+		l.uploadAt(l.now+outage, l.newCandidate("c1", func(entry *upload.Entry) { entry.Known = known }))
+		l.requireLabels("match", "a1 a2 a3 gap gap | c1")
+		if decision := l.GetDecision("match", upload.CandidateKey{Session: 'b', Index: 3}); decision.State != upload.StateMissed {
+			t.Errorf("outage %s: expected b3 among the missed media, got %v", outage, decision)
+		}
+	}
+}
+
+func TestOverloadedEncoderYieldsToALiveOne(t *testing.T) {
+	l := newTestLog(t)
+	slow := l.scheduleRun("a", 1, 14, 0)
+	for index := range slow {
+		lag := time.Duration(index) * 700 * millisecond
+		withAge(lag)(&slow[index].entry)
+		slow[index].time, slow[index].entry.Candidate.Lag = slow[index].time+lag, lag
+	}
+	l.uploadRuns(slow, l.scheduleRun("b", 1, 20, millisecond))
+	l.requireLabels("match", formatRun("a", 1, 5)+" | "+formatRun("b", 5, 20))
+}
+
+func TestShortLastSegmentWaitsForAnUnknownLockedStandby(t *testing.T) {
+	l := newTestLog(t)
+	primary := l.scheduleRun("a", 1, 4, 0, lockTo(0))
+	primary[3].time, primary[3].entry.Duration, primary[3].entry.Candidate.HasEndList = 6800*millisecond, 800*millisecond, true
+	l.uploadRuns(primary, l.scheduleRun("b", 4, 6, 2*second, lockTo(0)))
+	l.requireLabels("match", "a1 a2 a3 | b4 b5 b6")
+	l.requireLabels(missedName, "")
+}
+
+func TestBacklogFollowsItsSpoolsEarlierUploadsAfterAStepOfTheClock(t *testing.T) {
+	const clockStep = 45 * second
+	l := newTestLog(t)
+	backlog := l.scheduleRun("b", 28, 36, 0, usePublisher('a'))
+	for index := range backlog {
+		next := &backlog[index]
+		age := 74*second - next.time + clockStep
+		withAge(age)(&next.entry)
+		next.time, next.entry.Candidate.SpoolDelay, next.entry.Candidate.HasRestoredAges = 74*second, age, true
+	}
+	l.uploadRuns(l.scheduleRun("a", 1, 20, 0), []scheduledUpload{{52 * second, l.newCandidate("a21", makeEnd)}}, backlog, l.scheduleRun("b", 37, 40, 0, usePublisher('a')))
+	l.requireExactTimeline(formatRun("a", 1, 20), "end |", formatRun("b", 28, 40))
+}

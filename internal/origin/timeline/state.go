@@ -58,6 +58,8 @@ type Command struct {
 	// ShieldEnds and ShieldPosition say how far the shields had seen the timelines before the leader's election.
 	ShieldEnds     []ShieldEnd `json:"shield_ends,omitempty"`
 	ShieldPosition uint64      `json:"shield_position,omitempty"`
+	// HasNoWitness means that the leader has just started, and that no shield has seen any log.
+	HasNoWitness bool `json:"no_witness,omitempty"`
 
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`
@@ -157,7 +159,7 @@ func (s *State) Clone() *State {
 	}
 	clone.Selections = maps.Clone(s.Selections)
 	for name, selected := range s.Selections {
-		clone.Selections[name] = &Selection{selected.Clone(), slices.Clone(selected.Held), selected.MissedEndClock}
+		clone.Selections[name] = &Selection{selected.Clone(), slices.Clone(selected.Held), selected.MissedEndClock, selected.UploadDeadline}
 	}
 	return clone
 }
@@ -231,6 +233,8 @@ func (s *State) Apply(command *Command) Change {
 	}
 	s.forgetLostSessions(command, &change)
 	switch {
+	case command.HasNoWitness:
+		s.awaitUploads()
 	case len(command.Entries) > 0 && command.Entries[0].IsCandidate():
 		s.saveCandidates(command, &change)
 	case len(command.Entries) > 0:
