@@ -19,9 +19,7 @@ func (s *Selector) selectInput(next, last *Candidate, clock time.Duration) time.
 	if last.TimestampOffset != 0 && (next.applyOffset(last.TimestampOffset)-next.Duration-last.getTimestampEnd()).Abs() <= tolerance {
 		return s.reconcileInput(next, last.TimestampOffset, clock)
 	}
-	if next.beginsSession() && s.hasInputRestarted(next) {
-		s.TimestampOffsets = nil
-	}
+	hasRestarted := next.beginsSession() && s.hasInputRestarted(next)
 	// The encoder's timestamps cannot go back within one input, nor to an earlier input.
 	minEnd := last.getTimestampEnd()
 	if last.TimestampOffset == 0 {
@@ -33,7 +31,7 @@ func (s *Selector) selectInput(next, last *Candidate, clock time.Duration) time.
 	for index, offset := range s.TimestampOffsets {
 		end := next.applyOffset(offset)
 		deviation := s.measureDeviationFrom(next, end, last.Drift)
-		if (index > lastIndex || end > minEnd) && s.fitsInput(next, last, offset) && (selected == 0 || deviation.Abs() <= minDeviation) {
+		if !hasRestarted && (index > lastIndex || end > minEnd) && !s.hasInputEnded(offset, end) && s.fitsInput(next, last, offset) && (selected == 0 || deviation.Abs() <= minDeviation) {
 			selected, minDeviation = offset, deviation.Abs()
 		}
 	}
@@ -55,8 +53,18 @@ func (s *Selector) measureDeviationFrom(next *Candidate, end, drift time.Duratio
 	return next.measureDeviation(end + s.Drift - drift)
 }
 
+// hasInputEnded reports whether the timeline has left the input with offset for another one long before end.
+func (s *Selector) hasInputEnded(offset, end time.Duration) bool {
+	for _, span := range slices.Backward(s.Spans) {
+		if span.TimestampOffset == offset {
+			return offset != s.NewestPictures.TimestampOffset && end > span.End+2*maxEncoderSkew
+		}
+	}
+	return false
+}
+
 // fitsInput reports whether next can belong to the input with offset: the delay that this implies is near that of last, of the timeline
-// or of a session with such timestamps, or the input has paused.
+// now or at the time of a backlog, or of a session with such timestamps. Or the input has paused.
 func (s *Selector) fitsInput(next, last *Candidate, offset time.Duration) bool {
 	end := next.applyOffset(offset)
 	hasDrift := func(drift time.Duration) bool {
@@ -67,6 +75,9 @@ func (s *Selector) fitsInput(next, last *Candidate, offset time.Duration) bool {
 	}
 	return hasDrift(s.Drift) || hasDrift(last.Drift) && last.MinEnd+2*maxEncoderSkew > min(end, s.VideoEnd) || resumesAfter(&s.NewestPictures) ||
 		last.Session == next.Session && resumesAfter(last) ||
+		next.isBacklog() && slices.ContainsFunc(s.Spans, func(span Span) bool {
+			return span.TimestampOffset == offset && end > span.Start-maxEncoderSkew && end < span.End+maxEncoderSkew && hasDrift(span.Drift)
+		}) ||
 		slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 			return other.Last.TimestampOffset == offset && (other.Last.MinEnd-end).Abs() <= maxEncoderSkew+next.Duration && hasDrift(other.Last.Drift)
 		})
@@ -102,6 +113,12 @@ func (s *Selector) addInput(next, last *Candidate, clock time.Duration) time.Dur
 	end := max(next.MinEnd+drift-s.Drift, last.MinEnd+next.Duration)
 	if last.Session != next.Session {
 		end = max(end, next.MinEnd)
+	}
+	for _, other := range s.Sessions {
+		// A burst dates both encoders of a publisher alike.
+		if next.beginsSession() && other.PublisherID == next.PublisherID && other.Last.TimestampOffset != 0 {
+			end = max(end, other.Last.MinEnd+next.Duration)
+		}
 	}
 	offset := (end - next.EndTimestamp) | 1
 	s.TimestampOffsets = appendBounded(s.TimestampOffsets, offset, maxTimestampOffsetCount)

@@ -11,16 +11,19 @@ import (
 // The other rules order media by estimates, and can call a candidate covered although the timeline lacks its frames.
 // So none of them discards it. It stays in Selector.Reserve until evaluateProof discards it or keeps it as a copy.
 
-// maxSpanCount bounds Selector.Spans. The loss of the oldest can only turn a discarded candidate into a copy.
-const maxSpanCount = 256
+const (
+	// maxSpanCount bounds Selector.Spans. The loss of the oldest can only turn a discarded candidate into a copy.
+	maxSpanCount = 256
+	maxSpanDrift = 5 * time.Second
+)
 
 // Span is source time for which the timeline has consecutive frames: those of one session, or of sessions that shared timestamps join.
 type Span struct {
 	Start, End time.Duration
-	// TimestampOffset and AudioCount are those of its candidates.
-	TimestampOffset time.Duration
-	AudioCount      int
-	BeginsStream    bool
+	// TimestampOffset and AudioCount are those of its candidates. Drift is that of the first, from which the others differ by at most maxSpanDrift.
+	TimestampOffset, Drift time.Duration
+	AudioCount             int
+	BeginsStream           bool
 }
 
 // proofState says whether the timeline has the frames of a candidate.
@@ -38,14 +41,14 @@ func (s *Selector) extendSpans(next *Candidate, hasSkip bool) {
 		s.IsSpanOpen = s.IsSpanOpen && next.Kind == upload.KindMedia
 		return
 	}
-	added := Span{next.getStart(), next.MinEnd, next.TimestampOffset, next.Tracks.AudioCount, !s.IsOpen}
+	added := Span{next.getStart(), next.MinEnd, next.TimestampOffset, next.Drift, next.Tracks.AudioCount, !s.IsOpen}
 	if index := len(s.Spans) - 1; s.IsSpanOpen {
 		last := &s.Spans[index]
 		isConsecutive := (added.Start - last.End).Abs() <= maxTimestampError
 		if next.TimestampOffset == 0 || next.HasDiscontinuity && next.Session == s.Newest.Session && added.Start < last.End {
 			isConsecutive = next.Session == s.Newest.Session && !hasSkip && !next.FollowsIdle
 		}
-		if isConsecutive && added.TimestampOffset == last.TimestampOffset && added.AudioCount == last.AudioCount {
+		if isConsecutive && added.TimestampOffset == last.TimestampOffset && added.AudioCount == last.AudioCount && (added.Drift-last.Drift).Abs() <= maxSpanDrift {
 			last.End = max(last.End, added.End)
 			return
 		}
@@ -53,11 +56,11 @@ func (s *Selector) extendSpans(next *Candidate, hasSkip bool) {
 	s.Spans, s.IsSpanOpen = appendBounded(s.Spans, added, maxSpanCount), true
 }
 
-// hasTimestamps reports whether the timeline has all timestamps of candidate, with as many audio tracks.
-func (s *Selector) hasTimestamps(candidate *Candidate) bool {
+// hasTimestamps reports whether the timeline has all timestamps of candidate, with at least audioCount audio tracks.
+func (s *Selector) hasTimestamps(candidate *Candidate, audioCount int) bool {
 	start := candidate.getStart()
 	for _, span := range s.Spans {
-		if candidate.TimestampOffset != 0 && span.TimestampOffset == candidate.TimestampOffset && span.AudioCount >= candidate.Tracks.AudioCount &&
+		if candidate.TimestampOffset != 0 && span.TimestampOffset == candidate.TimestampOffset && span.AudioCount >= audioCount &&
 			span.Start <= start+maxTimestampError && span.End >= start {
 			if start = span.End; start+maxTimestampError >= candidate.MinEnd {
 				return true
@@ -67,11 +70,22 @@ func (s *Selector) hasTimestamps(candidate *Candidate) bool {
 	return false
 }
 
+// isDisplaced reports whether the timeline has the input of candidate, but another input in place of its frames.
+func (s *Selector) isDisplaced(candidate *Candidate) bool {
+	hasInput, hasOtherInput := false, false
+	for _, span := range s.Spans {
+		isOwn := span.TimestampOffset == candidate.TimestampOffset
+		hasInput = hasInput || isOwn
+		hasOtherInput = hasOtherInput || !isOwn && span.TimestampOffset != 0 && span.Start < candidate.MinEnd && span.End > candidate.getStart()
+	}
+	return candidate.HasTimestamp && hasInput && hasOtherInput && !s.hasTimestamps(candidate, 0)
+}
+
 // evaluateProof has two proofs: equal timestamps of one input, and a Span that contains every time which the frames of candidate can have.
 func (s *Selector) evaluateProof(candidate *Candidate, clock time.Duration) proofState {
 	active := s.FindSession(s.Newest.Session)
 	isExtending := s.IsSpanOpen && active != nil && active.IsLive(clock)
-	if s.hasTimestamps(candidate) {
+	if s.hasTimestamps(candidate, candidate.Tracks.AudioCount) {
 		switch session := s.FindSession(candidate.Session); {
 		case session != nil && session.IsVerified:
 			return proofFound
@@ -112,7 +126,9 @@ func (s *Selector) resolveReserve(decisions []Decision, clock time.Duration) (re
 	slices.SortStableFunc(dropped, func(x, y Decision) int { return cmp.Compare(x.Session, y.Session) })
 	s.Reserve = nil
 	for _, decision := range dropped {
-		if decision.State == upload.StateCovered && decision.HasEncoderSegment {
+		if decision.State == upload.StateCovered && s.isDisplaced(&decision.Candidate) {
+			decision.State = upload.StateMissed
+		} else if decision.State == upload.StateCovered && decision.HasEncoderSegment {
 			state := s.evaluateProof(&decision.Candidate, clock)
 			if state == proofPending && len(s.Reserve) < maxHeldCount {
 				s.Reserve = append(s.Reserve, decision.Candidate)

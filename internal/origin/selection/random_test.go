@@ -15,7 +15,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-var seedCount = flag.Uint64("seeds", 1000, "number of seeds of TestRandomBroadcasts")
+var (
+	seedCount = flag.Uint64("seeds", 1000, "number of seeds of each randomized test")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomChangesOfTheSource, which logs its decisions if seeds is 1")
+)
 
 const (
 	targetDuration = 2 * time.Second
@@ -34,12 +37,12 @@ type interval struct{ Start, End time.Duration }
 type record struct {
 	Candidate
 	// content is the true time of its pictures.
-	content              interval
-	publisherIndex       int
-	submitTime, saveTime time.Duration
-	decisionTime         time.Duration
-	decision             *Decision
-	isDelayed, isFirst   bool
+	content                          interval
+	publisherIndex                   int
+	submitTime, saveTime             time.Duration
+	decisionTime                     time.Duration
+	decision                         *Decision
+	isDelayed, isFirst, beginsStream bool
 }
 
 type broadcast struct {
@@ -49,6 +52,8 @@ type broadcast struct {
 	outages      [3][]interval
 	// maxSkew bounds the difference between the encoders' delays, of which no publisher knows.
 	maxSkew time.Duration
+	// duration, if longer, replaces runDuration.
+	duration time.Duration
 	// stops holds the last record of each session that is not Idle.
 	stops []*record
 }
@@ -155,7 +160,7 @@ func (b *broadcast) addSession(publisherIndex int, position time.Duration) time.
 
 func applyUpload(selector *Selector, clock time.Duration, next *record) {
 	candidate, publisherID := next.Candidate, uint64(next.publisherIndex)
-	candidate.PublisherID = publisherID
+	candidate.PublisherID, candidate.LatestEnd = publisherID, next.saveTime-candidate.SpoolDelay
 	if selector.RecordSpoolDelay(clock, candidate.SpoolDelay); candidate.Kind == upload.KindIdle {
 		selector.MarkIdle(candidate.CandidateKey)
 	} else if !selector.HasSaved(candidate.CandidateKey) {
@@ -170,7 +175,7 @@ func (b *broadcast) applyCommands(restoreTime time.Duration) (decisions []Decisi
 		record *record
 	}
 	var commands []command
-	for clock := clockStep; clock < runDuration; clock += clockStep {
+	for clock := clockStep; clock < max(runDuration, b.duration); clock += clockStep {
 		commands = append(commands, command{time: clock})
 	}
 	for index, next := range b.records {
@@ -212,6 +217,7 @@ func (b *broadcast) checkDecisions() error {
 			return fmt.Errorf("accounting: %+v has two decisions", decided.Candidate)
 		}
 		if decided.decision, decided.decisionTime = &decision, times[index]; decision.State == upload.StateAppended {
+			decided.beginsStream = len(entries) == 0 || entries[len(entries)-1].Kind == upload.KindEnd
 			entries = append(entries, decided)
 		}
 	}
@@ -220,7 +226,7 @@ func (b *broadcast) checkDecisions() error {
 			return fmt.Errorf("accounting: %+v has no decision", next.Candidate)
 		}
 	}
-	return cmp.Or(b.checkOrder(entries), b.checkLoss(entries), b.checkLateness(entries), b.checkEnds(entries))
+	return cmp.Or(b.checkDiscarded(), b.checkOrder(entries), b.checkLoss(entries), b.checkLateness(entries), b.checkEnds(entries))
 }
 
 func (b *broadcast) hasOutage() bool { return len(slices.Concat(b.outages[:]...)) > 0 }
@@ -252,10 +258,30 @@ func (b *broadcast) checkOrder(entries []*record) error {
 	return nil
 }
 
+// checkDiscarded expects every frame in the timeline or its missed media, whatever the estimates. Only without shared timestamps,
+// those that precede a stream by less than the skew may be discarded.
+func (b *broadcast) checkDiscarded() error {
+	var saved []*record
+	for _, next := range b.records {
+		if decision := next.decision; decision != nil && (decision.State != upload.StateCovered || decision.NeedsCopy) {
+			saved = append(saved, next)
+		}
+		if next.beginsStream && !next.HasTimestamp {
+			saved = append(saved, &record{content: interval{next.content.Start - b.maxSkew, next.content.Start}})
+		}
+	}
+	for _, next := range b.records {
+		if next.Kind == upload.KindMedia && measureMissing(next.content, saved) > 0 {
+			return fmt.Errorf("discarded: %v of %+v", next.content, next.decision)
+		}
+	}
+	return nil
+}
+
 // checkLoss permits missing content only if the outcome reports it, and it was not saved in time.
 func (b *broadcast) checkLoss(entries []*record) error {
 	for index, next := range b.records {
-		if next.Kind != upload.KindMedia || measureMissing(next.content, entries) <= tolerance+b.maxSkew || b.hasEqualEnding(next, entries) {
+		if next.Kind != upload.KindMedia || measureMissing(next.content, entries) <= tolerance+b.maxSkew || next.decision.NeedsCopy && b.hasEqualEnding(next, entries) {
 			continue
 		}
 		unpassed := next.content
@@ -286,7 +312,7 @@ func (b *broadcast) checkLoss(entries []*record) error {
 }
 
 // hasEqualEnding reports whether dropped is among the last two segments before a silence, of which the last is as short as a nearby entry.
-// Encoders that reach the end of one input with a skew upload the same candidates, so no rule can tell the two cases apart.
+// Encoders that reach the end of one input with a skew upload the same candidates, so no rule can tell the two cases apart, and dropped is a copy.
 func (b *broadcast) hasEqualEnding(dropped *record, entries []*record) bool {
 	index := slices.Index(b.records, dropped)
 	for offset, last := range b.records[index : index+2] {

@@ -38,7 +38,10 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 	if first := &s.Sessions[index].Held[0]; s.NewestPictures.HasEndList || !s.IsOpen || first.PublisherID == s.Newest.PublisherID {
 		// An even shift keeps the offset odd, and therefore not 0.
 		shift = max(s.Drift-first.Drift, s.VideoEnd-first.getStart()) &^ 1
-		s.TimestampOffsets = []time.Duration{first.TimestampOffset + shift}
+		if !s.IsVersion7 {
+			s.TimestampOffsets = nil
+		}
+		s.TimestampOffsets = appendBounded(s.TimestampOffsets, first.TimestampOffset+shift, maxTimestampOffsetCount)
 	}
 	for _, session := range s.Sessions {
 		if session.IsRewound {
