@@ -16,6 +16,7 @@
 - **Fix.** Those rules now only decide what goes on air. `selection/proof.go` is the one place that discards. A covered candidate waits in a reserve until one span of
   consecutive frames contains its time with a margin of 30 s on both sides, or until shared timestamps of an encoder that ran at the same time show its frames.
   If the span breaks first, the candidate becomes a copy in `NAME.missed`, which raises no alarm. A publisher marks the records of its earlier process, whose ages rest on the wall clock.
+  If those ages put a record before one that its spool has already uploaded, the origin moves it after that one, so the backlog of the third row is in the channel.
 - **Tests.** `internal/origin/timeline/proof_test.go`. The oracle of `TestRandomEncoders` now permits no discarded frame, whatever the skew, except before a stream's first picture.
 
 ## Options

@@ -9,5 +9,8 @@
 - **A slow recovery.** A model that tested the core independently showed a fourth case. The standby's encoder stalls for 12 s, and then sends its backlog at 1.18 times real time. A takeover repeats six segments. Its twin is an encoder that has dropped five segments during the stall, and has a short backlog.
   An attempt counted every interval of an encoder that had caught up by half a target duration as a burst. That halved the repeats, but the twin then lost two segments without a gap, so it was reverted. `TestStandbyWhoseEncoderCatchesUpSlowly` runs both, and expects the first to fail.
 - **Other twins.** An encoder whose input drops out briefly, and which closes the hole in its timestamps, sends the same files at the same times as one that falls behind. One that falls behind right after a discontinuity sends the same as one whose source has skipped that time there.
-- **Settled.** With shared timestamps, every one of these takeovers is exact. Without them, the manual states the limit, and the status says that the alignment is estimated.
-- **Test.** `requireSharedTimestamps` in `internal/publisher/limits_test.go` runs each case both ways.
+- **Nothing is lost any longer.** What a wrong estimate leaves out of the channel is [kept as a copy](bug-estimates-discard-media.md). That made the other choice possible for stalls of the source:
+  a new session inherits the lag of the running ones if that is constant and no session has lacked it, because an overloaded encoder falls further behind or catches up. The four repeats fell to one.
+  The twin, a primary that stays exactly that far behind, now skips those segments on air. `TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource` shows the fix.
+- **Open.** The channel still skips or repeats in the other cases. With shared timestamps, every one of these takeovers is exact. Without them, the status says that the alignment is estimated.
+- **Test.** `requireSharedTimestamps` in `internal/publisher/limits_test.go` runs each case both ways. Without shared timestamps it expects the failure, and requires every segment in the channel or its missed media.

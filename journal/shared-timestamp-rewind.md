@@ -22,5 +22,5 @@ Media of an encoder that had ended before the timeline's input began is now miss
 ## What no receiver can decide
 
 Let an encoder crash at timestamp t, and a second then send t - 6 s. It is a standby behind a slower feed, or it has another input. The requests, their times and the timestamps are the same, and two encoders' bytes differ in both cases.
-The first needs the segments dropped, and the second needs them kept. The flag promises one input, so the origin drops them, unless the cases in the manual suggest otherwise.
+The first needs the segments dropped, and the second needs them kept. The flag promises one input, so the origin leaves them out of the channel, unless the cases in the manual suggest otherwise. It [keeps them as copies](bug-estimates-discard-media.md).
 In those cases a standby that is delayed by more than the whole stream repeats it.

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // readTimeout bounds a lookup's wait for a quorum, and a segment request's wait for a peer's copy.
@@ -106,6 +107,9 @@ func (s *server) OpenSegment(ctx context.Context, request feed.SegmentRequest) (
 	if errors.Is(err, storage.ErrDamaged) {
 		reader, err = s.openSavedSegment(ctx, request)
 	}
+	if errors.Is(err, feed.ErrUnavailable) && s.isSegmentUnlisted(ctx, request) {
+		err = media.ErrLost
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +119,21 @@ func (s *server) OpenSegment(ctx context.Context, request feed.SegmentRequest) (
 		return nil, errors.Join(feed.ErrUnavailable, err, reader.Close())
 	}
 	return reader, nil
+}
+
+// isSegmentUnlisted reports whether the committed entry of request lacks its segment. After a restore, the shields can list a late segment that the backups lack.
+func (s *server) isSegmentUnlisted(ctx context.Context, request feed.SegmentRequest) (isUnlisted bool) {
+	err := s.readChannel(ctx, request.Channel, func(channel *timeline.Channel, isConfirmed bool) error {
+		entries := channel.ListEntries(request.Sequence, 1)
+		isUnlisted = len(entries) == 1 && !slices.ContainsFunc(upload.AppendSegments(nil, entries[0].Renditions, entries[0].Tracks...), func(segment upload.Segment) bool {
+			return segment.Digest == request.Digest
+		})
+		if isUnlisted && !isConfirmed {
+			return errNotApplied
+		}
+		return nil
+	})
+	return err == nil && isUnlisted
 }
 
 func (s *server) openSavedSegment(ctx context.Context, request feed.SegmentRequest) (*storage.SegmentReader, error) {

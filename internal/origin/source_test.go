@@ -37,6 +37,18 @@ func TestReplicaWithoutQuorumListsGapOnlyAsUnconfirmed(t *testing.T) {
 	}
 }
 
+func TestLateSegmentThatTheLogLacksIsLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	testutil.RequireValue(c.startPublisher(t.TempDir(), c.members[0]).Submit(t.Context(), newSubmission("final", "low", "")))
+	revised := new(*c.members[0].listEntries("final", 1)[0])
+	revised.Renditions = []media.Rendition{{Bitrate: 1, Length: 4, Digest: media.ComputeDigest([]byte("late"))}}
+	testutil.WaitUntil(t, "the replica reports the segment as lost", func() bool {
+		_, err := c.members[0].feed.FetchSegment(t.Context(), feed.NewSegmentRequest(revised, 0, feed.Replay), func(feed.Progress) {})
+		return errors.Is(err, media.ErrLost)
+	})
+}
+
 func TestSegmentOfAFreedChannelIsExpired(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(settings *config.OriginSettings) { settings.Retention = time.Second })

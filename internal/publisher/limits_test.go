@@ -110,6 +110,7 @@ func TestSpoolDiskThatRefusesEveryWriteReportsEachSegment(t *testing.T) {
 	})
 }
 
+// The short segment has no EXT-X-ENDLIST, so it does not wait for an unknown standby.
 func TestWholeSegmentAfterItsAppendedBeginningIsMissedMedia(t *testing.T) {
 	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {

@@ -13,8 +13,8 @@
 //     (journal/bug-standby-ends-running-stream.md).
 //
 // Shared timestamps align encoders whose delays differ by up to 30 s, also across the 33-bit wrap of MPEG-TS and a reset of their
-// input's timestamps. A stopping encoder's short last segment yields to a standby's whole one, and if that arrives too late, it
-// becomes missed media. So does audio that only the standby has for saved pictures. Without shared timestamps, those pictures are
+// input's timestamps. A stopping encoder's short last segment yields to a standby's whole one. If an unknown standby's arrives over
+// 5 s later, it becomes missed media. So does audio that only the standby has for saved pictures. Without shared timestamps, those pictures are
 // repeated if over half a segment lacks it.
 //
 // Equal timestamps within 30 s mean equal frames, so a new encoder with the channel's recent timestamps is a delayed standby. It
@@ -38,5 +38,6 @@
 //     s.
 //   - Delay that it gains from a discontinuity or its publisher's restart until its next real-time interval.
 //   - A backlog that it sends at under 1.25 times real time, or right after its source has skipped time.
-//   - Short dropouts of its input without a discontinuity, and lag that it had before the other encoder started.
+//   - Short dropouts of its input without a discontinuity.
+//   - Lag that it had before the other encoder started. If that is constant, it counts as stalls of their source.
 package selection

@@ -259,7 +259,7 @@ func (b *broadcast) checkOrder(entries []*record) error {
 }
 
 // checkDiscarded expects every frame in the timeline or its missed media, whatever the estimates. Only without shared timestamps,
-// those that precede a stream by less than the skew may be discarded.
+// those that precede a stream by less than the skew and tolerance may be discarded.
 func (b *broadcast) checkDiscarded() error {
 	var saved []*record
 	for _, next := range b.records {
@@ -267,7 +267,7 @@ func (b *broadcast) checkDiscarded() error {
 			saved = append(saved, next)
 		}
 		if next.beginsStream && !next.HasTimestamp {
-			saved = append(saved, &record{content: interval{next.content.Start - b.maxSkew, next.content.Start}})
+			saved = append(saved, &record{content: interval{next.content.Start - b.maxSkew - tolerance, next.content.Start}})
 		}
 	}
 	for _, next := range b.records {

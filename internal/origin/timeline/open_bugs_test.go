@@ -1,0 +1,48 @@
+package timeline
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// checkState returns an error unless the candidate label has the state expected.
+func (l *testLog) checkState(label string, expected upload.CandidateState) error {
+	entry := l.newCandidate(label)
+	if actual := l.GetDecision("match", entry.Candidate.GetKey()).State; actual != expected {
+		return fmt.Errorf("%s is %s, expected %s", label, actual, expected)
+	}
+	return nil
+}
+
+func TestReturningBacklogEntersTheReplay(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 1, 0), l.scheduleRun("b", 3, 10, 0))
+	l.uploadAt(l.now, l.newCandidate("a2", withAge(l.now-4*second)))
+	testutil.ExpectFailure(t, "backlog-stays-out-of-replay", "a2 is missed", func() error { return l.checkState("a2", upload.StateAppended) })
+}
+
+func TestLongPauseOfACommonPublisherRepeatsNothing(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 2, 0), l.scheduleRun("b", 2, 2, 300*millisecond, usePublisher('a')))
+	l.uploadAt(20*second, l.newCandidate("a3", withAge(14*second)))
+	testutil.ExpectFailure(t, "publisher-pause-repeats-segment", "b2 is appended", func() error { return l.checkState("b2", upload.StateCovered) })
+}
+
+func TestSkewOfATakeoverRaisesNoAlarm(t *testing.T) {
+	l := newTestLog(t)
+	// b3 follows a2 without a hole, but its encoder has 0.9 s more delay.
+	l.uploadRuns(l.scheduleRun("a", 1, 2, 0), l.scheduleRun("b", 3, 10, 900*millisecond))
+	l.uploadAt(l.now, l.newCandidate("a3", withAge(l.now-6*second)))
+	testutil.ExpectFailure(t, "skew-raises-missed-media-alarm", "a3 is missed", func() error { return l.checkState("a3", upload.StateCovered) })
+}
+
+func TestUnknownLockedStandbyWithALongDelayReplacesAShortSegment(t *testing.T) {
+	l := newTestLog(t)
+	primary := l.scheduleRun("a", 1, 2, 0, lockTo(0))
+	primary[1].entry.Duration, primary[1].entry.Candidate.HasEndList = 800*millisecond, true
+	l.uploadRuns(primary, l.scheduleRun("b", 2, 3, 8*second, lockTo(0)))
+	testutil.ExpectFailure(t, "late-standby-misses-short-segment", "b2 is missed", func() error { return l.checkState("b2", upload.StateAppended) })
+}
