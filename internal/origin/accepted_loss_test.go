@@ -3,6 +3,7 @@ package origin
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
@@ -32,4 +33,27 @@ func TestAcceptedLossOutlastsARestart(t *testing.T) {
 	if count := remaining[0].getStatus().AwaitedFileCount; count > 0 {
 		t.Errorf("the replica awaits %d files whose loss was accepted", count)
 	}
+}
+
+func TestTwoEmptyReplicasSaveCandidatesAfterAnAcceptedLoss(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	c := startCluster(t)
+	c.killReplicas()
+	remaining := c.members[:2]
+	for _, m := range remaining {
+		m.restartWithDisk("")
+	}
+	for _, m := range remaining {
+		testutil.WaitUntil(t, "the replica reaches its peer", func() bool {
+			return slices.ContainsFunc(m.getStatus().Peers, func(peer replica.PeerStatus) bool { return peer.IsReachable })
+		})
+	}
+	for _, m := range remaining {
+		m.postAsAdmin(RecoverWithoutPath + "origin-3?accept_loss=true")
+	}
+	p := c.startPublisher(t.TempDir(), remaining[0])
+	c.submitSegments(p, "first")
+	c.flushSpool(p)
+	remaining[0].listEntries("match", 1)
 }

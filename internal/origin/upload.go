@@ -32,8 +32,6 @@ const (
 
 var errNoQuorum = errors.New("replica has no quorum")
 
-var errOlderPeer = errors.New("candidates need all three origin replicas at this release; upgrade and start the others")
-
 func (s *server) serveUploadHealth(writer http.ResponseWriter, _ *http.Request) {
 	var err error
 	s.updateReplica(func() { err = s.checkUploadsAccepted() })
@@ -115,8 +113,6 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 	switch {
 	case errors.Is(err, storage.ErrDamaged), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
 		s.refuseUpload(writer, err, http.StatusBadRequest)
-	case errors.Is(err, errOlderPeer):
-		s.refuseUpload(writer, err, http.StatusUpgradeRequired)
 	case err != nil:
 		s.refuseUpload(writer, err, http.StatusServiceUnavailable)
 	default:
@@ -209,10 +205,7 @@ func (s *server) saveEntries(ctx context.Context, entries []upload.Entry, reques
 	defer endTurn()
 	var uploadID uint64
 	s.updateReplica(func() {
-		if err = s.checkUploadsAccepted(); err == nil && entries[0].IsCandidate() && !s.replica.HasCurrentPeers() {
-			err = errOlderPeer
-		}
-		if err == nil {
+		if err = s.checkUploadsAccepted(); err == nil {
 			uploadID = s.replica.BeginUpload(entries)
 			s.tasks.Add(1)
 		}

@@ -10,7 +10,6 @@
 //     to the faster of the two. If the publisher's own uplink is the cause, it tries this less and less often.
 //   - A spooled entry is invalid: Its time is converted to UTC, and bytes that are not UTF-8 become ?. If it is still invalid, it
 //     becomes a gap.
-//   - The replicas are of an earlier release: An encoder's segments wait in the spool until all three are upgraded.
 //   - The spool is full: Uploads continue. Synthetic segments wait, and an encoder's become gaps, up to 4,096 in a row. One small
 //     file beyond the limit keeps them through a restart. A stream can still end.
 //

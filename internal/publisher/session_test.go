@@ -133,7 +133,7 @@ func TestOnlyAContinuedOrResumedSessionIsNoDiscontinuity(t *testing.T) {
 	})
 }
 
-func TestCandidatesWaitInTheSpoolUntilTheOriginIsUpgraded(t *testing.T) {
+func TestCandidatesWaitInTheSpoolWhileTheOriginRefusesThem(t *testing.T) {
 	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, _ *simulatedPublisher) {
 		origin.runLocked(func() { origin.refusesCandidates = true })

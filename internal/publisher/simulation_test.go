@@ -40,7 +40,7 @@ type simulatedOrigin struct {
 	retention time.Duration
 	// addresses has one replica unless a test needs more, because their probes take most of its time.
 	addresses []string
-	// refusesCandidates makes it an origin that is not yet upgraded.
+	// refusesCandidates makes it answer their uploads with status 503.
 	refusesCandidates bool
 	// sharesTimestamps gives each segment the timestamp of the number in its label.
 	sharesTimestamps bool
@@ -212,7 +212,7 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 		case request.URL.Path == upload.DecisionsPath:
 			reply, err = l.listDecisions(request)
 		case request.URL.Path == upload.CandidatesPath && l.refusesCandidates:
-			recorder.WriteHeader(http.StatusUpgradeRequired)
+			recorder.WriteHeader(http.StatusServiceUnavailable)
 		case request.Method == http.MethodPost:
 			if reply = l.saveUpload(request, time.Since(startTime)); l.dropsResults {
 				err, l.isCut = io.ErrClosedPipe, true

@@ -75,30 +75,16 @@ func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
 	command := timeline.NewCommand(r.drawNonce(), entries, r.config.Retention)
 	for _, peer := range r.peers {
 		if peer.hasAnswered() {
-			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.PreviousCommandVersion))
+			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.CandidateCommandVersion))
 		}
 	}
 	command.CommonVersion = r.getCommonVersion()
 	return command
 }
 
+// getCommonVersion takes a peer that has not answered for one of the previous release.
 func (r *Replica) getCommonVersion() int {
-	return min(timeline.CommandVersion, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion)
-}
-
-// HasCurrentPeers reports whether both peers are known to apply candidates.
-// The log has the version of a peer that has been absent since this replica's start.
-func (r *Replica) HasCurrentPeers() bool {
-	for _, peer := range r.peers {
-		version := r.state.CommonVersion
-		if peer.hasAnswered() {
-			version = peer.report.CommandVersion
-		}
-		if version < timeline.CandidateCommandVersion {
-			return false
-		}
-	}
-	return true
+	return max(timeline.CandidateCommandVersion, min(timeline.CommandVersion, r.peers[0].report.CommandVersion, r.peers[1].report.CommandVersion))
 }
 
 // HandleFileStored reports that the host has synced one segment of an upload. The peers copy it while the next ones arrive.

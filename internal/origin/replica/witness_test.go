@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -76,26 +75,6 @@ func TestLaterElectionIgnoresTheShieldsEndFromAReplicasStart(t *testing.T) {
 	a.crashProcess()
 	s.runFor(time.Second)
 	b.saveSequence(3)
-}
-
-func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
-	s, a, b, _ := startCluster(t)
-	for index, expected := range []string{`"version":2`, `"version":3`, `"version":4`, `"version":5`, `"version":6`, `"version":7`} {
-		hasExpectedVersion := false
-		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			if index < 5 && message.From == b.id {
-				message.Report.CommandVersion = []int{0, 3, 4, 5, 6}[index]
-			}
-			for _, entry := range message.Raft.GetEntries() {
-				hasExpectedVersion = hasExpectedVersion || bytes.Contains(entry.GetData(), []byte(expected))
-			}
-			return message
-		}
-		s.runFor(time.Second)
-		if a.saveSequence(uint64(index + 1)); !hasExpectedVersion {
-			t.Errorf("expected a command with %s", expected)
-		}
-	}
 }
 
 func TestReplicasOfOlderFormatsAreNoPartOfAQuorum(t *testing.T) {

@@ -26,7 +26,7 @@ const (
 	// Version 6 has candidates. Version 7 has the rules of selection.Selector.EnableVersion7, which follow State.CommonVersion.
 	CommandVersion      = 7
 	proofCommandVersion = 7
-	// CandidateCommandVersion is the version that all replicas need for candidates.
+	// CandidateCommandVersion is also that of the oldest release whose replicas may run beside this one.
 	CandidateCommandVersion   = 6
 	reservationCommandVersion = 5
 	languageCommandVersion    = 5

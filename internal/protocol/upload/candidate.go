@@ -10,7 +10,6 @@ import (
 )
 
 // CandidatesPath is EntriesPath for the candidates of one channel, in the order of the publisher's spool.
-// A replica replies with status 426 until all three replicas select candidates. An earlier release replies with 404.
 const CandidatesPath = "/upload/v4/candidates"
 
 // DecisionsPath takes a POST of a DecisionQuery, and replies with a DecisionReply. The replica may be behind the log.

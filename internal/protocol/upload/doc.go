@@ -10,7 +10,7 @@
 //   - POST /upload/v4/candidates: a 4-byte big-endian length, a JSON array of up to 64 entries of one channel, and then each
 //     entry's segments from the highest bitrate down, followed by its tracks. Each entry has a candidate and no sequence:
 //     saved_count, last_sequence, and decisions: each saved candidate's state and sequence. outcome is saved, or channel_busy or
-//     too_many_channels at a limit. Status 426 until all three replicas are upgraded.
+//     too_many_channels at a limit.
 //   - POST /upload/v4/decisions with a channel and up to 64 keys: decisions, as far as this replica knows: held, appended,
 //     covered, missed or unknown.
 //   - POST /upload/v3/entries: the same body for entries with a sequence, as synthetic channels have: The same, without
