@@ -92,6 +92,10 @@ func newClient(network Network, role pki.Role, getState func() *state) *http.Cli
 		ResponseHeaderTimeout: StallTimeout,
 		ExpectContinueTimeout: time.Second,
 	}
+	if role == pki.RolePublisher {
+		// An upload can stay in the network's buffers for longer, so the publisher times its requests by the replica's reports.
+		transport.ResponseHeaderTimeout = 0
+	}
 	return &http.Client{Transport: stallTransport{httpcall.NewPoolTransport(transport)}}
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// uploadTimeout frees the resources of a publisher that has stopped sending.
+	// uploadTimeout frees the resources of an upload that is not saved. It counts from the last byte, because an uplink can be of any speed.
 	uploadTimeout = time.Minute
 	// quorumTimeout is the time without a quorum after which a replica sends publishers elsewhere. It outlasts an election.
 	quorumTimeout = 1500 * time.Millisecond
@@ -92,13 +92,15 @@ func (s *server) serveDecisions(writer http.ResponseWriter, request *http.Reques
 
 func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(request.Context(), uploadTimeout)
+	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
+	body := newUploadBody(writer, request, cancel)
+	defer body.timeout.Stop()
 	defer context.AfterFunc(s.lifetime, cancel)()
 	controller := http.NewResponseController(writer)
 	// This fails only on a closed connection, which the next read reports.
 	defer context.AfterFunc(ctx, func() { _ = controller.SetReadDeadline(time.Now()) })()
-	entries, err := upload.ReadManifest(request.Body)
+	entries, err := upload.ReadManifest(body)
 	if err == nil {
 		err = upload.ValidateEndpoint(request.URL.Path, entries)
 	}
@@ -107,7 +109,7 @@ func (s *server) serveUpload(writer http.ResponseWriter, request *http.Request) 
 		return
 	}
 	result, err := s.saveUpload(ctx, entries, uploadRequest{
-		writer: writer, body: request.Body, startTime: startTime,
+		writer: writer, body: body, startTime: startTime,
 		isBacklog: request.Header.Get(upload.BacklogHeader) != "", needsReceipt: request.Header.Get(upload.ReceiptHeader) != "",
 	})
 	switch {

@@ -65,8 +65,10 @@ func markBacklog(request *http.Request) *http.Request {
 		return request
 	}
 	request.Header.Set(upload.BacklogHeader, "1")
-	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		endTurn()
+	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{Got1xxResponse: func(statusCode int, _ textproto.MIMEHeader) error {
+		if statusCode != http.StatusContinue {
+			endTurn()
+		}
 		return nil
 	}}))
 }

@@ -10,6 +10,8 @@ import (
 const (
 	maxBatchLength = 32 << 20
 	maxBatchCount  = 16
+	// maxBatchDuration bounds what a failed upload wastes, and how long viewers wait, on an uplink that does not keep up.
+	maxBatchDuration = 20 * time.Second
 )
 
 // waitForBatch returns the oldest records that fit one upload, and their size.
@@ -66,15 +68,17 @@ func countRecordsWithSegments(records []*record) (count int) {
 }
 
 // computeBatchCountLimit returns how many candidates can be uploaded before the origin takes their
-// session for unreachable. If uploads do not keep up with the source, it doubles the count of batch.
+// session for unreachable. If uploads do not keep up with the source, it doubles the count of batch, up to maxBatchDuration.
 func computeBatchCountLimit(batch []*record, uploadDuration time.Duration) int {
 	var targetDuration time.Duration
 	for _, stored := range batch {
 		targetDuration = max(targetDuration, stored.Entry.TargetDuration)
 	}
 	count := countRecordsWithSegments(batch)
-	if entryDuration := max(1, uploadDuration/time.Duration(count)); entryDuration < targetDuration {
+	entryDuration := max(1, uploadDuration/time.Duration(count))
+	if entryDuration < targetDuration {
 		return int(min(getIdleTimeout(targetDuration)/entryDuration, maxBatchCount))
 	}
-	return 2 * count
+	// One slow upload can also have waited for the end of an outage.
+	return min(2*count, max(2, int(maxBatchDuration/entryDuration)))
 }

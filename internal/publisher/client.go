@@ -31,17 +31,20 @@ type originClient struct {
 	// preferredIndex selects the replica at which calls begin.
 	preferredIndex atomic.Int64
 	healthStates   []atomic.Uint32
-	healthChanged  wait.Signal
-	hedges         hedgeLimiter
-	failureLog     rate.Sometimes
-	outage         outageTracker
+	// progressTimes has the time of each replica's last informational response, or nil.
+	progressTimes []atomic.Pointer[time.Time]
+	healthChanged wait.Signal
+	hedges        hedgeLimiter
+	failureLog    rate.Sometimes
+	outage        outageTracker
 }
 
 func newOriginClient(options Options) *originClient {
 	return &originClient{
 		addresses: options.OriginAddresses, httpClient: options.HTTPClient, logger: options.Logger,
-		healthStates: make([]atomic.Uint32, len(options.OriginAddresses)),
-		failureLog:   rate.Sometimes{Interval: failureLogInterval},
+		healthStates:  make([]atomic.Uint32, len(options.OriginAddresses)),
+		progressTimes: make([]atomic.Pointer[time.Time], len(options.OriginAddresses)),
+		failureLog:    rate.Sometimes{Interval: failureLogInterval},
 	}
 }
 
@@ -116,7 +119,9 @@ func (c *originClient) uploadEntries(ctx context.Context, entries []upload.Entry
 
 // sendRequest sends the concatenation of body, and decodes the reply into result unless that is nil.
 func (c *originClient) sendRequest(ctx context.Context, method, address, path string, body [][]byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, nil)
+	watchedCtx, endRequest := c.watchProgress(ctx, address)
+	defer endRequest()
+	request, err := http.NewRequestWithContext(watchedCtx, method, "https://"+address+path, nil)
 	if err != nil {
 		return err
 	}
@@ -130,6 +135,7 @@ func (c *originClient) sendRequest(ctx context.Context, method, address, path st
 	}
 	if len(readers) > 0 {
 		request.Body = io.NopCloser(io.MultiReader(readers...))
+		request.Header.Set(upload.ProgressHeader, "1")
 	}
 	document, err := httpcall.FetchBody(c.httpClient, markBacklog(request), maxReplyLength, http.StatusNoContent)
 	if err != nil || result == nil {

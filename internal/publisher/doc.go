@@ -8,6 +8,8 @@
 //   - A replica dies or hangs: The publisher moves to another, as it does from one with a stalled disk or no quorum.
 //   - A replica is slow: An upload that lasts half of its media duration is also sent to another replica, and all channels move
 //     to the faster of the two. If the publisher's own uplink is the cause, it tries this less and less often.
+//   - The uplink is narrower than the channels: Uploads last up to 20 s, or two entries. None is given up while the replica reports
+//     that its bytes arrive.
 //   - A spooled entry is invalid: Its time is converted to UTC, and bytes that are not UTF-8 become ?. If it is still invalid, it
 //     becomes a gap.
 //   - The spool is full: Uploads continue. Synthetic segments wait, and an encoder's become gaps, up to 4,096 in a row. One small

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -49,10 +50,13 @@ func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 	for {
 		startTime := time.Now()
 		err := c.probeReplica(ctx, replicaIndex, suspicionDelay)
-		if err == nil {
+		switch {
+		case err == nil:
 			suspicionDelay = max(minSuspicionDelay, 2*time.Since(startTime))
 			c.reportHealth(replicaIndex, healthy, nil)
-		} else if ctx.Err() == nil {
+		case errors.Is(err, context.DeadlineExceeded) && c.isReceiving(replicaIndex):
+			c.reportHealth(replicaIndex, suspected, err)
+		case ctx.Err() == nil:
 			c.reportHealth(replicaIndex, failed, err)
 		}
 		if wait.Sleep(ctx, probeInterval) != nil {

@@ -170,6 +170,10 @@ type simulatedLink struct {
 	isCut, dropsResults bool
 	// confirmsReceipts puts replicaDelays after status 102.
 	confirmsReceipts bool
+	// delaysProbes makes each probe time out while an upload runs, which then reports its progress.
+	delaysProbes bool
+	// maxTransferDuration is the longest upload.
+	maxTransferDuration time.Duration
 	// byteDuration is the time per byte of an upload that does not share the link.
 	byteDuration              time.Duration
 	replicaDelays             map[string]time.Duration
@@ -180,13 +184,19 @@ type simulatedLink struct {
 func (l *simulatedLink) transferUpload(request *http.Request) (err error) {
 	const step = 50 * time.Millisecond
 	var remaining, delay time.Duration
+	startTime := time.Now()
 	l.runLocked(func() {
 		l.uploadCount, l.runningCount = l.uploadCount+1, l.runningCount+1
 		remaining, delay = time.Duration(request.ContentLength)*l.byteDuration, l.replicaDelays[request.URL.Host]
 	})
 	for remaining > 0 && err == nil {
 		err = wait.Sleep(request.Context(), step)
-		l.runLocked(func() { remaining -= step / time.Duration(l.runningCount) })
+		l.runLocked(func() {
+			remaining, l.maxTransferDuration = remaining-step/time.Duration(l.runningCount), max(l.maxTransferDuration, time.Since(startTime))
+			if l.delaysProbes && request.Header.Get(upload.ProgressHeader) != "" && err == nil {
+				err = httptrace.ContextClientTrace(request.Context()).Got1xxResponse(http.StatusContinue, nil)
+			}
+		})
 	}
 	l.runLocked(func() {
 		if l.runningCount--; err == nil && l.confirmsReceipts && request.Header.Get(upload.ReceiptHeader) != "" {
@@ -202,6 +212,11 @@ func (l *simulatedLink) RoundTrip(request *http.Request) (response *http.Respons
 		if err := l.transferUpload(request); err != nil {
 			return nil, err
 		}
+	}
+	var isQueued bool
+	if l.runLocked(func() { isQueued = l.delaysProbes && l.runningCount > 0 && request.URL.Path == upload.HealthPath }); isQueued {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
 	}
 	var reply any
 	recorder := httptest.NewRecorder()

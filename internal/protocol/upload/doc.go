@@ -20,4 +20,5 @@
 //   - GET /upload/v3/health: 204 if the replica accepts uploads.
 //
 // With the header Spillway-Confirm-Receipt: 1, status 102 precedes an upload's reply once the replica has stored the segments.
+// With Spillway-Report-Progress: 1, the replica sends status 100 once a second while the body arrives.
 package upload

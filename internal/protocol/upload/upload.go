@@ -24,6 +24,12 @@ const ReceiptHeader = "Spillway-Confirm-Receipt"
 // BacklogHeader with any value lets live uploads go first, and asks for status 103 once the upload's turn at the replica has come and its first entries are stored.
 const BacklogHeader = "Spillway-Backlog"
 
+// ProgressHeader with any value asks for status 100 in each ProgressInterval in which bytes of the upload arrive.
+const (
+	ProgressHeader   = "Spillway-Report-Progress"
+	ProgressInterval = time.Second
+)
+
 const (
 	// MaxEntryCount bounds one upload, and so one entry of the origin's log.
 	MaxEntryCount = 64
