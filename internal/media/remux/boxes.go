@@ -14,6 +14,8 @@ const (
 	sampleEntriesPath = "mdia/minf/stbl/stsd"
 	// typeOffset is that of a box's type, and firstEntryOffset that of the first sample entry in an stsd box.
 	typeOffset, firstEntryOffset = 4, 16
+	// The boxes in a sample entry follow these many bytes.
+	videoEntryLength, audioEntryLength = 86, 36
 )
 
 // extractBoxes returns the boxes of data at paths such as "moov/mvhd", in file order. It returns none if data is malformed.
@@ -68,7 +70,7 @@ func CutInitSection(data []byte) (initSection, fragments []byte) {
 // removeProtection returns a copy of initSection in which each track has one clear sample entry, which is all
 // that the fmp4 package reads, and the sinf and pssh boxes. A clear lead has a second sample entry.
 func removeProtection(initSection []byte) (clearInit, protection []byte) {
-	childOffsets := map[string]int{"encv": 86, "enca": 36}
+	childOffsets := map[string]int{"encv": videoEntryLength, "enca": audioEntryLength}
 	clearInit = bytes.Clone(initSection)
 	for _, descriptions := range findBoxes(clearInit, "moov/trak/"+sampleEntriesPath) {
 		isFirst := true

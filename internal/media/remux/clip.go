@@ -62,6 +62,8 @@ type track struct {
 	streamID uint8
 	// programDescriptors holds those of the program map that lists stream.
 	programDescriptors []byte
+	// programTables holds the packets of that map and of the association table.
+	programTables []byte
 	// initTrack describes an fMP4 track, and editOffset is the shift of its edit list.
 	initTrack  *fmp4.InitTrack
 	editOffset time.Duration
@@ -69,8 +71,8 @@ type track struct {
 	sampleEntries []byte
 	// trackBox is the trak box that an fMP4 track was parsed from, or nil.
 	trackBox []byte
-	// defaultDuration is that of an fMP4 sample whose fragment gives none.
-	defaultDuration uint32
+	// defaultDuration and defaultFlags are those of an fMP4 sample whose fragment gives none.
+	defaultDuration, defaultFlags uint32
 }
 
 // sample is an fMP4 sample or a PES packet. Its times are in units of the track's timeScale.
@@ -292,6 +294,7 @@ func (c *Clip) Encode() (segment []byte, initLength int, err error) {
 		body = encodePackedAudio(c.tracks)
 	case c.Container == media.ContainerMPEGTS:
 		body, err = encodeMPEGTS(c.tracks)
+		body = restoreProgram(body, c.tracks)
 	default:
 		initSection, body, err = encodeFMP4(c.tracks, initSection)
 		body = slices.Concat(c.events, body)

@@ -10,6 +10,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/testutil/mediatest"
 )
 
 // encodeSample returns a segment of 6 sync samples of 1 s each, from firstTick of a 90 kHz clock.
@@ -86,4 +88,20 @@ func FuzzParsePackedAudioAndText(f *testing.F) {
 		ParseWebVTT(body, 0)
 		_, _ = ParseFMP4Text(body, body)
 	})
+}
+
+func TestSplitPartsKeepTheEncodersPacketIDs(t *testing.T) {
+	source := mediatest.EncodeTrack(t, media.ContainerMPEGTS, pictureInput+toneInput+x264Output+"-hls_time 6 -hls_segment_options mpegts_start_pid=4096:mpegts_pmt_start_pid=480:mpegts_service_id=7")
+	whole := testutil.RequireValue(ParseMPEGTS(source.Bodies[0], 0))
+	parts := whole.Split(time.Second, 1200*time.Millisecond)
+	var bodies [][]byte
+	for _, part := range parts {
+		body := encodeClip(t, part)
+		if bodies = append(bodies, body); testutil.RequireValue(ParseMPEGTS(body, 0)).ComputeLayout() != whole.ComputeLayout() || !bytes.Equal(findProgramTables(body, 480), findProgramTables(source.Bodies[0], 480)) {
+			t.Errorf("the part at %v has other packet IDs or tables than the encoder's segment", part.GetStart())
+		}
+	}
+	if actual, expected := len(mediatest.DecodeFrames(t, "v", "", bodies...)), len(whole.tracks[0].samples); len(parts) < 2 || actual != expected {
+		t.Errorf("%d parts have %d frames, expected several with %d", len(parts), actual, expected)
+	}
 }

@@ -143,15 +143,13 @@ func newAnnexBConverter(delimiter []byte) payloadConverter {
 }
 
 // newADTSConverter repeats the channel layout of trak in each frame, if the ADTS header has no number for it.
-func newADTSConverter(config *mpeg4audio.AudioSpecificConfig, trak []byte) (_ payloadConverter, err error) {
-	var layout []byte
-	// A configuration of two bytes leaves the layout to the frames themselves.
-	if config.ChannelConfig == 0 && len(findAudioSpecificConfig(trak)) > 2 {
-		layout, err = copyProgramConfigElement(config, trak)
-	}
-	return func(payload []byte) ([]byte, error) {
-		return mpeg4audio.ADTSPackets{{Type: config.Type, SampleRate: config.SampleRate, ChannelConfig: config.ChannelConfig, AU: slices.Concat(layout, payload)}}.Marshal()
-	}, err
+func newADTSConverter(config *mpeg4audio.AudioSpecificConfig, trak []byte) (payloadConverter, error) {
+	layout, err := readDeclaredLayout(config, trak)
+	return func(payload []byte) ([]byte, error) { return encodeADTS(config, layout, payload) }, err
+}
+
+func encodeADTS(config *mpeg4audio.AudioSpecificConfig, layout channelLayout, block []byte) ([]byte, error) {
+	return mpeg4audio.ADTSPackets{{Type: config.Type, SampleRate: config.SampleRate, ChannelConfig: config.ChannelConfig, AU: slices.Concat(layout.encoded, block)}}.Marshal()
 }
 
 func convertOpusPacket(packet []byte) ([]byte, error) {

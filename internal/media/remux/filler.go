@@ -2,6 +2,7 @@ package remux
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -126,6 +127,9 @@ func (t *Template) buildPayloads(source *templateTrack, duration time.Duration) 
 	if source.Kind == kindData {
 		return [][]byte{source.Payload}, nil
 	}
+	if source.PendingConfig != nil && source.Payload == nil {
+		return nil, errors.New("silent AAC needs a channel layout, which ffmpeg states only in its first frame; give it -channel_layout 5.1 or -ac 2")
+	}
 	count := source.countFrames(duration)
 	if count < 0 || count > maxFillerFrameCount {
 		return nil, fmt.Errorf("filler of %v must have 0 to %d frames, got %d", duration, maxFillerFrameCount, count)
@@ -148,17 +152,17 @@ func (t *Template) buildPayloads(source *templateTrack, duration time.Duration) 
 // encodePackets writes tracks with the tables, packet IDs and program clock of the encoder.
 func (t *Template) encodePackets(tracks []*track) ([]byte, error) {
 	encoded, err := encodeMPEGTS(tracks)
-	body := append(make([]byte, 0, len(encoded)), t.Header...)
 	for packet := range listPackets(encoded) {
-		if index := int(getPID(packet)) - firstPID; index >= 0 && index < len(tracks) {
-			if field := findClockField(packet); field != nil {
-				decodeTime, _ := findDecodeTime(packet)
-				shiftClock(packet, decodeTime-t.ClockLead-readClock(field))
-			}
-			setPID(packet, uint16(t.Tracks[index].ID))
-			body = append(body, packet...)
+		if field := findClockField(packet); field != nil {
+			decodeTime, _ := findDecodeTime(packet)
+			shiftClock(packet, decodeTime-t.ClockLead-readClock(field))
 		}
 	}
+	var pids []uint16
+	for _, source := range t.Tracks {
+		pids = append(pids, uint16(source.ID))
+	}
+	body := replaceProgram(encoded, t.Header, pids)
 	for _, source := range t.Tracks {
 		if source.Picture != nil {
 			body = terminateLastPES(body, uint16(source.ID))

@@ -3,6 +3,8 @@ package remux
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -105,6 +107,7 @@ func TestFillerRepeatsTheKeyframeOfAnotherCodec(t *testing.T) {
 func TestFillerIsSilent(t *testing.T) {
 	for _, arguments := range []string{
 		"aac -ac 1", "aac -ac 2 -ar 44100", "aac -channel_layout 3.0", "aac -channel_layout 4.0", "aac -channel_layout 5.0", "aac -ac 6", "aac -ac 8",
+		"aac -channel_layout 5.1(side)", "aac -channel_layout 6.1", "aac -channel_layout 2.1",
 		"ac3 -ac 1", "ac3 -ac 2 -ar 44100", "ac3 -ac 6", "eac3 -ac 1", "eac3 -ac 2", "eac3 -ac 6", "libmp3lame -ac 2 -ar 44100", "libopus -ac 1", "libopus -ac 2", "libopus -ac 6",
 	} {
 		for _, container := range segmentContainers {
@@ -114,7 +117,7 @@ func TestFillerIsSilent(t *testing.T) {
 			t.Run(arguments+"/"+container.GetName(), func(t *testing.T) {
 				t.Parallel()
 				parts := replaceSecondSegment(t, mediatest.EncodeTrack(t, container, toneInput+"-aac_coder fast -c:a "+arguments))
-				frames := mediatest.DecodeFrames(t, "a", "-err_detect crccheck+bitstream", parts...)
+				frames := mediatest.DecodeFrames(t, "a", "-err_detect crccheck+bitstream -guess_layout_max 0", parts...)
 				mediatest.ExpectContiguous(t, frames[1:], 50*time.Microsecond)
 				expectSilence(t, frames)
 			})
@@ -315,4 +318,45 @@ func BenchmarkSegment(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestFillerHoldsAKeyframeOfShortFragments(t *testing.T) {
+	source := mediatest.PackageTracks(t, pictureInput+"-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50", "", "--fragment_duration 0.5 --fragment_sap_aligned=false", "m4s:in=media.mp4,stream=video")[0]
+	if count := len(findBoxes(source.Bodies[0], "moof")); count < 2 {
+		t.Fatalf("the segment has %d fragments, expected several", count)
+	}
+	frames := mediatest.DecodeFrames(t, "v", "", replaceSecondSegment(t, source)...)
+	expectHeldPicture(t, frames[50:100], frames[0])
+}
+
+func TestFillerMarksAudioWithAConstantIVAsClear(t *testing.T) {
+	source := mediatest.PackageTracks(t, toneInput+"-c:a ac3 -ac 6", "", "--protection_scheme cbcs --clear_lead 0", "m4s:in=media.mp4,stream=audio")[0]
+	buildFiller := func() []byte {
+		template := parseStoredTemplate(t, source, 1)
+		return testutil.RequireValue(template.BuildFiller(template.End, template.End+2*time.Second, nil)).Body
+	}
+	expected := buildFiller()
+	for _, name := range []string{"senc", "saiz", "saio"} {
+		for _, box := range findBoxes(source.Bodies[1], "moof/traf/"+name) {
+			copy(box[typeOffset:], "free")
+		}
+	}
+	if actual := buildFiller(); findBoxes(actual, "moof/traf/senc") == nil || !bytes.Equal(actual, expected) {
+		t.Error("filler after a fragment without a senc box lacks the box that marks its samples as clear")
+	}
+}
+
+// ffmpeg refuses subsamples without a pattern, and ignores sample groups, so nothing can mark a clear frame of 16 bytes or more for it.
+func TestFFmpegDecryptsFillerOfSurroundAudio(t *testing.T) {
+	source := mediatest.PackageTracks(t, toneInput+"-c:a ac3 -ac 6", "", "--protection_scheme cbcs --clear_lead 0", "m4s:in=media.mp4,stream=audio")[0]
+	template := parseStoredTemplate(t, source, 1)
+	filler := testutil.RequireValue(template.BuildFiller(template.End, template.End+2*time.Second, nil))
+	testutil.ExpectFailure(t, "ffmpeg-refuses-cbcs-surround-filler", "pattern encryption is not present", func() error {
+		command := exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-decryption_key", mediatest.Key, "-i", "-", "-f", "null", "-")
+		command.Stdin = bytes.NewReader(slices.Concat(source.InitSection, filler.Body))
+		if output, err := command.CombinedOutput(); len(output) > 0 || err != nil {
+			return errors.Join(errors.New(string(output)), err)
+		}
+		return nil
+	})
 }

@@ -29,13 +29,18 @@ func ParseFMP4(initSection, body []byte) (*Clip, error) {
 	if err := fragments.Unmarshal(body); err != nil {
 		return nil, fmt.Errorf("parse fMP4 segment: %w", err)
 	}
+	trafs := findBoxes(body, "moof/traf")
 	for _, fragment := range fragments {
 		for _, run := range fragment.Tracks {
+			if len(trafs) == 0 {
+				return nil, errors.New("parse fMP4 segment: box traf must be in a complete moof box with a size of 32 bits")
+			}
 			for _, track := range tracks {
 				if track.initTrack.ID == run.ID {
-					appendRun(track, run)
+					appendRun(track, run, trafs[0])
 				}
 			}
+			trafs = trafs[1:]
 		}
 	}
 	if len(tracks) == 1 && tracks[0].kind == kindAudio && removeOffsets(tracks[0]) && protection == nil {
@@ -75,7 +80,7 @@ func parseInitSection(initSection []byte) ([]*track, error) {
 	for _, box := range extractBoxes(initSection, "moov/mvex/trex") {
 		for _, track := range tracks {
 			if defaults, ok := box.Payload.(*mp4.Trex); ok && track.initTrack.ID == int(defaults.TrackID) {
-				track.defaultDuration = defaults.DefaultSampleDuration
+				track.defaultDuration, track.defaultFlags = defaults.DefaultSampleDuration, defaults.DefaultSampleFlags
 			}
 		}
 	}
@@ -151,27 +156,41 @@ func computeEditOffset(edits *mp4.Elst, movieTimeScale, trackTimeScale int64) ti
 	return offset
 }
 
-func appendRun(t *track, run *fmp4.PartTrack) {
-	decodeTime := int64(run.BaseTime)
-	for index, source := range run.Samples {
-		isSync := !source.IsNonSyncSample || index == 0 && isRandomAccess(t.initTrack.Codec, source)
-		duration := int64(cmp.Or(source.Duration, t.defaultDuration))
-		t.samples = append(t.samples, sample{decodeTime, int64(source.PTSOffset), duration, isSync, source.Payload})
-		decodeTime += duration
+// appendRun takes the samples of traf. The fmp4 package reports neither the flags of the first, nor those of the initialization section.
+func appendRun(t *track, run *fmp4.PartTrack, traf []byte) {
+	decodeTime, header, samples := int64(run.BaseTime), parseTrackFragment(traf).header, run.Samples
+	for _, box := range findBoxes(traf, "traf/trun") {
+		count := min(int(readWord(box, 0)), len(samples))
+		for index, source := range samples[:count] {
+			isSync := trackRun(box).getSampleFlags(index, &header, t.defaultFlags)&nonSyncFlag == 0
+			if t.kind == kindAudio {
+				isSync = !source.IsNonSyncSample || index == 0
+			} else if isKeyframe, isKnown := inspectKeyframe(t.initTrack.Codec, source, index); isKnown {
+				// The first sample's own flag can also mark a picture that only begins an open GOP.
+				isSync = isKeyframe || isSync && !source.IsNonSyncSample
+			}
+			duration := int64(cmp.Or(source.Duration, t.defaultDuration))
+			t.samples = append(t.samples, sample{decodeTime, int64(source.PTSOffset), duration, isSync, source.Payload})
+			decodeTime += duration
+		}
+		samples = samples[count:]
 	}
 }
 
-// isRandomAccess inspects the first sample of a run, whose flags the fmp4 package does not report.
-func isRandomAccess(codec codecs.Codec, first *fmp4.Sample) bool {
+// inspectKeyframe reads the NAL units of the first sample of a run of H.264 or H.265.
+func inspectKeyframe(codec codecs.Codec, source *fmp4.Sample, index int) (isKeyframe, isKnown bool) {
+	if index > 0 {
+		return false, false
+	}
 	switch codec.(type) {
 	case *codecs.H264:
-		units, err := splitNALUnits(first.Payload)
-		return err == nil && h264.IsRandomAccess(units)
+		units, err := splitNALUnits(source.Payload)
+		return err == nil && h264.IsRandomAccess(units), true
 	case *codecs.H265:
-		units, err := splitNALUnits(first.Payload)
-		return err == nil && h265.IsRandomAccess(units)
+		units, err := splitNALUnits(source.Payload)
+		return err == nil && h265.IsRandomAccess(units), true
 	default:
-		return true
+		return false, false
 	}
 }
 

@@ -90,7 +90,7 @@ func describeTrack(initSection []byte, main *track) (*TrackHeader, error) {
 
 // readDeclaredBitrate returns the last field of the btrt box of a video or audio track, or 0.
 func readDeclaredBitrate(t *track) int64 {
-	childOffset := map[trackKind]int{kindVideo: 86, kindAudio: 36}[t.kind]
+	childOffset := map[trackKind]int{kindVideo: videoEntryLength, kindAudio: audioEntryLength}[t.kind]
 	for _, descriptions := range findBoxes(t.trackBox, "trak/"+sampleEntriesPath) {
 		for _, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
 			for _, box := range findBoxes(entry[min(childOffset, len(entry)):], "btrt") {
@@ -127,7 +127,6 @@ func (h *TrackHeader) ReadFragment(moof []byte) (info FragmentInfo, hasSamples b
 				return info, false, err
 			}
 			if ticks += runTicks; !hasSamples && readWord(run, 0) > 0 {
-				const nonSyncFlag = 1 << 16
 				hasSamples, info.IsSync = true, firstFlags&nonSyncFlag == 0 || h.main.kind != kindVideo
 				info.Start = convertTicks(int64(fragment.decodeTime.GetBaseMediaDecodeTime()), h.main.timeScale)
 			}
@@ -142,32 +141,18 @@ func (h *TrackHeader) ReadFragment(moof []byte) (info FragmentInfo, hasSamples b
 
 const maxFragmentSeconds = 3600
 
-// readRun returns the duration of a trun box, and the flags of its first sample. It allocates nothing for the samples that the box declares.
-func (h *TrackHeader) readRun(run []byte, header *mp4.Tfhd) (ticks int64, firstFlags uint32, err error) {
-	const dataOffsetFlag, firstFlagsFlag, durationFlag, sizeFlag, flagsFlag, offsetFlag, maxSampleCount = 0x1, 0x4, 0x100, 0x200, 0x400, 0x800, 1 << 20
-	countFields := func(flags ...uint32) (count int) {
-		for _, flag := range flags {
-			count += int(min(1, readWord(run, -1)&flag))
-		}
-		return count
-	}
-	sampleCount, firstIndex, fieldCount := int(readWord(run, 0)), 1+countFields(dataOffsetFlag, firstFlagsFlag), countFields(durationFlag, sizeFlag, flagsFlag, offsetFlag)
-	if sampleCount > maxSampleCount || fullBoxHeaderLength+4*(firstIndex+sampleCount*fieldCount) > len(run) {
+// readRun returns the duration of run, and the flags of its first sample.
+func (h *TrackHeader) readRun(run trackRun, header *mp4.Tfhd) (ticks int64, firstFlags uint32, err error) {
+	const maxSampleCount = 1 << 20
+	sampleCount := int(readWord(run, 0))
+	if sampleCount > maxSampleCount || fullBoxHeaderLength+4*run.findSample(sampleCount) > len(run) {
 		return 0, 0, fmt.Errorf("sample_count of box trun must fit its %d bytes, got %d", len(run), sampleCount)
 	}
-	switch firstFlags = h.defaults.DefaultSampleFlags; {
-	case countFields(firstFlagsFlag) > 0:
-		firstFlags = readWord(run, firstIndex-1)
-	case countFields(flagsFlag) > 0:
-		firstFlags = readWord(run, firstIndex+countFields(durationFlag, sizeFlag))
-	case header.CheckFlag(mp4.TfhdDefaultSampleFlagsPresent):
-		firstFlags = header.DefaultSampleFlags
-	}
-	if countFields(durationFlag) == 0 {
+	if firstFlags = run.getSampleFlags(0, header, h.defaults.DefaultSampleFlags); run.countFields(runDurationFlag) == 0 {
 		return int64(sampleCount) * int64(cmp.Or(header.DefaultSampleDuration, h.defaults.DefaultSampleDuration)), firstFlags, nil
 	}
 	for index := range sampleCount {
-		ticks += int64(readWord(run, firstIndex+index*fieldCount))
+		ticks += int64(readWord(run, run.findSample(index)))
 	}
 	return ticks, firstFlags, nil
 }

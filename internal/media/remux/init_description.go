@@ -3,6 +3,7 @@ package remux
 import (
 	"slices"
 
+	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
@@ -11,6 +12,8 @@ import (
 type InitDescription struct {
 	// SampleRate and ChannelCount are those of the first track, if that is audio.
 	SampleRate, ChannelCount int
+	// AudioBitrate is the highest that such a track declares, in bit/s.
+	AudioBitrate int64
 	// Scheme, such as cenc or cbcs, and DefaultKeyID are those of the first encrypted track.
 	Scheme       string
 	DefaultKeyID [16]byte
@@ -28,7 +31,8 @@ type ProtectionSystem struct {
 func DescribeInitSection(initSection []byte) (description InitDescription) {
 	clearInit, protection := removeProtection(initSection)
 	if tracks, err := parseInitSection(clearInit); err == nil {
-		description.SampleRate, description.ChannelCount = describeAudio(tracks[0].initTrack.Codec)
+		description.SampleRate, description.ChannelCount = describeAudio(tracks[0].initTrack.Codec, tracks[0].trackBox)
+		description.AudioBitrate = readAudioBitrate(tracks[0])
 	}
 	for _, box := range slices.Backward(findBoxes(protection, "sinf/schm")) {
 		description.Scheme = string(encodeWords(readWord(box, 0)))
@@ -56,12 +60,14 @@ func ParseProtectionSystems(boxes []byte) (systems []ProtectionSystem) {
 	return systems
 }
 
-func describeAudio(codec codecs.Codec) (sampleRate, channelCount int) {
+func describeAudio(codec codecs.Codec, trak []byte) (sampleRate, channelCount int) {
 	switch codec := codec.(type) {
 	case *codecs.MPEG4Audio:
-		// The configuration 7 stands for 7.1, and 0 leaves the layout to the samples.
+		// The configuration 7 stands for 7.1, and 0 leaves the layout to a program_config_element.
 		if channelCount = int(codec.Config.ChannelConfig); channelCount >= 7 {
 			channelCount = 8
+		} else if layout, err := readDeclaredLayout(&codec.Config, trak); err == nil && channelCount == 0 {
+			channelCount = layout.countChannels()
 		}
 		return max(codec.Config.SampleRate, codec.Config.ExtensionSampleRate), channelCount
 	case *codecs.MPEG1Audio:
@@ -79,4 +85,24 @@ func describeAudio(codec codecs.Codec) (sampleRate, channelCount int) {
 	default:
 		return 0, 0
 	}
+}
+
+// ac3Kilobitrates is indexed by the bit_rate_code of a dac3 box (ETSI TS 102 366, table F.4.1).
+var ac3Kilobitrates = []int64{32, 40, 48, 56, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 576, 640}
+
+// readAudioBitrate returns 0 for video, and for audio that declares none.
+func readAudioBitrate(t *track) (bitrate int64) {
+	switch codec := t.initTrack.Codec.(type) {
+	case *codecs.AC3:
+		bitrate = 1000 * ac3Kilobitrates[min(int(codec.BitRateCode), len(ac3Kilobitrates)-1)]
+	case *codecs.EAC3:
+		bitrate = 1000 * int64(codec.DataRate)
+	}
+	if config := findDescriptor(t.trackBox, mp4.DecoderConfigDescrTag); config.DecoderConfigDescriptor != nil {
+		bitrate = int64(max(config.DecoderConfigDescriptor.AvgBitrate, config.DecoderConfigDescriptor.MaxBitrate))
+	}
+	if t.kind != kindAudio {
+		return 0
+	}
+	return max(bitrate, readDeclaredBitrate(t))
 }

@@ -47,28 +47,29 @@ func ParseMPEGTS(body []byte, expectedStart time.Duration) (*Clip, error) {
 	}
 	demuxer := astits.NewDemuxer(context.Background(), bytes.NewReader(body), astits.DemuxerOptPacketSize(astits.MpegTsPacketSize))
 	var streams []*astits.PMTElementaryStream
+	var mapPID uint16
 	packets := make(map[uint16][]*astits.DemuxerData)
 	for {
 		data, err := demuxer.NextData()
 		switch {
 		case errors.Is(err, astits.ErrNoMorePackets):
-			return newTransportClip(body, streams, packets, convertToTicks(expectedStart, mpegTSTimeScale))
+			return newTransportClip(body, streams, findProgramTables(body, mapPID), packets, convertToTicks(expectedStart, mpegTSTimeScale))
 		case err != nil:
 			return nil, fmt.Errorf("parse MPEG-TS: %w", err)
 		case data.PMT != nil && len(data.PMT.ElementaryStreams) > len(streams):
 			// A later table has more streams if a track begins within the segment.
-			streams = data.PMT.ElementaryStreams
+			streams, mapPID = data.PMT.ElementaryStreams, data.PID
 		case data.PES != nil:
 			packets[data.PID] = append(packets[data.PID], data)
 		}
 	}
 }
 
-func newTransportClip(body []byte, streams []*astits.PMTElementaryStream, packets map[uint16][]*astits.DemuxerData, referenceTime int64) (*Clip, error) {
+func newTransportClip(body []byte, streams []*astits.PMTElementaryStream, tables []byte, packets map[uint16][]*astits.DemuxerData, referenceTime int64) (*Clip, error) {
 	clip := &Clip{Container: media.ContainerMPEGTS, body: body}
 	descriptors := findProgramDescriptors(body)
 	for _, stream := range streams {
-		added := &track{kind: classifyStream(stream), timeScale: mpegTSTimeScale, stream: stream, programDescriptors: descriptors}
+		added := &track{kind: classifyStream(stream), timeScale: mpegTSTimeScale, stream: stream, programDescriptors: descriptors, programTables: tables}
 		for _, packet := range packets[stream.ElementaryPID] {
 			referenceTime = appendPacket(added, packet, referenceTime)
 		}
@@ -178,7 +179,7 @@ func interleaveSamples(tracks []*track) (samples []trackSample) {
 	return samples
 }
 
-// encodeMPEGTS gives the first track the program clock.
+// encodeMPEGTS numbers the tracks from firstPID, and gives the first the program clock.
 func encodeMPEGTS(tracks []*track) ([]byte, error) {
 	var output bytes.Buffer
 	muxer := astits.NewMuxer(context.Background(), &output)

@@ -111,3 +111,54 @@ func addProgramDescriptors(segment []byte, tracks []*track) error {
 	}
 	return nil
 }
+
+// findProgramTables returns the packets of the first association table in segment, and of the longest section with mapPID.
+func findProgramTables(segment []byte, mapPID uint16) []byte {
+	var association, longest, current []byte
+	var longestLength, currentLength int
+	for packet := range listPackets(segment) {
+		if pid := getPID(packet); pid == 0 && association == nil {
+			association = packet
+		} else if payload := getPayload(packet); pid == mapPID {
+			if packet[1]&unitStartFlag != 0 && len(payload) > 0 && 1+int(payload[0])+sectionHeaderLength <= len(payload) {
+				current, currentLength = nil, readLength(payload[2+int(payload[0]):])
+			}
+			if current = append(current, packet...); currentLength > longestLength && len(current)/len(packet)*(len(packet)-4) > sectionHeaderLength+currentLength {
+				longest, longestLength = current, currentLength
+			}
+		}
+	}
+	if association == nil || longest == nil {
+		return nil
+	}
+	return slices.Concat(association, longest)
+}
+
+// restoreProgram gives the result of encodeMPEGTS the encoder's tables and packet IDs, if tracks are those of one of its segments.
+// Between two discontinuities, players take another packet ID for another stream.
+func restoreProgram(encoded []byte, tracks []*track) []byte {
+	pids := make([]uint16, len(tracks))
+	for index, source := range tracks {
+		if pids[index] = source.stream.ElementaryPID; source.programTables == nil || !bytes.Equal(source.programTables, tracks[0].programTables) || slices.Contains(pids[:index], pids[index]) {
+			return encoded
+		}
+	}
+	tables := bytes.Clone(tracks[0].programTables)
+	if section, _ := findProgramMap(tables[astits.MpegTsPacketSize:][:astits.MpegTsPacketSize]); section != nil {
+		setPID(section[clockPIDOffset-1:], pids[0])
+		updateChecksum(section)
+	}
+	return replaceProgram(encoded, tables, pids)
+}
+
+// replaceProgram returns tables, and then the tracks of a result of encodeMPEGTS with pids.
+func replaceProgram(encoded, tables []byte, pids []uint16) []byte {
+	body := append(make([]byte, 0, len(encoded)), tables...)
+	for packet := range listPackets(encoded) {
+		if index := int(getPID(packet)) - firstPID; index >= 0 && index < len(pids) {
+			setPID(packet, pids[index])
+			body = append(body, packet...)
+		}
+	}
+	return body
+}

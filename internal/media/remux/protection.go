@@ -23,7 +23,7 @@ const (
 type sampleProtection struct {
 	// DescriptionIndex is that of the sample entry. A clear lead has its own.
 	DescriptionIndex uint32 `json:"description_index"`
-	// HasEntry is false if the fragment has no senc box.
+	// HasEntry is false if the fragment has no senc box, and its samples are therefore clear.
 	HasEntry bool   `json:"has_entry,omitempty"`
 	IV       []byte `json:"iv,omitempty"`
 	// Subsamples begins with their count. It is empty if all of the sample is protected.
@@ -55,6 +55,24 @@ func findSampleProtection(body []byte, trackID, sampleIndex, sampleLength int) (
 		}
 	}
 	return nil, fmt.Errorf("no fragment of track %d has the sample", trackID)
+}
+
+// hasConstantIV reports whether the audio sample entry at descriptionIndex, from 1, declares protected samples without IVs of their own.
+func hasConstantIV(initSection []byte, trackID int, descriptionIndex uint32) bool {
+	const protectionMask, isProtectedWithoutIV = 0xffff, 0x0100
+	for _, trak := range findBoxes(initSection, "moov/trak") {
+		descriptions := slices.Concat(findBoxes(trak, "trak/"+sampleEntriesPath)...)
+		if parseTrackHeader(trak).initTrack.ID != trackID {
+			continue
+		}
+		for _, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+			if descriptionIndex--; descriptionIndex == 0 {
+				defaults := slices.Concat(findBoxes(entry[min(audioEntryLength, len(entry)):], "sinf/schi/tenc")...)
+				return readWord(defaults, 0)&protectionMask == isProtectedWithoutIV
+			}
+		}
+	}
+	return false
 }
 
 func (p *sampleProtection) readGroup(traf []byte, sampleIndex int) {

@@ -40,9 +40,9 @@ func (s Shift) ShiftSegment(container media.Container, initSection, body []byte)
 }
 
 func (s Shift) shiftPackets(body []byte) ([]byte, error) {
-	sections, length := make(map[uint16][][]byte), 0
+	shifters, length := make(map[uint16]*spliceShifter), 0
 	for packet := range listPackets(body) {
-		pid, payload := getPID(packet), getPayload(packet)
+		pid := getPID(packet)
 		fields, err := findTimestampFields(packet)
 		if err != nil {
 			return nil, err
@@ -54,11 +54,10 @@ func (s Shift) shiftPackets(body []byte) ([]byte, error) {
 				writeTimestamp(field, readTimestamp(field)+ticks)
 			}
 		}
-		if packet[1]&unitStartFlag != 0 && len(payload) > 0 && bytes.HasPrefix(payload[min(1+int(payload[0]), len(payload)):], []byte{spliceTableID}) {
-			sections[pid] = shiftSpliceParts([][]byte{payload[1+int(payload[0]):]}, s.Offset)
-		} else if len(sections) > 0 && sections[pid] != nil {
-			sections[pid] = shiftSpliceParts(append(sections[pid], payload), s.Offset)
+		if shifters[pid] == nil {
+			shifters[pid] = &spliceShifter{offset: s.Offset}
 		}
+		shifters[pid].shiftPacket(packet)
 	}
 	if length < len(body) {
 		return nil, fmt.Errorf("MPEG-TS has no complete packet at byte %d", length)

@@ -157,8 +157,7 @@ func rebuildFragment(moof, addedBoxes []byte, replaceBox func(trackID int, boxTy
 	rebuilt := encodeBox("moof", append(children, addedBoxes)...)
 	for _, traf := range findBoxes(rebuilt, "moof/traf") {
 		for _, run := range findBoxes(traf, "traf/trun") {
-			const dataOffsetFlag = 1
-			if dataOffset := readWord(run, 1); readWord(run, -1)&dataOffsetFlag != 0 && dataOffset != 0 {
+			if dataOffset := readWord(run, 1); readWord(run, -1)&runDataOffsetFlag != 0 && dataOffset != 0 {
 				binary.BigEndian.PutUint32(run[fullBoxHeaderLength+4:], dataOffset+uint32(len(rebuilt)-len(moof)))
 			}
 		}

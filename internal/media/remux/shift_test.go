@@ -148,3 +148,25 @@ func TestRecordedTTMLIsDelayed(t *testing.T) {
 		t.Errorf("got %q, expected %q in it", delayed, expected)
 	}
 }
+
+func TestShiftMovesEachSpliceOfAPacket(t *testing.T) {
+	// The sections follow each other without stuffing, so each packet has several, and ends within one.
+	encodePackets := func(section []byte) (body []byte) {
+		const payloadLength, sectionLength = 183, 40
+		section = section[:sectionLength]
+		section[1], section[2] = section[1]&0xf0, sectionLength-sectionHeaderLength
+		updateChecksum(section)
+		sections := bytes.Repeat(section, 40)
+		for offset := 0; offset < len(sections); offset += payloadLength {
+			packet := bytes.Repeat([]byte{0xff}, 5+payloadLength)
+			copy(packet, []byte{SyncByte, unitStartFlag, 50, payloadFlag, byte((len(section) - offset%len(section)) % len(section))})
+			copy(packet[5:], sections[offset:])
+			body = append(body, packet...)
+		}
+		return body
+	}
+	actual := testutil.RequireValue(Shift{Offset: time.Second}.ShiftSegment(media.ContainerMPEGTS, nil, encodePackets(newSplice(0))))
+	if expected := encodePackets(newSplice(mpegTSTimeScale)); !bytes.Equal(actual, expected) {
+		t.Errorf("got the packets %x, expected %x", actual, expected)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/Eyevinn/mp4ff/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -14,6 +15,8 @@ import (
 type silence struct {
 	payload                 []byte
 	sampleCount, sampleRate int64
+	// pendingConfig replaces payload for ADTS whose channel layout is unknown.
+	pendingConfig *mpeg4audio.AudioSpecificConfig
 }
 
 // buildSilence returns a frame in the format of the samples of t, which has some.
@@ -31,10 +34,7 @@ func buildSilence(t *track, initSection []byte) (silence, error) {
 		if result.sampleCount, result.sampleRate = mpeg4audio.SamplesPerAccessUnit, int64(codec.Config.SampleRate); codec.Config.FrameLengthFlag {
 			result.sampleCount = 960
 		}
-		if result.payload, err = buildSilentAAC(codec.Config.ChannelConfig); err == nil && t.initTrack == nil {
-			addHeader, _ := newADTSConverter(&codec.Config, nil) // Only a channel configuration of 0 can fail.
-			result.payload, err = addHeader(result.payload)
-		}
+		err = result.buildAAC(t, &codec.Config)
 	case *codecs.Opus:
 		result.payload, err = buildSilentOpus(codec.ChannelCount, initSection)
 		result.sampleCount, result.sampleRate = 960, 48_000
@@ -66,24 +66,55 @@ func buildSilentOpus(channelCount int, initSection []byte) ([]byte, error) {
 	return append(bytes.Repeat([]byte{0xfc, 2, 0xff, 0xfe}, streamCount-1), 0xfc, 0xff, 0xfe), nil
 }
 
-// buildSilentAAC returns a raw_data_block without spectral bands, which is valid at any sample rate and as the core of HE-AAC.
-func buildSilentAAC(channelConfig uint8) ([]byte, error) {
-	const single, pair, lowFrequency, end = 0, 1, 3, 7
+func (s *silence) buildAAC(t *track, config *mpeg4audio.AudioSpecificConfig) error {
+	layout, err := readDeclaredLayout(config, t.trackBox)
+	first := t.samples[0].payload
+	if frame, isFramed := parseAudioFrame(first); isFramed && t.initTrack == nil {
+		first = frame.mp4Payload
+	}
+	if config.ChannelConfig == 0 && layout.encoded == nil {
+		layout = readFrameLayout(first)
+	}
+	switch {
+	case err != nil:
+	case t.initTrack != nil:
+		s.payload, err = buildSilentAAC(config.ChannelConfig, layout)
+	case config.ChannelConfig == 0 && layout.encoded == nil:
+		s.pendingConfig = config
+	default:
+		s.payload, err = encodeSilentADTS(config, layout)
+	}
+	return err
+}
+
+func encodeSilentADTS(config *mpeg4audio.AudioSpecificConfig, layout channelLayout) ([]byte, error) {
+	block, err := buildSilentAAC(config.ChannelConfig, layout)
+	if err != nil {
+		return nil, err
+	}
+	return encodeADTS(config, layout, block)
+}
+
+// buildSilentAAC returns a raw_data_block without spectral bands, which is valid at any sample rate and as the core of HE-AAC. layout applies to the channelConfig 0.
+func buildSilentAAC(channelConfig uint8, layout channelLayout) ([]byte, error) {
+	const single, pair, lowFrequency = singleElement, pairElement, lowFrequencyElement
 	const globalGain, infoBits, toolFlagBits = 100, 11, 3
-	elements := map[uint8][]uint{
+	elements, instanceCounts := slices.Clone(layout.elements), [endElement]uint{}
+	for _, elementType := range map[uint8][]uint{
 		1: {single}, 2: {pair}, 3: {single, pair}, 4: {single, pair, single}, 5: {single, pair, pair},
 		6: {single, pair, pair, lowFrequency}, 7: {single, pair, pair, pair, lowFrequency},
-	}[channelConfig]
-	if elements == nil {
-		return nil, fmt.Errorf("the channel configuration of silent AAC must be in [1, 7], got %d", channelConfig)
+	}[channelConfig] {
+		elements = append(elements, channelElement{elementType, instanceCounts[elementType]})
+		instanceCounts[elementType]++
+	}
+	if len(elements) == 0 {
+		return nil, fmt.Errorf("silent AAC needs a channel configuration in [1, 7] or a program_config_element, got the configuration %d", channelConfig)
 	}
 	var output bytes.Buffer
-	var instanceCounts [end]uint
 	w := bits.NewWriter(&output)
 	for _, element := range elements {
-		w.Write(element, 3)
-		w.Write(instanceCounts[element], 4)
-		if instanceCounts[element]++; element != pair {
+		w.Write(element.elementType, elementTypeBits)
+		if w.Write(element.tag, 4); element.elementType != pair {
 			w.Write(globalGain<<(infoBits+toolFlagBits), 8+infoBits+toolFlagBits)
 			continue
 		}
@@ -91,7 +122,7 @@ func buildSilentAAC(channelConfig uint8) ([]byte, error) {
 		w.Write(globalGain<<toolFlagBits, 8+toolFlagBits)
 		w.Write(globalGain<<toolFlagBits, 8+toolFlagBits)
 	}
-	w.Write(end, 3)
+	w.Write(endElement, elementTypeBits)
 	w.Flush()
 	return output.Bytes(), nil
 }

@@ -1,6 +1,7 @@
 package remux
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -47,18 +48,52 @@ func shiftSplice(section []byte, offset time.Duration) bool {
 	return true
 }
 
-// shiftSpliceParts is shiftSplice for a section in the payloads of consecutive packets. It returns parts while they are incomplete, and then nil.
-func shiftSpliceParts(parts [][]byte, offset time.Duration) [][]byte {
-	if len(parts) > maxSectionPartCount {
+// spliceShifter applies shiftSplice to the sections of one packet ID. A packet can end one section, and hold several more.
+type spliceShifter struct {
+	offset time.Duration
+	// parts holds the beginning of a section, in the payloads of consecutive packets.
+	parts [][]byte
+}
+
+// shiftPacket changes packet, and any earlier one whose section it completes, in place.
+func (s *spliceShifter) shiftPacket(packet []byte) {
+	payload := getPayload(packet)
+	if packet[1]&unitStartFlag == 0 {
+		if s.parts != nil {
+			s.addPart(payload)
+		}
+		return
+	}
+	if len(payload) == 0 || bytes.HasPrefix(payload, startCode) {
+		return
+	}
+	// The pointer field counts the bytes that end the previous section.
+	start := min(1+int(payload[0]), len(payload))
+	if s.parts != nil {
+		s.addPart(payload[1:start])
+	}
+	const stuffingByte = 0xff
+	for s.parts, payload = nil, payload[start:]; len(payload) > 0 && payload[0] != stuffingByte; {
+		payload = s.addPart(payload)
+	}
+}
+
+// addPart returns the bytes of part that follow the section.
+func (s *spliceShifter) addPart(part []byte) (rest []byte) {
+	s.parts = append(s.parts, part)
+	data := slices.Concat(s.parts...)
+	if len(data) < sectionHeaderLength || len(data) < sectionHeaderLength+readLength(data[1:]) {
+		if len(s.parts) == maxSectionPartCount {
+			s.parts = nil
+		}
 		return nil
 	}
-	data := slices.Concat(parts...)
-	if len(data) < sectionHeaderLength || len(data) < sectionHeaderLength+readLength(data[1:]) {
-		return parts
+	length := sectionHeaderLength + readLength(data[1:])
+	shiftSplice(data[:length], s.offset)
+	rest = part[len(part)-(len(data)-length):]
+	for _, target := range s.parts {
+		data = data[copy(target, data):]
 	}
-	shiftSplice(data[:sectionHeaderLength+readLength(data[1:])], offset)
-	for _, part := range parts {
-		data = data[copy(part, data):]
-	}
-	return nil
+	s.parts = nil
+	return rest
 }

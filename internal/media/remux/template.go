@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
 	"github.com/bolero-sports/spillway/internal/media"
 )
 
@@ -52,6 +54,8 @@ type templateTrack struct {
 	Payload    []byte            `json:"payload,omitempty"`
 	Picture    *heldPicture      `json:"picture,omitempty"`
 	Protection *sampleProtection `json:"protection,omitempty"`
+	// PendingConfig is that of AAC whose Payload needs Template.WithAudioLayouts.
+	PendingConfig *mpeg4audio.AudioSpecificConfig `json:"pending_config,omitempty"`
 }
 
 // ParseTemplate returns an error if no filler can be made for the segment. Timestamps that wrap get the value nearest to expectedStart.
@@ -163,6 +167,8 @@ func newTemplateTrack(source *track, initSection, body []byte, isProtected bool)
 		if added.Protection, err = findSampleProtection(body, added.ID, index, len(source.samples[index].payload)); err != nil {
 			return added, err
 		}
+		// Audio with a constant IV needs no senc box (ISO/IEC 23000-19, 8.2.2.1). Filler does, to mark its samples as clear.
+		added.Protection.HasEntry = added.Protection.HasEntry || source.kind == kindAudio && hasConstantIV(initSection, added.ID, added.Protection.DescriptionIndex)
 	}
 	if source.kind == kindVideo {
 		const defaultFrameSeconds = 0.04 // One MPEG-TS frame has no duration.
@@ -174,7 +180,7 @@ func newTemplateTrack(source *track, initSection, body []byte, isProtected bool)
 	if err == nil && min(frame.sampleCount, frame.sampleRate) <= 0 {
 		err = fmt.Errorf("an audio frame must have a duration, got %d samples at %d Hz", frame.sampleCount, frame.sampleRate)
 	}
-	added.Payload, added.FrameSeconds = frame.payload, float64(frame.sampleCount)/float64(frame.sampleRate)
+	added.Payload, added.PendingConfig, added.FrameSeconds = frame.payload, frame.pendingConfig, float64(frame.sampleCount)/float64(frame.sampleRate)
 	// A decoder returns all of the last frame, whatever duration the encoder has given it.
 	if source.initTrack != nil && index > 0 {
 		added.End = source.getSampleTime(index) + convertTicks(source.getUsualDuration(), source.timeScale)

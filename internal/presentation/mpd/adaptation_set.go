@@ -160,7 +160,7 @@ func (p *period) addTrack(sets []adaptationSet, track *media.Track) ([]adaptatio
 	}
 	added := representation{ID: id, Bandwidth: textBitrate, Codecs: formatCodecs(newest.Format.Codecs), Template: template}
 	if track.Kind == media.TrackAudio {
-		added.Bandwidth = audioBitratePerChannel * int64(cmp.Or(set.channelCount, 2))
+		added.Bandwidth = max(set.audioBitrate, audioBitratePerChannel*int64(cmp.Or(set.channelCount, 2)))
 	} else if newest.Container == media.ContainerWebVTT {
 		added.Codecs = "wvtt"
 	}
@@ -206,6 +206,7 @@ func (p *period) describeSet(set *adaptationSet, newest *presentation.Segment) e
 		return err
 	}
 	set.SampleRate, set.channelCount, set.Protections = description.SampleRate, description.ChannelCount, describeProtection(&description, newest.Keys)
+	set.audioBitrate = description.AudioBitrate
 	if mask := dolbyChannelMasks[set.channelCount]; mask != "" && (newest.Format.Codecs == "ac-3" || newest.Format.Codecs == "ec-3") {
 		set.Channels = []descriptor{{"tag:dolby.com,2014:dash:audio_channel_configuration:2011", mask}}
 	} else if set.channelCount > 0 {

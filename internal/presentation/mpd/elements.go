@@ -67,6 +67,7 @@ type adaptationSet struct {
 
 	maxFrameRate float64
 	channelCount int
+	audioBitrate int64
 	// videoFormat is equal for renditions that need the same decoder and display mode.
 	videoFormat string
 }

@@ -21,6 +21,7 @@ type gapFiller struct {
 	// position is that of the entry, whose timestamps are near expectedStart.
 	position, expectedStart time.Duration
 	getTime                 func(position time.Duration) (time.Duration, error)
+	audioLayouts            remux.AudioLayouts
 }
 
 // fillGaps returns the first reason for a gap that remains, unless that is errNoSource.
@@ -58,7 +59,7 @@ func (f *gapFiller) fillGap(gap *file, original *source) error {
 	if err != nil {
 		return err
 	}
-	filler, err := template.BuildFiller(entryStart+gap.StartOffset, entryStart+gap.getEndOffset(), f.successor)
+	filler, err := template.WithAudioLayouts(f.audioLayouts).BuildFiller(entryStart+gap.StartOffset, entryStart+gap.getEndOffset(), f.successor)
 	if err != nil {
 		return err
 	}

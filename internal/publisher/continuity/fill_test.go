@@ -149,3 +149,19 @@ func TestFFmpegAcceptsTheEncodersCountersAfterFiller(t *testing.T) {
 	}
 	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "v", "-xerror", bodies...), 50*time.Microsecond)
 }
+
+// ffmpeg states this layout only in the first frame of MPEG-TS.
+func TestFillerHasTheChannelLayoutOfAnEarlierSegment(t *testing.T) {
+	run := encodeRecording(t, media.ContainerMPEGTS, true, "-channel_layout 5.1(side)")
+	f := runFixture(t, func(f *fixture) {
+		f.submitLive(1, run[0], run[1], withGaps(run[2]))
+		time.Sleep(time.Second)
+		f.submitLive(2, run...)
+	})
+	f.expectNoDiscontinuity()
+	data := slices.Concat(f.listFiles(0)...)
+	remux.Counters{}.Renumber(data)
+	if frames := mediatest.DecodeFrames(t, "a", "-guess_layout_max 0", data); frames[len(frames)-1].Start-frames[0].Start < 12*time.Second {
+		t.Errorf("got %d audio frames, expected over 12s", len(frames))
+	}
+}

@@ -54,6 +54,16 @@ type trackState struct {
 	// Counters lacks the packets of uncountedBody.
 	Counters      remux.Counters `json:"counters,omitempty"`
 	uncountedBody []byte
+	// AudioLayouts is immutable, and has the last that the track has stated.
+	AudioLayouts remux.AudioLayouts `json:"audio_layouts,omitempty"`
+}
+
+func (s *trackState) recordAudioLayouts(p *part) {
+	if first := p.findMedia(0); first != nil && p.container == media.ContainerMPEGTS && !first.isOpaque() {
+		if layouts := remux.FindAudioLayouts(first.body); layouts != nil {
+			s.AudioLayouts = layouts
+		}
+	}
 }
 
 // addEntry returns submission with continued timestamps and filler. The error names what remains a discontinuity or a gap.
@@ -160,7 +170,8 @@ func (s *encoderSession) completeEntry(e *entry, successors map[string]*remux.Te
 			current.joinFiller(p, s.Position, e)
 			current.shortenOpenGaps(p, e)
 		}
-		filler := gapFiller{p, current.Source, successors[p.trackID], s.Position, s.DecodeTime, s.getTime}
+		current.recordAudioLayouts(p)
+		filler := gapFiller{p, current.Source, successors[p.trackID], s.Position, s.DecodeTime, s.getTime, current.AudioLayouts}
 		err = cmp.Or(err, filler.fillGaps())
 		for index := range p.files {
 			current.fileTime, current.isFillerReplaced = e.ProgramTime, false
@@ -210,11 +221,12 @@ func (s *encoderSession) addLateSegments(index uint64, submission *publisher.Sub
 	}
 	for _, p := range e.parts {
 		if original := p.findMedia(0); original != nil {
-			if current := s.TrackStates[p.trackID]; current != nil && current.fileTime.Equal(e.ProgramTime) {
+			current := cmp.Or(s.TrackStates[p.trackID], &trackState{})
+			if current.recordAudioLayouts(p); current.fileTime.Equal(e.ProgramTime) {
 				current.isFillerReplaced = p.findMedia(len(p.files)-1) != nil
 			}
 			own := newSource(p, *original, 0, s.DecodeTime)
-			filler := gapFiller{part: p, previous: own, expectedStart: s.DecodeTime, getTime: own.getTime}
+			filler := gapFiller{part: p, previous: own, expectedStart: s.DecodeTime, getTime: own.getTime, audioLayouts: current.AudioLayouts}
 			err = cmp.Or(err, filler.fillGaps())
 		}
 	}
