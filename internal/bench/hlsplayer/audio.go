@@ -20,6 +20,8 @@ type audioTrack struct {
 type audioState struct {
 	// track is nil if the variants contain the audio.
 	track *audioTrack
+	// pathway is that of track.
+	pathway string
 	playlistLoader
 	playlist *mediaPlaylist
 
@@ -32,18 +34,20 @@ type audioState struct {
 }
 
 // selectAudio follows the audio group of the loading level. In hls.js, a change of track aborts the download, unlike a change of level.
+// Each pathway has its own group, so a change of pathway is one of track even if the URL stays.
 func (p *player) selectAudio() {
 	tracks, audio := p.levels.loading.audioTracks, &p.audio
 	if len(tracks) == 0 {
 		return
 	}
 	track := tracks[max(0, slices.IndexFunc(tracks, func(track *audioTrack) bool { return track.language == p.AudioLanguage }))]
-	if audio.track == nil || *audio.track.url != *track.url {
+	if audio.track == nil || *audio.track.url != *track.url || audio.pathway != p.levels.loading.pathway {
 		if !p.isMedia3() {
 			audio.download.abort()
 			audio.download = nil
 		}
-		audio.track, audio.playlist, audio.playlistErrorCount, audio.segmentErrorCount = track, nil, 0, 0
+		audio.track, audio.pathway = track, p.levels.loading.pathway
+		audio.playlist, audio.playlistErrorCount, audio.segmentErrorCount = nil, 0, 0
 		p.loadAudioPlaylist(track.url)
 	}
 }

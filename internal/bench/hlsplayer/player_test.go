@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -294,6 +295,26 @@ func TestStartsWithBothTracksAndMovesBothToAnotherPathway(t *testing.T) {
 			t.Errorf("expected a start after %s, no skip and a move to b, got %+v", audioDelay, n.events)
 		}
 		n.expectConsecutiveSequences(t)
+	})
+}
+
+func TestReloadsAFailedAudioPlaylistOnAnotherPathwayWithTheSameURL(t *testing.T) {
+	playFor(t, 20*time.Second, func(n *testNetwork) {
+		n.audioLanguage = "es"
+		n.priority = func() string {
+			return `"PATHWAY-PRIORITY": ["a-clone", "a"], "PATHWAY-CLONES": [{"ID": "a-clone", "BASE-ID": "a", "URI-REPLACEMENT": {}}]`
+		}
+		var hasFailed atomic.Bool
+		n.intercept = func(request *http.Request) (int, error) {
+			if request.URL.Path == "/es/live.m3u8" && n.getTime() > 5*time.Second && !hasFailed.Swap(true) {
+				return 0, errConnectionRefused
+			}
+			return 0, nil
+		}
+	}, func(n *testNetwork) {
+		if last := n.events[len(n.events)-1]; string(last.Audio) != "a/es/109.ts" {
+			t.Errorf("the last event is %+v, expected segment 109 with its audio", last)
+		}
 	})
 }
 
