@@ -4,7 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"strings"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +32,8 @@ import (
 const (
 	// connectionsPerViewer covers playlists and segments, and the steering manifest of a viewer whose backup this edge is.
 	connectionsPerViewer = 4
+	// neededConnectionCount suffices for a player: one for video, and one for audio.
+	neededConnectionCount = 2
 	// spareConnectionCount lets a full edge still send refusals.
 	spareConnectionCount = 1024
 	// tunnelIdleTimeout is above the longest silence of a session with 10 s segments.
@@ -55,9 +57,7 @@ type httpsService struct {
 	isRestarting atomic.Bool
 	// isHandingOver is a result of departure.Handover.
 	isHandingOver atomic.Bool
-	// hasDelayedRequest is cleared by the supervisor.
-	hasDelayedRequest atomic.Bool
-	peers             atomic.Pointer[peerNodes]
+	peers         atomic.Pointer[peerNodes]
 	// staleTime is when the edge last missed the origin's heartbeats, or nil.
 	staleTime      atomic.Pointer[time.Time]
 	takeovers      *takeoverWatcher
@@ -107,20 +107,17 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux.HandleFunc(addressProbePattern, s.serveAddressProbe)
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
-		if !s.waitAtGate(writer, request) {
-			return
-		}
+		s.waitAtGate(request)
 		if request.Context().Err() != nil {
 			panic(http.ErrAbortHandler) // The viewer has left meanwhile. Returning would send status 200.
 		}
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	return viewerhttp.Serve(ctx, overload.NewListener(s.listener, s.env.GetViewerGate), s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
+	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, GetMaxCount: s.getMaxConnectionCount})
+	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger, Checkpoints: s.newCheckpointOptions(ctx),
-		GetMaxConnectionCount: func() int {
-			return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
-		},
+		GetMaxConnectionCount: s.getMaxConnectionCount,
 	})
 }
 
@@ -135,19 +132,27 @@ func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admissi
 	return min(maxViewers, load.ViewerCount+max(maxHLSCount-load.TransportViewerCounts[admission.TransportHLS], 0))
 }
 
-// waitAtGate returns false after it has refused a viewer for which the edge has no CPU time, unless it asks for the manifest that can move it.
-func (s *httpsService) waitAtGate(writer http.ResponseWriter, request *http.Request) bool {
-	ticket, file, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, hlsformat.PathPrefix), "/")
-	if s.env.ViewerGate.IsFull.Load() && file != hlsformat.SteeringFileName && !s.handler.IsAdmitted(ticket) {
-		s.handler.RefuseRequest(writer, request)
-		return false
+// selectGate keeps the connections that admitted viewers need from waiting behind others. A player dials again whenever its
+// connections wait for responses, and then uses whichever is free first. Those handshakes would only lengthen the wait.
+func (s *httpsService) selectGate(client netip.Addr, otherCount int) *overload.Gate {
+	switch {
+	case otherCount >= neededConnectionCount:
+		return &s.env.SurplusGate
+	case s.handler.HasViewerAt(client):
+		return &s.env.AdmittedGate
 	}
+	return &s.env.ViewerGate
+}
+
+func (s *httpsService) getMaxConnectionCount() int {
+	return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
+}
+
+// waitAtGate returns when it is the turn of request.
+func (s *httpsService) waitAtGate(request *http.Request) {
 	s.shared.QueuedRequestCount.Add(1)
 	defer s.shared.QueuedRequestCount.Add(-1)
-	if s.env.RequestGate.Wait() {
-		s.hasDelayedRequest.Store(true)
-	}
-	return true
+	s.env.RequestGate.Wait(s.handler.GetSlack(request, viewerhttp.GetPathObserver(request), s.env.ViewerGate.IsFull.Load()))
 }
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.

@@ -105,7 +105,7 @@ func (s *server) buildReport() loadreport.Report {
 		FloorLoad: int64(load.Floor), JoinFloorLoad: int64(load.JoinFloor), FloorCapacity: int64(load.OfferedFloorCapacity),
 		ViewerCount: load.ViewerCount, MaxViewers: limits.OfferedViewers, ReservedSlotCount: limits.ReservedSlotCount, RenditionViewerCounts: load.RenditionViewerCounts,
 		YieldingSubject: load.YieldingSubject, YieldableCount: load.YieldableCount, YieldablePausedCount: load.YieldablePausedCount,
-		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.DepartureCount,
+		ArrivalCount: s.shared.Counters.Arrivals.Load(), DepartureCount: load.TurnoverCount,
 		TimelinePosition: timeline.Position, HeartbeatAge: time.Since(timeline.ConfirmedTime), Draining: s.departure.isDraining(),
 		HasSlowFetches: s.hasSlowFetches(time.Now()), IsStarved: s.shared.Clock.IsStarved(time.Since(s.shared.Epoch)),
 		HasPlayback: s.shared.Audience.IsComplete(time.Since(s.shared.Epoch)), Playback: s.shared.Audience.ListRecent(time.Since(s.shared.Epoch)),

@@ -28,6 +28,10 @@ type supervisor struct {
 	// processTime and sentBytes are the totals at the latest sample.
 	processTime time.Duration
 	sentBytes   uint64
+	// viewerCount is that of the latest sample.
+	viewerCount int
+	// queueDelay is the longest recent wait of an admitted viewer's connection and its request. It falls in real time.
+	queueDelay time.Duration
 }
 
 func newSupervisor(s *server) *supervisor {
@@ -75,11 +79,18 @@ func (s *supervisor) run(ctx context.Context) error {
 // takeSample describes the interval since the previous call. wakeDelay is how long this goroutine has waited for a processor, as those of tunnels do.
 func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool) admission.ProcessorSample {
 	now, processTime, sentBytes := time.Since(s.shared.Epoch), getProcessTime(), s.shared.Counters.SentBytes.Load()
+	requests, connections := s.env.RequestGate.TakeUsage(), s.env.AdmittedGate.TakeUsage()
+	// Between two turns at the gate, no goroutine need be runnable.
+	wasIdle = wasIdle && !requests.WasBusy
+	s.queueDelay = max(s.queueDelay-interval, connections.MaxDelay+requests.MaxDelay)
+	s.https.handler.SetQueueDelay(s.queueDelay)
 	sample := admission.ProcessorSample{
 		Interval: interval, CoreCount: runtime.GOMAXPROCS(0), ProcessTime: processTime - s.processTime, SentBytes: float64(sentBytes - s.sentBytes),
 		FollowsPause: now < s.shared.Clock.GetListeningEndTime(now),
-		HasBacklog:   (s.https.hasDelayedRequest.Swap(false) || wakeDelay > overload.MaxQueueDelay) && !wasIdle,
+		HasBacklog:   max(requests.MaxDelay, wakeDelay) > overload.MaxQueueDelay && !wasIdle,
+		HTTP:         s.https.handler.TakeRequestCounts(),
 	}
+	sample.HTTP.ConnectionCount = connections.PassedCount + s.env.ViewerGate.TakeUsage().PassedCount + s.env.SurplusGate.TakeUsage().PassedCount
 	s.processTime, s.sentBytes = processTime, sentBytes
 	for _, w := range s.workers {
 		busyTime, completeStepCount := min(time.Duration(w.busyTime.Swap(0)), interval), w.completeStepCount.Swap(0)
@@ -122,28 +133,29 @@ func (s *supervisor) updateUplink(interval time.Duration, wasPaused bool) float6
 func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity float64) (hasExcess bool) {
 	ledger, maxViewers := s.shared.Ledger, s.env.GetNode().MaxViewers
 	sample.DueTime, sample.DeliveredTime = ledger.AdvanceTime(sample.Interval)
+	load := ledger.GetLoad()
+	sample.ViewerCount, sample.HLSViewerCount = load.ViewerCount, load.TransportViewerCounts[admission.TransportHLS]
 	s.processor.Update(sample)
 	s.shared.SetUtilization(s.processor.GetUtilization())
 	s.shared.IsBehind.Store(s.processor.IsBehind())
-	load := ledger.GetLoad()
 	maxViewers = limitViewersByConnections(maxViewers, s.env.FileBudget.ViewerConnections, &load)
 	limits := admission.Limits{Capacity: capacity, MaxViewers: maxViewers, OfferedViewers: maxViewers}
 	if s.shared.Settings.Load().CPUBudget {
 		limits = s.processor.LimitLoad(load, capacity, maxViewers)
 	}
-	ledger.SetLimits(limits.Capacity, limits.MaxViewers)
+	ledger.SetProcessorLimits(capacity, limits)
 	if limits.Capacity < capacity {
 		ledger.SetUncutCapacity(0) // The CPU limits every prefix.
 	} else {
 		ledger.SetUncutCapacity(s.uplink.GetUncutCapacity())
 	}
-	s.limits.Store(&limits)
+	previous := s.limits.Swap(&limits)
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
-	isBusy := sample.SaturatedTime > 0 || s.processor.GetUtilization() > admission.TargetUtilization
-	isFull := isBusy && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers
-	if wasFull := s.env.ViewerGate.IsFull.Swap(isFull); isFull && !wasFull {
+	s.env.ViewerGate.IsFull.Store(limits.IsFull)
+	if previous.OfferedViewers > s.viewerCount && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers {
 		s.requestReport()
 	}
+	s.viewerCount = load.ViewerCount
 	return load.ViewerCount > limits.MaxViewers
 }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"net"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
@@ -17,8 +16,12 @@ const (
 	probeProtocol = "spillway-probe"
 	// maxHandshakeWait is well below connectTimeout. A caller that is refused sooner only dials again.
 	maxHandshakeWait = 2 * time.Second
+	// maxViewerHandshakeWait is when players give up by themselves. One whose connection is closed sooner retries at once, or stops.
+	maxViewerHandshakeWait = 8 * time.Second
 	// unadmittedShare of a saturated node's CPU time goes to each kind of new connection.
 	unadmittedShare = 0.1
+	// edgeHandshakeShare takes the viewers of a failed edge within 2 s. With more, the requests of all viewers would wait.
+	edgeHandshakeShare = 0.25
 	// shieldHandshakeShare is lower, because each further edge costs a saturated shield heartbeats from then on.
 	shieldHandshakeShare = 0.01
 )
@@ -28,6 +31,8 @@ type Gates struct {
 	// OperatorGate admits the connections of commands, monitoring and health probes, NodeGate those of other nodes, and ViewerGate those of viewers.
 	OperatorGate, NodeGate, ViewerGate overload.Gate
 	probeGate                          overload.Gate
+	// At an edge, these two replace ViewerGate for the addresses of admitted viewers, and for those that have enough connections.
+	AdmittedGate, SurplusGate overload.Gate
 	// RequestGate orders the requests for media on open connections.
 	RequestGate overload.Gate
 }
@@ -36,8 +41,12 @@ func (g *Gates) configureGates(role pki.Role) {
 	g.OperatorGate.Share, g.NodeGate.Share, g.ViewerGate.Share = unadmittedShare, unadmittedShare, unadmittedShare
 	g.OperatorGate.MaxWait, g.NodeGate.MaxWait = maxHandshakeWait, maxHandshakeWait
 	g.probeGate.Share, g.probeGate.MaxWait = unadmittedShare, maxHandshakeWait
-	if role == pki.RoleShield {
+	switch role {
+	case pki.RoleShield:
 		g.NodeGate.Share = shieldHandshakeShare
+	case pki.RoleEdge:
+		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, edgeHandshakeShare, unadmittedShare
+		g.ViewerGate.MaxWait, g.AdmittedGate.MaxWait, g.SurplusGate.MaxWait = maxViewerHandshakeWait, maxViewerHandshakeWait, maxViewerHandshakeWait
 	}
 }
 
@@ -51,9 +60,7 @@ func (g *Gates) selectNodeGate(clientHello []byte) *overload.Gate {
 	return &g.OperatorGate
 }
 
-// GetViewerGate is an argument for overload.NewListener.
-func (g *Gates) GetViewerGate(net.Addr) *overload.Gate { return &g.ViewerGate }
-
 func (g *Gates) countRefusals() uint64 {
-	return g.OperatorGate.RefusalCount.Load() + g.probeGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() + g.ViewerGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
+	return g.OperatorGate.RefusalCount.Load() + g.probeGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() +
+		g.ViewerGate.RefusalCount.Load() + g.AdmittedGate.RefusalCount.Load() + g.SurplusGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
 }

@@ -69,7 +69,9 @@ type Request struct {
 // Load is a snapshot of a Ledger.
 type Load struct {
 	Capacity, FloorCapacity float64
-	Floor, Demand, Granted  float64
+	// LinkCapacity is Capacity without the CPU's limit. Pacing follows it, because a slower response frees no CPU time.
+	LinkCapacity           float64
+	Floor, Demand, Granted float64
 	// OfferedFloorCapacity is the FloorCapacity that a viewer from a new address prefix meets.
 	OfferedFloorCapacity float64
 	// JoinFloor is Floor at the viewers' admission, before repair or a player's fixed rendition raised it.
@@ -78,8 +80,9 @@ type Load struct {
 	MeanDemand              float64
 	ViewerCount, MaxViewers int
 	RenditionViewerCounts   [media.MaxRenditionCount]int
-	// DepartureCount is the number of reservations released so far.
-	DepartureCount uint64
+	// DepartureCount is the number of reservations released so far. TurnoverCount omits those that left
+	// no room for another viewer, because the edge was over its limits or had no CPU time for a join.
+	DepartureCount, TurnoverCount uint64
 	// TransportViewerCounts and TransportGranted divide ViewerCount and Granted by Transport.
 	TransportViewerCounts [transportCount]int
 	TransportGranted      [transportCount]float64
@@ -103,7 +106,7 @@ type Ledger struct {
 	// uncutCapacity is 0 without a cut. bypassGranted is the sum of the grants that bypass it, which load leaves out.
 	uncutCapacity, bypassGranted float64
 	prefixes                     prefixTable
-	// playingCount sessions are neither paused nor idle.
+	// playingCount sessions have asked for media, and are neither paused nor idle.
 	playingCount int
 	transfers    transferBudget
 	// elapsedTime is the sum of the intervals of AdvanceTime.
@@ -122,6 +125,8 @@ type Ledger struct {
 	// pausedSubjects holds those sessions of subjects that take no media.
 	pausedSubjects owners.Index[*Session]
 	endedSessions  endedSessions
+	// isSaturated is that of the latest Limits.
+	isSaturated bool
 	// moveIndex is the index in sessions at which RequestMoves last stopped.
 	moveIndex int
 
@@ -143,10 +148,15 @@ func NewLedger(capacity float64, maxViewers int) *Ledger {
 
 // SetLimits changes the cap. Viewers that no longer fit keep their sessions; see GetExcess.
 func (l *Ledger) SetLimits(capacity float64, maxViewers int) {
+	l.SetProcessorLimits(capacity, Limits{Capacity: capacity, MaxViewers: maxViewers})
+}
+
+// SetProcessorLimits is SetLimits for limits that the CPU may have lowered from linkCapacity.
+func (l *Ledger) SetProcessorLimits(linkCapacity float64, limits Limits) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.load.MaxViewers = maxViewers
-	l.setCapacity(capacity)
+	l.load.LinkCapacity, l.load.MaxViewers, l.isSaturated = linkCapacity, limits.MaxViewers, limits.IsSaturated
+	l.setCapacity(limits.Capacity)
 }
 
 // SetUncutCapacity sets the configured capacity while the uplink's estimate is the limit, and otherwise 0.
@@ -288,6 +298,20 @@ func (l *Ledger) SetIdle(s *Session, isIdle bool) {
 	l.accountSession(s, 1)
 }
 
+// RecordMediaRequest records that the HLS viewer of s has asked for a segment. Until then, no media time is due to it.
+func (l *Ledger) RecordMediaRequest(s *Session) {
+	if s.hasRequestedMedia.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !s.isReleased {
+		l.accountSession(s, -1)
+		s.hasRequestedMedia.Store(true)
+		l.accountSession(s, 1)
+	}
+}
+
 // RaiseFloor reserves floor for s until its next Grant, and returns false if the floors would then exceed their capacity.
 func (l *Ledger) RaiseFloor(s *Session, floor float64) bool {
 	l.mutex.Lock()
@@ -361,7 +385,7 @@ func (l *Ledger) accountSession(s *Session, sign int) {
 	floor, demand, grant := math.Round(s.floor), math.Round(s.demand), math.Round(s.grant)
 	if s.isIdle {
 		demand, grant = floor, floor
-	} else if !s.isPaused {
+	} else if !s.isPaused && (s.Transport != TransportHLS || s.hasRequestedMedia.Load()) {
 		l.playingCount += sign
 	}
 	l.load.ViewerCount += sign

@@ -107,7 +107,7 @@ func TestGrantsAreMaxMinFairAndFillTheBudget(t *testing.T) {
 			ledger.Close(sessions[index])
 		}
 		expected := NewLedger(capacity, viewerCount).GetLoad()
-		expected.DepartureCount = viewerCount
+		expected.DepartureCount, expected.TurnoverCount = viewerCount, viewerCount
 		if load = ledger.GetLoad(); load != expected {
 			t.Errorf("an empty ledger has load %+v", load)
 		}

@@ -5,14 +5,10 @@ import (
 	"time"
 )
 
-// The cost of serving viewers is modelled as one rate, the work: the bit rate that is sent, plus viewerWork for each viewer.
-// Its price in CPU time is measured, and so follows the mix of transports. See journal/cpu-headroom.md and journal/overload.md.
+// journal/cpu-headroom.md and journal/overload.md explain these values.
 const (
-	// viewerWork, in bit/s, costs as much CPU as a viewer's feedback, announcements and partial bursts. Too low
-	// a value admits viewers that lower renditions do not make room for; too high a one only admits them later.
-	viewerWork = 600e3
-	// renditionReserve, in bit/s per viewer, is not given up to admit more viewers, because it is a small part of their cost.
-	renditionReserve = 100e3
+	// A viewer keeps reserveFraction of its fixed work as bit rate above its floor, because giving that up would free little CPU time.
+	reserveFraction = 1.0 / 6
 	// trustedSaving is the part of the work above the reserve on which admission counts before renditions have given it up.
 	trustedSaving = 2.0 / 3
 	// A joining viewer costs joinCostFactor times as much as a playing one in its first segment
@@ -35,9 +31,13 @@ const (
 	maxShortageDuration = 3500 * time.Millisecond
 	// windowDuration is a segment interval, within which the load is uneven.
 	windowDuration = 2 * time.Second
+	// A window can understate the capacity by the factor maxMeasurementError, as it does with a garbage collection.
+	maxMeasurementError = 1.5
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
 	// Their retries take time too, so each round lowers the expected work per core by sheddingFactor.
 	maxDeficit, sheddingFactor = time.Second, 0.8
+	// The burst of a failover ends within maxBurstDuration.
+	maxBurstDuration = 4 * time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -57,11 +57,19 @@ type ProcessorSample struct {
 	// DueTime is the media time that all viewers have played, and DeliveredTime what they have received.
 	DueTime, DeliveredTime time.Duration
 	SentBytes              float64
+	HTTP                   HTTPCounts
+	// HLSViewerCount of the ViewerCount admitted viewers use HLS.
+	ViewerCount, HLSViewerCount int
+}
+
+func (s *ProcessorSample) getHLSFraction() float64 {
+	return float64(s.HLSViewerCount) / float64(max(s.ViewerCount, 1))
 }
 
 // ProcessorEstimator finds the capacity and the number of viewers that the edge's CPU allows.
 type ProcessorEstimator struct {
-	window []ProcessorSample
+	window   []ProcessorSample
+	requests requestModel
 	// availableCores is below CoreCount if a quota or other processes have kept a saturated edge from using them all.
 	availableCores float64
 	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
@@ -72,10 +80,17 @@ type ProcessorEstimator struct {
 	measuredCapacity, workCapacity float64
 	// workPerCore is from the latest window without saturation. Shedding starts from it, because a backlog wastes CPU time.
 	workPerCore float64
+	// meanWork and meanUsedCores are moving averages, which a burst or a garbage collection hardly changes.
+	meanWork, meanUsedCores float64
+	// behindDuration is how long the edge has been behind, and behindCapacity the mean of measuredCapacity in that time.
+	behindDuration time.Duration
+	behindCapacity float64
 	// meanRate is the window's bit rate per viewer.
 	meanRate, utilization float64
-	// maxViewers holds while the edge is behind, because joins that steering has started lower the estimate.
-	maxViewers float64
+	// maxViewers and offeredCount hold while the edge is behind, because joins that steering has started lower the estimate.
+	maxViewers, offeredCount float64
+	// hasSparedViewers is set once a deficit has shed nobody, until the edge has caught up.
+	hasSparedViewers bool
 }
 
 // NewProcessorEstimator returns an estimator that sets no limit at first.
@@ -88,6 +103,7 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	sum, saturatedProcessTime := e.addSample(sample)
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
 	e.updateDeficit(sample)
+	e.requests.addSample(&sample)
 	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
 	if isBehind {
 		// A process that never idles gets exactly what is available.
@@ -103,8 +119,15 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	}
 	e.utilization = max(usedCores/e.availableCores, sum.WorkerTime.Seconds()/seconds)
 
-	work := (8*sum.SentBytes + viewerWork*servedTime.Seconds()) / seconds
+	work := (8*sum.SentBytes + viewerWork*(1-sample.getHLSFraction())*servedTime.Seconds() + sum.HTTP.getWork()) / seconds
 	e.measuredCapacity = TargetUtilization * work / e.utilization
+	gain := min(sample.Interval.Seconds()/averagingTime.Seconds(), 1)
+	e.meanWork, e.meanUsedCores = e.meanWork+gain*(work-e.meanWork), e.meanUsedCores+gain*(e.utilization*e.availableCores-e.meanUsedCores)
+	if e.behindDuration += sample.Interval; isBehind {
+		e.behindCapacity += sample.Interval.Seconds() / min(max(e.behindDuration, 1), averagingTime/2).Seconds() * (e.measuredCapacity - e.behindCapacity)
+	} else {
+		e.behindDuration, e.behindCapacity = 0, 0
+	}
 	if sum.SaturatedTime == 0 {
 		e.workPerCore = work / usedCores
 	}
@@ -144,6 +167,7 @@ func (e *ProcessorEstimator) addSample(newest ProcessorSample) (sum ProcessorSam
 			Interval: sum.Interval + sample.Interval, ProcessTime: sum.ProcessTime + sample.ProcessTime, WorkerTime: sum.WorkerTime + sample.WorkerTime,
 			SaturatedTime: sum.SaturatedTime + sample.SaturatedTime, SentBytes: sum.SentBytes + sample.SentBytes,
 			DueTime: sum.DueTime + sample.DueTime, DeliveredTime: sum.DeliveredTime + sample.DeliveredTime,
+			HTTP: HTTPCounts{RequestCount: sum.HTTP.RequestCount + sample.HTTP.RequestCount, ConnectionCount: sum.HTTP.ConnectionCount + sample.HTTP.ConnectionCount},
 		}
 		if sample.SaturatedTime > 0 {
 			saturatedProcessTime += sample.ProcessTime
@@ -171,35 +195,57 @@ type Limits struct {
 	OfferedViewers int
 	// ReservedSlotCount further slots are offered only to viewers that have played.
 	ReservedSlotCount int
+	// IsSaturated is set while the CPU has no time for joins, not even in the place of viewers that leave.
+	// IsFull is set if that is not the effect of a burst, after which further viewers would fit.
+	IsSaturated, IsFull bool
 }
 
 // LimitLoad lowers capacity and maxViewers to what the CPU allows at load.
 // Call it once after each Update. The result covers the floors of the present viewers, unless their buffers have run out.
 func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers int) Limits {
-	viewerCount := max(float64(load.ViewerCount), 1)
-	meanFloor := load.Floor / viewerCount
-	meanReserve := min((load.Demand-load.Floor)/viewerCount, renditionReserve)
-	meanExcess := max(e.meanRate-meanFloor-meanReserve, 0)
-	workPerViewer := viewerWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess
-	switch newest := &e.window[len(e.window)-1]; {
+	viewerCount, newest := max(float64(load.ViewerCount), 1), &e.window[len(e.window)-1]
+	fixedWork, meanFloor, meanDemand := e.requests.getFixedWork(newest.getHLSFraction()), load.Floor/viewerCount, load.Demand/viewerCount
+	reserve := reserveFraction * max(fixedWork, viewerWork)
+	meanReserve := min(meanDemand-meanFloor, reserve)
+	meanExcess := max(min(e.meanRate, meanDemand)-meanFloor-meanReserve, 0)
+	workPerViewer := fixedWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess
+	countViewers := func(work float64) float64 { return max(work-e.requests.otherWork, 0) / workPerViewer }
+	fittingCount, measuredCount := countViewers(e.workCapacity), countViewers(e.measuredCapacity)
+	meanCount := countViewers(TargetUtilization * e.availableCores * e.meanWork / max(e.meanUsedCores, math.SmallestNonzeroFloat32))
+	// lastingCount is what fits once a burst has ended.
+	lastingCount := max(measuredCount, min(meanCount, maxMeasurementError*measuredCount))
+	offeredCount := viewerCount
+	if e.utilization <= TargetUtilization {
+		offeredCount += max(fittingCount-viewerCount, 0) / joinCostFactor
+	}
+	switch {
+	case e.deficit >= maxDeficit && lastingCount > admissionSlack*viewerCount && !e.hasSparedViewers:
+		// The lasting work fits, so the backlog is that of a burst, and should end by itself.
+		e.hasSparedViewers, e.deficit = true, -maxDeficit
 	case e.deficit >= maxDeficit:
 		e.workPerCore, e.shortageDuration = sheddingFactor*e.workPerCore, maxShortageDuration
-		keptCount := max(TargetUtilization*e.workPerCore*e.availableCores, e.measuredCapacity) / workPerViewer
+		keptCount := countViewers(max(TargetUtilization*e.workPerCore*e.availableCores, e.measuredCapacity, e.behindCapacity))
 		// It takes time to tell the viewers that are shed.
 		e.maxViewers, e.deficit = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit
 	case newest.FollowsPause && newest.HasBacklog && e.utilization >= minUtilization:
 		// Steering has issued tickets without a report, most of them to viewers that have a session here.
 		e.maxViewers = viewerCount
 	case e.timeSinceBehind > 0:
-		e.maxViewers = max(admissionSlack*max(e.workCapacity/workPerViewer, min(e.measuredCapacity/workPerViewer, viewerCount)), viewerCount)
+		e.maxViewers = max(admissionSlack*max(fittingCount, min(measuredCount, viewerCount)), min(meanCount, lastingCount), viewerCount)
+		e.offeredCount, e.hasSparedViewers = offeredCount, false
 	}
-	offeredCount := viewerCount + max(e.workCapacity/workPerViewer-viewerCount, 0)/joinCostFactor
-	rateLimit := max(e.workCapacity-viewerWork*viewerCount, load.Floor+max(meanReserve*viewerCount, (admissionSlack-1)*load.Floor))
-	if e.maxViewers <= viewerCount && e.utilization > TargetUtilization {
-		rateLimit = admissionSlack * load.Floor // The lowest rendition may make shedding unnecessary.
+	// While the edge is behind, it admits those that steering has started, and others only as far as the present measurement has room.
+	admittedCount := min(e.maxViewers, max(e.offeredCount, admissionSlack*max(fittingCount, lastingCount), viewerCount))
+
+	rateLimit := e.workCapacity - e.requests.otherWork - fixedWork*viewerCount
+	if admittedCount <= viewerCount && e.utilization > TargetUtilization {
+		rateLimit = 0 // Lower renditions may make shedding unnecessary.
 	}
-	limits := Limits{Capacity: min(capacity, rateLimit/grantFraction), MaxViewers: int(math.Ceil(min(float64(maxViewers), e.maxViewers)))}
+	rateLimit = max(rateLimit, load.Floor+max(reserve*viewerCount, (admissionSlack-1)*load.Floor))
+	limits := Limits{Capacity: min(capacity, rateLimit/grantFraction), MaxViewers: int(math.Ceil(min(float64(maxViewers), admittedCount)))}
 	limits.OfferedViewers = int(math.Ceil(min(float64(limits.MaxViewers), offeredCount)))
 	limits.ReservedSlotCount = min(limits.MaxViewers-limits.OfferedViewers, int((admissionSlack-1)*viewerCount))
+	limits.IsSaturated = e.utilization > TargetUtilization
+	limits.IsFull = (limits.IsSaturated || newest.SaturatedTime > 0) && (min(lastingCount, admittedCount) <= viewerCount || e.behindDuration > maxBurstDuration)
 	return limits
 }

@@ -118,6 +118,8 @@ type Session struct {
 	prefixState *prefixState
 	bypassesCut atomic.Bool
 	eviction    atomic.Uint32
+	// hasRequestedMedia changes only under the Ledger's mutex.
+	hasRequestedMedia atomic.Bool
 	// moveCondition is the wouldGain of a pending request of RequestMoves, or nil.
 	moveCondition atomic.Pointer[func(*Session) bool]
 }
@@ -298,13 +300,19 @@ func (l *Ledger) closeSession(s *Session) {
 	l.accountSession(s, -1)
 	s.isReleased = true
 	if !s.isVacant {
-		l.load.DepartureCount++
+		l.countDeparture()
 		l.subjects.Remove(s.subjectEntry)
 	}
 	lastIndex := len(l.sessions) - 1
 	last := l.sessions[lastIndex]
 	l.sessions[s.index], last.index = last, s.index
 	l.sessions[lastIndex], l.sessions = nil, l.sessions[:lastIndex]
+}
+
+func (l *Ledger) countDeparture() {
+	if l.load.DepartureCount++; !l.isSaturated {
+		l.load.TurnoverCount++
+	}
 }
 
 // EvictSession closes s, whose transport then tells the viewer the reason.
@@ -336,6 +344,7 @@ func (l *Ledger) countYieldable(group *owners.Group[*Session]) int {
 func (l *Ledger) Evict(fraction float64, reason wire.RefusalReason) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	defer func(turnoverCount uint64) { l.load.TurnoverCount = turnoverCount }(l.load.TurnoverCount)
 	remainingCount := l.load.ViewerCount - int(math.Ceil(min(fraction, 1)*float64(l.load.ViewerCount)))
 	for _, s := range l.listInEvictionOrder() {
 		for largest := l.subjects.GetLargest(); !s.IsReplay && l.load.ViewerCount > remainingCount && l.countYieldable(largest) > 0; largest = l.subjects.GetLargest() {

@@ -11,7 +11,7 @@ func (l *Ledger) VacateSlot(s *Session) {
 		l.accountSession(s, -1)
 		l.setIndexed(s, false)
 		s.isVacant = true
-		l.load.DepartureCount++
+		l.countDeparture()
 	}
 }
 

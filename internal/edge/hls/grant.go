@@ -163,6 +163,7 @@ func (s *session) recordSegmentRequest(now time.Time) {
 	if now.Sub(s.lastSegmentTime) > s.idleTimeout {
 		s.options.Ledger.SetIdle(s.admission, false)
 	}
+	s.options.Ledger.RecordMediaRequest(s.admission)
 	s.lastSegmentTime = now
 }
 

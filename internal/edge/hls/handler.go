@@ -130,6 +130,7 @@ type Handler struct {
 	lastManifestTime atomic.Int64
 	// manifestCount manifest requests are being answered.
 	manifestCount atomic.Int64
+	traffic       trafficState
 	cdnHealth     cdnHealthTable
 	// RecordSteeringVersion sets these two.
 	hasLegacySteering atomic.Bool
@@ -147,6 +148,7 @@ func NewHandler(options Options) *Handler {
 	}
 	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
+	h.traffic.sessionsByAddress = newAddressTable()
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.sessions.refusalTimes = map[wire.SessionID]refusalPeriod{}
@@ -183,6 +185,7 @@ func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.traffic.requestCount.Add(1)
 	if !h.mayUseEdge(request, h.options.ID) {
 		h.writeError(writer, request, errOutsider)
 		return
@@ -213,7 +216,7 @@ func (h *Handler) Run(ctx context.Context) {
 		select {
 		case <-admissions:
 		case <-ticks:
-			now := time.Now()
+			now := time.Now().Add(-time.Duration(h.traffic.queueDelay.Load()))
 			h.sessions.closeIdleSessions(now)
 			h.updateSessionStatus(now)
 		case <-ctx.Done():
@@ -297,6 +300,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) 
 	if r.session == nil {
 		return h.redirectOrRefuse(r, &ticket, !mustStay && !shouldMove)
 	}
+	h.traffic.recordSessionRequest(r)
 	if isReplay || file.Playlist != "" {
 		r.session.isReplay.Store(isReplay)
 		r.session.canRewind.Store(file.Playlist == hlsformat.RewindPlaylist)

@@ -115,6 +115,7 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 		select {
 		case <-changed:
 		case <-time.After(keepAliveInterval):
+			h.traffic.recordKeepAlive()
 		case <-r.Context().Done():
 			return r.Context().Err()
 		}

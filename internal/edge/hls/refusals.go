@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -23,15 +22,10 @@ const (
 // refusalPeriod is when a session was first and last refused.
 type refusalPeriod struct{ firstTime, lastTime time.Time }
 
-// RefuseRequest answers that the edge is full, and closes the connection, so that a retry costs no CPU time.
-func (h *Handler) RefuseRequest(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Connection", "close")
-	h.writeError(writer, request, errFull)
-}
-
-// redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here has no other way to another edge.
+// redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here, or an evicted one that is pinned, has no other way to another edge.
 func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
-	if mayRedirect && h.dependsOnTakeover(r.Request, ticket) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
+	isEvictedAndPinned := r.player.IsPinned() && h.sessions.getSession(newSessionKey(ticket)) != nil
+	if mayRedirect && (isEvictedAndPinned || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
 		return nil
 	}
 	h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)

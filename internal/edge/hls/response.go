@@ -90,11 +90,11 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 	_, _ = writer.Write(body) // Write has counted the error
 }
 
-// followLoad sets the HLS viewers' part of the capacity, and what the connection of request may hold unsent.
+// followLoad sets the HLS viewers' part of the link's capacity, and what the connection of request may hold unsent.
 func (h *Handler) followLoad(request *http.Request) {
 	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
-		h.pacer.SetCapacity(load.Capacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
-		spareLength := (load.Capacity - load.Granted) / 8 * capacityWindow.Seconds()
+		h.pacer.SetCapacity(load.LinkCapacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
+		spareLength := (load.LinkCapacity - load.Granted) / 8 * capacityWindow.Seconds()
 		h.options.Meter.SetUnsentLimit(request, int(spareLength)/max(1, load.TransportViewerCounts[admission.TransportHLS]))
 	}
 }

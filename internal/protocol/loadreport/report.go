@@ -80,7 +80,7 @@ type Report struct {
 	// ArrivalCount is the number of distinct sessions since the edge's start
 	// that presented a ticket for a known channel, admitted or not.
 	ArrivalCount uint64 `json:"arrival_count"`
-	// DepartureCount is the number of admitted viewers that have left since the edge's start.
+	// DepartureCount is the number of admitted viewers that have left since the edge's start, and have made room for others.
 	DepartureCount uint64 `json:"departure_count,omitempty"`
 	// ResumeCount is the number of viewers that have arrived from a failed or draining edge since the edge's start.
 	ResumeCount int64 `json:"resume_count,omitempty"`

@@ -66,6 +66,16 @@ type Conn struct {
 	// helloTime is the end of the last Read before the first Write, as the time since processStartTime.
 	helloTime  atomic.Int64
 	hasWritten atomic.Bool
+	// recordClose is optional.
+	recordClose func()
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	if c.recordClose != nil {
+		c.recordClose()
+	}
+	return c.Conn.Close()
 }
 
 // passGate closes the connection if gate refuses it.

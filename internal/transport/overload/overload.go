@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,9 @@ const maxDebt = 500 * time.Millisecond
 // refusalsPerRound closed connections cost about one handshake. Without a bound, a flood of them takes the whole processor.
 const refusalsPerRound = 8
 
+// fullShare of its Share remains to a Gate with IsFull.
+const fullShare = 0.4
+
 var processStartTime = time.Now()
 
 // Gate is the queue of one kind of new work, which gets the time that is idle, and otherwise a fixed share.
@@ -48,14 +52,23 @@ type Gate struct {
 	Share float64
 	// MaxWait is how long work may wait before it counts as delayed.
 	MaxWait time.Duration
-	// IsFull limits the work to Share also while time is idle, for a node that would refuse it afterwards.
+	// IsFull limits the work to fullShare of Share, also while time is idle, for a node that would refuse it afterwards.
 	IsFull       atomic.Bool
 	RefusalCount atomic.Uint64
+
+	// TakeUsage resets these three. maxDelay is a time.Duration.
+	passedCount, maxDelay atomic.Int64
+	wasEmpty              atomic.Bool
+	// waitingCount callers are in Wait.
+	waitingCount atomic.Int64
 
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
 	monitor QueueMonitor
 	yielder Yielder
+	// turns replaces mutex in Wait.
+	turns     PrioritySemaphore
+	turnsOnce sync.Once
 
 	debtMutex sync.Mutex
 	// debtEndTime is when Share has paid for the work so far.
@@ -79,7 +92,30 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 	} else {
 		g.yielder.WaitUntilIdle(debtEndTime)
 	}
+	g.recordPassage(arrivalTime)
 	return true
+}
+
+// recordPassage requires the turn at g.
+func (g *Gate) recordPassage(arrivalTime time.Time) {
+	g.passedCount.Add(1)
+	if delay := int64(time.Since(arrivalTime)); delay > g.maxDelay.Load() {
+		g.maxDelay.Store(delay)
+	}
+}
+
+// Usage describes the callers that have passed a Gate in an interval.
+type Usage struct {
+	PassedCount int64
+	MaxDelay    time.Duration
+	// WasBusy is set if a caller was in Wait throughout.
+	WasBusy bool
+}
+
+// TakeUsage describes the interval since its previous call.
+func (g *Gate) TakeUsage() Usage {
+	isEmpty := g.waitingCount.Load() == 0
+	return Usage{g.passedCount.Swap(0), time.Duration(g.maxDelay.Swap(0)), !g.wasEmpty.Swap(isEmpty) && !isEmpty}
 }
 
 // Charge records work that took duration on one processor, and returns when Share has paid for it.
@@ -88,18 +124,27 @@ func (g *Gate) Charge(duration time.Duration) (debtEndTime time.Time) {
 	g.debtMutex.Lock()
 	defer g.debtMutex.Unlock()
 	if now := time.Now(); duration > 0 && g.Share > 0 {
-		debt := max(g.debtEndTime.Sub(now), 0) + time.Duration(float64(duration)/g.Share)/time.Duration(runtime.GOMAXPROCS(0))
+		share := g.Share
+		if g.IsFull.Load() {
+			share *= fullShare
+		}
+		debt := max(g.debtEndTime.Sub(now), 0) + time.Duration(float64(duration)/share)/time.Duration(runtime.GOMAXPROCS(0))
 		g.debtEndTime = now.Add(min(debt, maxDebt))
 	}
 	return g.debtEndTime
 }
 
-// Wait is Admit for the request of an admitted viewer, which is never refused. Without it, thousands
-// of such requests would be runnable at once, and delay each step of the node's own work by seconds.
-func (g *Gate) Wait() (isDelayed bool) {
+// Wait is Admit for a request, which is never refused. Without it, thousands of requests would be runnable at once, and delay
+// each step of the node's own work by seconds. Requests pass in the order of their arrival plus slack. A Gate serves either Admit or Wait.
+func (g *Gate) Wait(slack time.Duration) {
 	arrivalTime := time.Now()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.waitingCount.Add(1)
+	g.turnsOnce.Do(func() { g.turns.Capacity = 1 })
+	release, _ := g.turns.Acquire(context.Background(), 1, int64(arrivalTime.Sub(processStartTime)+slack)) // The context never ends.
+	defer release()
 	g.yielder.YieldProcessor()
-	return time.Since(arrivalTime) > MaxQueueDelay
+	g.recordPassage(arrivalTime)
+	if g.waitingCount.Add(-1) == 0 {
+		g.wasEmpty.Store(true)
+	}
 }

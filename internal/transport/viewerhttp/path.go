@@ -61,6 +61,14 @@ func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
 	}
 }
 
+// GetPathObserver returns the latest argument of SetPathObserver for the connection of request, or nil.
+func GetPathObserver(request *http.Request) PathObserver {
+	connection := getConnection(request)
+	connection.path.mutex.Lock()
+	defer connection.path.mutex.Unlock()
+	return connection.path.observer
+}
+
 // restartCongestionControl returns BBR to its startup. After ten round trips of playlists and audio, its estimate can be
 // a hundredth of the link's rate, and it would raise that by a quarter in eight round trips. The caller holds c.path.mutex.
 func (c *viewerConnection) restartCongestionControl() {
