@@ -1,0 +1,58 @@
+# An edge at its CPU limit stopped the HLS viewers that it had
+
+## How it showed
+
+A benchmark between machines stopped 9,622 of 26,000 HLS players for good. A model that tested the edge's limits independently reproduced it with
+edges on one core and the modelled players, with two audio tracks and 8 to 160 kbit/s:
+
+| Case | Trigger | Before, one run each |
+|---|---|---|
+| Shortage | The edge is 60% busy, loses 45% of its core, and half as many viewers again join. | 361 of the oldest 780 stopped, and 755 waited over 5 s. |
+| Pause | The edge is 65% busy, and the publisher pauses for 12 s. | 536 of 1,600 stopped, and 901 waited. |
+| Failover | One of three edges dies, each 45% busy. | 488 of 2,400 waited. |
+| Slow edge | One of those loses 65% of its core. | 8 of 3,000 stopped, and 560 waited. |
+
+It also saw a burst of reloads evict 98% of 2,400 sessions, and a mass rewind leave half of the viewers without an answer.
+
+## Causes and fixes
+
+| Cause | Fix | Test |
+|---|---|---|
+| The CPU's limit cut the capacity to the floors, and listed segments were paced at that rate. An HLS viewer's cost is in its requests, so that saved nothing. | The limit applies to grants, and pacing follows the link. A viewer keeps a sixth of its fixed cost as bit rate. | `TestProcessorLimitDoesNotPaceListedSegments`, `TestProcessorShortageShedsTheNewestAndKeepsRenditionsThatCostLittle` |
+| Connections were reset after 0.5 s in one queue, and each refusal closed its connection. Players retried at once, 3,000 times a second. | Three queues, and a wait of 8 s. Only the ledger refuses, and the connection stays. | `TestConnectionPassesThoseThatWaitAtAnotherGate`, `TestRefusedViewerGetsRetryAfterAndKeepsItsConnection` |
+| Work was bytes and media time, so a viewer that only reloaded counted as none. | Requests, parts of held reloads and connections are work. A viewer's lasting cost is its mean request rate. | `TestSessionsWithoutSegmentsCountByTheirRequests`, `TestHLSSurgeStopsBeforeTheProcessorSaturates` |
+| A burst counted as too many viewers, and media was due to sessions that had asked for none. | The first deficit sheds nobody if the lasting work fits. | `TestBurstOfConnectionsShedsNobodyAndLeavesRoomForMoves`, `TestNoMediaIsDueToAnHLSSessionBeforeItAsksForASegment` |
+| Steering took shed viewers for turnover, and sent as many newcomers to the edge. | The report counts only departures that made room. | `TestDepartureFromASaturatedEdgeIsNoTurnover` |
+| A viewer whose request waited in the edge looked silent, and lost its slot. | Timeouts allow for the queues. | `TestTimeInTheEdgesQueuesFreesNoSlot` |
+| A player that joined while the other edges offered no slot had one pathway, and a pinned player has none. Both stopped when they were shed. | The first gets a full edge as its second pathway, and the second a redirect. | `TestPlayerWithOneEdgeGetsAFullNeighborAsItsReserve`, `TestEvictedPinnedPlayerIsRedirectedToAnEdgeWithRoom` |
+| Replays that filled their buffers took the turns of viewers with none. | Their requests, and those that will be refused, can be overtaken for 1.5 s. | `TestSlackAndAddressFollowTheSession`, `TestRequestsPassInTheOrderOfTheirDeadlines` |
+
+## What we tried
+
+Cells are the viewers that waited over 5 s, in one run each on a shared machine. For the shortage they count the oldest half, about 650.
+
+| Version | Shortage | Pause | Failover |
+|---|---|---|---|
+| The first three fixes, with one queue in the kernel's backlog and 10% of the time for handshakes | 0 | 0, 0 | 17 |
+| Each connection waits in its own goroutine; admitted addresses have their own gate; 30% | 340 | 75 | 101 |
+| That, with 50%, and starting viewers' requests first | 562 | | 308 |
+| That, and playlists behind segments | 638 | 601 | |
+| Waiting connections are only descriptors; an address's third connection gets 10% | 572, 679 | 0 | 132 |
+| That, with a standing queue of requests counted as saturation, and without playlists behind segments | 176 | | |
+| That, without starting viewers first | 0 | | 18 |
+| **That, with 15 to 25% for handshakes** | 0 | | 1 |
+
+Our wrong guess was that an admitted player's new connection should be served quickly. A player dials whenever its connections all wait for responses, and then
+uses whichever is free first. Any backlog thus brings two or three connections per viewer that nobody needs, each worth about four requests. In goroutines they also
+quadrupled the stacks, and a garbage collection then took 1 s. For the same reason, any order among a player's own requests made it dial more.
+
+The detector of idle time looks for a moment without a runnable goroutine. With ordered turns it found one in most intervals of a saturated edge, which then reported
+55% utilization and shed nobody for 25 s. A request gate that is never empty now counts as saturation too.
+
+A collection takes 170 ms of every 2.3 s on such a core, so one window can understate the capacity by a third. A successor at 60% refused moved viewers for that reason.
+Its limit for them now follows a mean over 10 s, while the room that it offers steering still follows the lowest window.
+
+## Cost
+
+A connection that waits for its handshake is now in the process, and no longer in the supervisor's backlog, so a restart of a saturated edge loses it.
+Viewers behind one NAT address share the queue for third connections, with the 10% that all had before.
