@@ -32,8 +32,6 @@ import (
 const (
 	// connectionsPerViewer covers playlists and segments, and the steering manifest of a viewer whose backup this edge is.
 	connectionsPerViewer = 4
-	// neededConnectionCount suffices for a player: one for video, and one for audio.
-	neededConnectionCount = 2
 	// spareConnectionCount lets a full edge still send refusals.
 	spareConnectionCount = 1024
 	// tunnelIdleTimeout is above the longest silence of a session with 10 s segments.
@@ -114,7 +112,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, GetMaxCount: s.getMaxConnectionCount})
+	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, GetMaxCount: s.getMaxConnectionCount})
 	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger, Checkpoints: s.newCheckpointOptions(ctx),
 		GetMaxConnectionCount: s.getMaxConnectionCount,
@@ -132,13 +130,9 @@ func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admissi
 	return min(maxViewers, load.ViewerCount+max(maxHLSCount-load.TransportViewerCounts[admission.TransportHLS], 0))
 }
 
-// selectGate keeps the connections that admitted viewers need from waiting behind others. A player dials again whenever its
-// connections wait for responses, and then uses whichever is free first. Those handshakes would only lengthen the wait.
-func (s *httpsService) selectGate(client netip.Addr, otherCount int) *overload.Gate {
-	switch {
-	case otherCount >= neededConnectionCount:
-		return &s.env.SurplusGate
-	case s.handler.HasViewerAt(client):
+// selectGate keeps the connections of admitted viewers from waiting behind those of newcomers.
+func (s *httpsService) selectGate(client netip.Addr) *overload.Gate {
+	if s.handler.HasViewerAt(client) {
 		return &s.env.AdmittedGate
 	}
 	return &s.env.ViewerGate

@@ -152,6 +152,7 @@ func (s *supervisor) updateLimits(sample admission.ProcessorSample, capacity flo
 	previous := s.limits.Swap(&limits)
 	// The handshakes of a full edge would take all spare time, which the estimate would count as the cost of its viewers.
 	s.env.ViewerGate.IsFull.Store(limits.IsFull)
+	s.env.SurplusGate.IsFull.Store(limits.IsFull)
 	if previous.OfferedViewers > s.viewerCount && limits.OfferedViewers <= load.ViewerCount && limits.OfferedViewers < maxViewers {
 		s.requestReport()
 	}

@@ -41,10 +41,10 @@ func (g *Gates) configureGates(role pki.Role) {
 	g.OperatorGate.Share, g.NodeGate.Share, g.ViewerGate.Share = unadmittedShare, unadmittedShare, unadmittedShare
 	g.OperatorGate.MaxWait, g.NodeGate.MaxWait = maxHandshakeWait, maxHandshakeWait
 	g.probeGate.Share, g.probeGate.MaxWait = unadmittedShare, maxHandshakeWait
-	switch role {
-	case pki.RoleShield:
+	if role == pki.RoleShield {
 		g.NodeGate.Share = shieldHandshakeShare
-	case pki.RoleEdge:
+	}
+	if role == pki.RoleEdge {
 		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, edgeHandshakeShare, unadmittedShare
 		g.ViewerGate.MaxWait, g.AdmittedGate.MaxWait, g.SurplusGate.MaxWait = maxViewerHandshakeWait, maxViewerHandshakeWait, maxViewerHandshakeWait
 	}

@@ -6,40 +6,43 @@ import (
 	"sync"
 )
 
-// maxQueueLength is four times the kernel's default backlog.
-const maxQueueLength = 1 << 14
+// maxWaitingCount is four times the kernel's default backlog.
+const maxWaitingCount = 1 << 14
 
 // QueueOptions configures NewQueuedListener.
 type QueueOptions struct {
-	// SelectGate returns the gate for a connection from client, which has otherCount further connections, open or waiting.
-	SelectGate func(client netip.Addr, otherCount int) *Gate
-	// GetMaxCount returns the number of connections, open or waiting, from which no further one waits in the process.
+	// SelectGate returns the gate for a connection that client needs. It must not block. SurplusGate is another gate, for the rest.
+	SelectGate  func(client netip.Addr) *Gate
+	SurplusGate *Gate
+	// GetMaxCount returns the number of connections, open or waiting, from which further ones wait in the kernel's backlog.
 	GetMaxCount func() int
 }
 
-// NewQueuedListener is NewListener with a queue for each gate, so that none delays another. A waiting connection costs
-// only its descriptor. While a queue is full, further connections wait in the kernel's backlog.
+// NewQueuedListener is NewListener with a queue for each gate, so that none delays another. A waiting connection costs only its descriptor.
 func NewQueuedListener(listener net.Listener, options QueueOptions) net.Listener {
 	l := &queuedListener{
-		Listener: listener, options: options, counts: map[netip.Addr]int{},
-		results: make(chan acceptResult), dequeued: make(chan struct{}, 1), closed: make(chan struct{}),
+		Listener: listener, getMaxCount: options.GetMaxCount, results: make(chan acceptResult), closed: make(chan struct{}), isServed: map[*Gate]bool{},
+		queues: connectionQueues{
+			selectGate: options.SelectGate, surplusGate: options.SurplusGate, queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{},
+		},
 	}
+	l.dequeued.L = &l.mutex
 	go l.enqueueConnections()
 	return l
 }
 
 type queuedListener struct {
 	net.Listener
-	options QueueOptions
-	results chan acceptResult
-	// dequeued has an element after a connection has left its queue.
-	dequeued, closed chan struct{}
-	closeOnce        sync.Once
+	getMaxCount func() int
+	results     chan acceptResult
+	closed      chan struct{}
+	closeOnce   sync.Once
 
-	mutex sync.Mutex
-	// counts holds the connections of each address. totalCount is their sum, of which waitingCount are in a queue.
-	counts                   map[netip.Addr]int
-	totalCount, waitingCount int
+	mutex    sync.Mutex
+	dequeued sync.Cond
+	queues   connectionQueues
+	// isServed holds the gates for which dequeueConnections runs.
+	isServed map[*Gate]bool
 }
 
 type acceptResult struct {
@@ -62,55 +65,62 @@ func (l *queuedListener) Close() error {
 }
 
 func (l *queuedListener) enqueueConnections() {
-	queues := map[*Gate]chan *Conn{}
 	var yielder Yielder
-	for acceptedCount := 1; l.waitForRoom(); acceptedCount++ {
+	for acceptedCount := 1; !l.isClosed(); acceptedCount++ {
 		accepted, err := l.Listener.Accept()
 		if err != nil {
 			l.sendResult(acceptResult{err: err})
 			continue
 		}
 		address, _ := accepted.RemoteAddr().(*net.TCPAddr)
-		client := address.AddrPort().Addr().Unmap()
-		gate := l.options.SelectGate(client, l.addCounts(client, 1, 1)-1)
-		if queues[gate] == nil {
-			queues[gate] = make(chan *Conn, maxQueueLength)
-			defer close(queues[gate])
-			go l.dequeueConnections(queues[gate], gate)
+		connection := &queuedConn{Conn: &Conn{Conn: accepted}, client: address.AddrPort().Addr().Unmap()}
+		connection.recordClose = sync.OnceFunc(func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.serveGate(l.queues.removeConnection(connection))
+		})
+		maxCount := l.getMaxCount()
+		l.mutex.Lock()
+		l.serveGate(l.queues.addConnection(connection))
+		for q := &l.queues; q.waitingCount >= maxWaitingCount || q.waitingCount > 0 && q.totalCount >= maxCount; {
+			l.dequeued.Wait()
 		}
-		queues[gate] <- &Conn{Conn: accepted, recordClose: sync.OnceFunc(func() { l.addCounts(client, -1, 0) })}
+		l.mutex.Unlock()
 		if acceptedCount%refusalsPerRound == 0 {
 			yielder.YieldProcessor()
 		}
 	}
 }
 
-// waitForRoom returns false once the listener is closed.
-func (l *queuedListener) waitForRoom() bool {
-	for !l.isClosed() {
-		maxCount := l.options.GetMaxCount()
-		l.mutex.Lock()
-		hasRoom := l.waitingCount == 0 || l.totalCount < maxCount
-		l.mutex.Unlock()
-		if hasRoom {
-			return true
-		}
-		<-l.dequeued
+// serveGate requires l.mutex. gate may be nil.
+func (l *queuedListener) serveGate(gate *Gate) {
+	if gate != nil && !l.isServed[gate] {
+		l.isServed[gate] = true
+		go l.dequeueConnections(gate)
 	}
-	return false
 }
 
-func (l *queuedListener) dequeueConnections(queue <-chan *Conn, gate *Gate) {
-	for connection := range queue {
-		if l.isClosed() || connection.passGate(gate) && !l.sendResult(acceptResult{connection: connection}) {
+// dequeueConnections returns when no connection waits at gate.
+func (l *queuedListener) dequeueConnections(gate *Gate) {
+	for {
+		l.mutex.Lock()
+		connection := l.queues.takeConnection(gate)
+		l.isServed[gate] = connection != nil
+		l.mutex.Unlock()
+		if l.dequeued.Signal(); connection == nil {
+			return
+		}
+		if l.isClosed() || connection.passGate(gate) && !l.sendConnection(connection) {
 			_ = connection.Close() // Nobody accepts it any more.
 		}
-		l.addCounts(netip.Addr{}, 0, -1)
-		select {
-		case l.dequeued <- struct{}{}:
-		default:
-		}
 	}
+}
+
+func (l *queuedListener) sendConnection(connection *queuedConn) bool {
+	l.mutex.Lock()
+	l.queues.recordPassage(connection)
+	l.mutex.Unlock()
+	return l.sendResult(acceptResult{connection: connection.Conn})
 }
 
 // sendResult returns false if the listener closes before a call of Accept takes result.
@@ -130,16 +140,4 @@ func (l *queuedListener) isClosed() bool {
 	default:
 		return false
 	}
-}
-
-// addCounts returns the new number of the connections from client.
-func (l *queuedListener) addCounts(client netip.Addr, connectionCount, waitingCount int) int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.totalCount, l.waitingCount = l.totalCount+connectionCount, l.waitingCount+waitingCount
-	count := l.counts[client] + connectionCount
-	if l.counts[client] = count; count == 0 {
-		delete(l.counts, client)
-	}
-	return count
 }

@@ -12,40 +12,62 @@ import (
 )
 
 func TestConnectionPassesThoseThatWaitAtAnotherGate(t *testing.T) {
-	var blocked, open Gate
-	open.MaxWait, blocked.MaxWait = time.Hour, time.Hour
-	otherCounts := make(chan int, 4)
+	blocked, open := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
 	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
-		GetMaxCount: func() int { return 10 },
-		SelectGate: func(_ netip.Addr, otherCount int) *Gate {
-			if otherCounts <- otherCount; otherCount < 2 {
-				return &blocked
-			}
-			return &open
-		},
+		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &blocked }, SurplusGate: &open,
 	})
 	defer listener.Close()
-	dialClient := func(expectedCount int) net.Conn {
-		client := testutil.RequireValue(net.Dial("tcp", listener.Addr().String()))
-		t.Cleanup(func() { client.Close() })
-		if otherCount := <-otherCounts; otherCount != expectedCount {
-			t.Errorf("otherCount = %d, expected %d", otherCount, expectedCount)
-		}
-		return client
-	}
-	acceptClient := func(expected net.Conn) {
-		accepted := testutil.RequireValue(listener.Accept())
-		if accepted.Close(); accepted.RemoteAddr().String() != expected.LocalAddr().String() {
-			t.Errorf("accepted %s, expected %s", accepted.RemoteAddr(), expected.LocalAddr())
-		}
-	}
 	blocked.mutex.Lock()
-	first, second := dialClient(0), dialClient(1)
-	acceptClient(dialClient(2))
-	blocked.mutex.Unlock()
-	acceptClient(first)
-	acceptClient(second)
-	acceptClient(dialClient(0))
+	var clients []net.Conn
+	for range neededConnectionCount + 1 {
+		clients = append(clients, testutil.RequireValue(net.Dial("tcp", listener.Addr().String())))
+		defer clients[len(clients)-1].Close()
+	}
+	for _, index := range []int{2, 0, 1} {
+		accepted := testutil.RequireValue(listener.Accept())
+		if accepted.Close(); accepted.RemoteAddr().String() != clients[index].LocalAddr().String() {
+			t.Errorf("accepted %s, expected connection %d", accepted.RemoteAddr(), index)
+		}
+		if index == 2 {
+			blocked.mutex.Unlock()
+		}
+	}
+}
+
+func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
+	var needed, surplus Gate
+	q := connectionQueues{selectGate: func(netip.Addr) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{}}
+	addConnection := func(step string, expected *Gate) *queuedConn {
+		t.Helper()
+		connection := &queuedConn{client: netip.MustParseAddr("192.0.2.1")}
+		if gate := q.addConnection(connection); gate != expected {
+			t.Fatalf("%s: surplus is %t, expected the opposite", step, gate == &surplus)
+		}
+		return connection
+	}
+	passGate := func(step string, gate *Gate, expected *queuedConn) *queuedConn {
+		t.Helper()
+		if q.takeConnection(gate) != expected {
+			t.Fatalf("%s: another connection is next", step)
+		}
+		q.recordPassage(expected)
+		return expected
+	}
+	first := passGate("first", &needed, addConnection("first", &needed))
+	second := passGate("second", &needed, addConnection("second", &needed))
+	third := passGate("third", &surplus, addConnection("third", &surplus))
+	older, newer := addConnection("fourth", &surplus), addConnection("fifth", &surplus)
+	q.removeConnection(third)
+	replacement := passGate("replacement", &needed, addConnection("replacement", &needed))
+	if q.removeConnection(first) != nil || q.removeConnection(second) != nil || q.removeConnection(replacement) != &needed {
+		t.Fatal("expected a promotion exactly when the last open connection closes")
+	}
+	passGate("promoted", &needed, newer)
+	passGate("remaining", &surplus, older)
+	q.removeConnection(newer)
+	if q.removeConnection(older); q.takeConnection(&surplus) != nil || len(q.clients) != 0 || q.totalCount != 0 || q.waitingCount != 0 {
+		t.Errorf("the queues without connections are %+v", q)
+	}
 }
 
 func TestRequestsPassInTheOrderOfTheirDeadlines(t *testing.T) {
