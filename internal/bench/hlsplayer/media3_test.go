@@ -126,3 +126,24 @@ func TestMedia3ContinuesAnInterruptedSegmentAtItsOffset(t *testing.T) {
 		return strings.Join(ranges, "") + " " + string(n.listEvents(EventSegment)[1].Audio)
 	}, [3]string{" b/en/99.ts", "bytes=4- a/en/99.ts", "bytes=4- a/en/99.ts"})
 }
+
+func TestMedia3DoesNotContinueAfterTheTextOfAnInterruptedError(t *testing.T) {
+	hasFailed := false
+	playFor(t, 3*time.Second, func(n *testNetwork) {
+		n.audioLanguage, n.isPlatform, n.platformKind = "en", true, scenario.PlatformMedia3
+		n.editBody = func(response *http.Response, body string) io.Reader {
+			if body == "a/en/99.ts" && !hasFailed {
+				response.StatusCode, hasFailed = http.StatusServiceUnavailable, true
+				return io.MultiReader(strings.NewReader("full"), iotest.ErrReader(io.ErrUnexpectedEOF))
+			}
+			if response.Request.Header.Get("Range") == "bytes=4-" {
+				response.StatusCode, body = http.StatusPartialContent, body[4:]
+			}
+			return strings.NewReader(body)
+		}
+	}, func(n *testNetwork) {
+		if audio := string(n.listEvents(EventSegment)[1].Audio); audio != "a/en/99.ts" {
+			t.Errorf("the audio segment is %q, expected a/en/99.ts", audio)
+		}
+	})
+}

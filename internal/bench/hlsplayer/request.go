@@ -190,13 +190,17 @@ func (p *player) receiveResponse(ctx context.Context, address string, policy *lo
 		if httpResponse.StatusCode == http.StatusOK {
 			result.body.Reset()
 		}
-		header := httpResponse.Header
+		header, keptLength := httpResponse.Header, result.body.Len()
 		p.followPreconnectLinks(header)
 		result.body.Grow(int(min(max(0, httpResponse.ContentLength), maxBodyLength)) + bytes.MinRead)
 		_, err = result.body.ReadFrom(&progressReader{io.LimitReader(httpResponse.Body, maxBodyLength), func(length int) {
 			recordProgress(length)
 			p.reportAge(header)
 		}})
+		// A retry would continue after the text of the error.
+		if httpResponse.StatusCode/100 != 2 && (err != nil || errors.Is(context.Cause(ctx), errTimeout)) {
+			result.body.Truncate(keptLength)
+		}
 	}
 	switch {
 	case errors.Is(context.Cause(ctx), errTimeout):
