@@ -90,7 +90,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 	s.inheritSessions()
 	env.Handle("GET "+hls.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status := s.handler.GetStatus()
-		status.HasInvalidCertificate = env.CheckViewerCertificate() != nil
+		status.HasInvalidCertificate, status.HasServiceAddress = env.CheckViewerCertificate() != nil, env.GetNode().HasServiceAddress()
 		s.applyAddressStatus(&status)
 		httpcall.WriteJSON(writer, status)
 	}), pki.RoleEdge)

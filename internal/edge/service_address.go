@@ -70,6 +70,9 @@ type takeoverWatcher struct {
 	// probeAddress reports whether an HTTPS server answers at viewerAddress, and does not ask its viewers to move.
 	probeAddress func(ctx context.Context, viewerAddress string) bool
 
+	// statedAddresses holds the names of the edges that have a service address by their own Status, but not by this edge's configuration.
+	statedAddresses sync.Map
+
 	mutex   sync.Mutex
 	watches map[string]*addressWatch
 }
@@ -96,14 +99,21 @@ func newTakeoverWatcher(network node.Network) *takeoverWatcher {
 
 // pollStatus is statusPoller.pollStatus, except that a failed edge keeps its viewers while its service address works or is about to.
 func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, peer *loadreport.Peer) (hls.Status, error) {
-	if !peer.HasServiceAddress {
-		return poller.pollStatus(ctx, peer)
+	if _, hasStated := w.statedAddresses.Load(peer.Name); !peer.HasServiceAddress && !hasStated {
+		status, err := poller.pollStatus(ctx, peer)
+		if status.HasServiceAddress {
+			w.statedAddresses.Store(peer.Name, nil)
+		}
+		return status, err
 	}
 	startTime := time.Now()
 	hasSurvivor := sync.OnceValue(func() bool { return w.isWatching(peer.HTTPSHost) || poller.hasAnsweringNeighbor(ctx, peer) })
 	defer time.AfterFunc(witnessDelay, func() { hasSurvivor() }).Stop()
 	status, err := poller.pollStatus(ctx, peer)
 	if err == nil && status.Reason != wire.ReasonFailover {
+		if status.ArrivalsSince != 0 && !status.HasServiceAddress { // Only the edge's own answer has ArrivalsSince.
+			w.statedAddresses.Delete(peer.Name)
+		}
 		return status, nil
 	}
 	if !hasSurvivor() {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,5 +71,26 @@ func TestAddressOfALeavingServerDoesNotKeepItsViewers(t *testing.T) {
 		if isServed := watcher.probeAddress(t.Context(), server.Listener.Addr().String()); isServed != test.isServed {
 			t.Errorf("%+v: got %t", test, isServed)
 		}
+	}
+}
+
+func TestServiceAddressThatOnlyItsEdgeStatesKeepsItsViewers(t *testing.T) {
+	for _, isStated := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			edges := []loadreport.Peer{{Name: "own", Region: "north", NodeAddress: "own"}, {Name: "peer", Region: "north", NodeAddress: "peer"}}
+			watcher := takeoverWatcher{watches: map[string]*addressWatch{}, probeAddress: func(context.Context, string) bool { return true }}
+			poller := newStatusPoller(edges, false)
+			pollStatus := func(status hls.Status, err error) error {
+				poller.fetchStatus = func(context.Context, string) (hls.Status, error) { return status, err }
+				_, err = watcher.pollStatus(t.Context(), &poller, &edges[1])
+				return err
+			}
+			_ = pollStatus(hls.Status{ArrivalsSince: 1, HasServiceAddress: true}, nil)
+			_ = pollStatus(hls.Status{ArrivalsSince: 1, HasServiceAddress: isStated}, nil)
+			if err := pollStatus(hls.Status{}, syscall.ECONNREFUSED); (err == nil) != isStated {
+				t.Errorf("isStated %t: the poll of the failed edge returned %v", isStated, err)
+			}
+			time.Sleep(2 * takeoverTimeout)
+		})
 	}
 }

@@ -110,7 +110,7 @@ func TestSessionsWithoutSegmentsCountByTheirRequests(t *testing.T) {
 	before := edge.limits
 	edge.isChannelPaused = true
 	edge.runFor(12 * time.Second)
-	if edge.limits.MaxViewers < before.MaxViewers*8/10 || edge.limits.Capacity < before.Capacity/2 {
+	if edge.limits.MaxViewers < before.MaxViewers*8/10 || edge.limits.Capacity < before.Capacity/2 || edge.limits.OfferedViewers <= len(edge.sessions) {
 		t.Errorf("the limits fell from %+v to %+v while the channel paused", before, edge.limits)
 	}
 }

@@ -57,6 +57,8 @@ type Status struct {
 	HasManyManifests bool `json:"many_manifests,omitempty"`
 	// HasInvalidCertificate is set while players that verify viewer.crt cannot connect.
 	HasInvalidCertificate bool `json:"invalid_certificate,omitempty"`
+	// HasServiceAddress is set if other edges take over this one's viewers when it fails.
+	HasServiceAddress bool `json:"service_address,omitempty"`
 }
 
 // Move is the reason for one viewer's move, and the bitrate that it plays.

@@ -1,9 +1,6 @@
 package overload
 
-import (
-	"net/netip"
-	"slices"
-)
+import "net/netip"
 
 // neededConnectionCount suffices for a player: one for video, and one for audio.
 const neededConnectionCount = 2
@@ -66,7 +63,7 @@ func (q *connectionQueues) takeConnection(gate *Gate) *queuedConn {
 			continue
 		}
 		if state := q.clients[connection.client]; gate == q.surplusGate {
-			state.surplus, state.activeCount = slices.Delete(state.surplus, 0, 1), state.activeCount+1
+			state.surplus, state.activeCount = state.surplus[1:], state.activeCount+1
 		}
 		connection.waitingGate, q.waitingCount = nil, q.waitingCount-1
 		return connection
