@@ -9,8 +9,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -125,14 +123,7 @@ func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 			l.orphans.handleNotice(&notice, connection)
 			continue
 		}
-		select {
-		case l.adopted.connections <- connection:
-		case <-l.adopted.closed:
-			if notice.MayReturn {
-				_ = l.channel.SendMessage(supervision.Heartbeat{ReturnsConnection: true}, connection.(syscall.Conn)) // After a failure, the connection ends.
-			}
-			connection.Close()
-		}
+		l.adopted.addConnection(adoptedConnection{connection, notice.MayReturn})
 	}
 }
 
@@ -171,27 +162,4 @@ func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bo
 		}
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-// adoptedListener returns the connections that the supervisor has accepted on other nodes' service addresses.
-type adoptedListener struct {
-	connections chan net.Conn
-	closed      chan struct{}
-	closeOnce   sync.Once
-}
-
-func (l *adoptedListener) Accept() (net.Conn, error) {
-	select {
-	case connection := <-l.connections:
-		return connection, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *adoptedListener) Addr() net.Addr { return &net.TCPAddr{} }
-
-func (l *adoptedListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
 }

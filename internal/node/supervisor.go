@@ -24,7 +24,7 @@ type supervisorLink struct {
 	channel *supervision.Channel
 	// inheritedListeners are those of the node's previous process, until ListenForViewers.
 	inheritedListeners []net.Listener
-	adopted            adoptedListener
+	adopted            *adoptedListener
 	orphans            orphanLink
 	addressStatus      atomic.Pointer[loadreport.AddressStatus]
 	returnedClients    *expiring.Map[netip.Addr, struct{}]
@@ -49,7 +49,7 @@ func (e *Environment) connectToSupervisor(ctx context.Context) (err error) {
 		link.addressStatus.Store(&loadreport.AddressStatus{})
 	}
 	link.returnedClients = expiring.NewMap[netip.Addr, struct{}](reliefPeriod, maxReturnedClientCount)
-	link.adopted.connections, link.adopted.closed = make(chan net.Conn), make(chan struct{})
+	link.adopted = newAdoptedListener(link.channel)
 	timer, err := timerfd.New()
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (e *Environment) ListenForViewers(ctx context.Context, listenConfig *net.Li
 		return nil, fmt.Errorf("listen for HTTPS viewers: %w", err)
 	}
 	if e.GetNode().HasServiceAddress() {
-		return dualstack.MergeListeners(listener, &link.adopted), nil
+		return dualstack.MergeListeners(listener, link.adopted), nil
 	}
 	return listener, nil
 }

@@ -26,14 +26,15 @@ func TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt(t *testing.T) 
 	supervisor, files, err := supervision.AttachChannel(&exec.Cmd{}, nil)
 	testutil.RequireSuccess(t, err)
 	defer supervisor.Close()
-	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files), adopted: adoptedListener{closed: make(chan struct{})}}
-	link.adopted.Close()
+	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files)}
+	link.adopted = newAdoptedListener(link.channel)
 	socket := testutil.RequireValue(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer socket.Close()
 	for _, notice := range []supervision.Notice{{}, {MayReturn: true}, {SentLength: 1}} {
 		testutil.RequireSuccess(t, supervisor.SendMessage(notice, socket))
 	}
-	link.receiveNotices(func(int) { link.channel.Close() })
+	// The last notice must arrive although nothing accepts the connections before it.
+	link.receiveNotices(func(int) { _, _ = link.adopted.Close(), link.channel.Close() })
 	returnedCount := 0
 	for err == nil {
 		var message supervision.Heartbeat

@@ -56,7 +56,7 @@ func (l *nodeLink) passAgain(socket *os.File) {
 	l.mutex.Lock()
 	l.current.isClosing = true
 	l.mutex.Unlock()
-	// Only the connections that are in the channel now can follow.
+	// Only the connections that the process has queued can follow.
 	go func() {
 		defer socket.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), maxQueueDuration)

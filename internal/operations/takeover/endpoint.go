@@ -157,7 +157,7 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { capture.Close() })
-	resolver := &orphanResolver{member: m, sender: sender, address: e.address}
+	resolver := &orphanResolver{member: m, sender: sender, address: e.address, filter: newOrphanFilter()}
 	m.receivers.Go(func() { resolver.reportOrphans(ctx, capture) })
 	m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
 	var connections []dataplane.Connection
@@ -167,7 +167,7 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 			connections = m.listConnections(e.address.Addr())
 			e.shareOpenings(ctx, connections)
 		}
-		sender.ProbeConnections(ctx, connections)
+		sender.ProbeConnections(ctx, resolver.filter.selectUnresolved(time.Now(), connections))
 		return nil
 	})
 	return nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -22,6 +23,8 @@ const (
 	orphanPeriod = 6 * time.Second
 	// orphanRetryInterval merges the answers to the probes of several machines.
 	orphanRetryInterval = 90 * time.Millisecond
+	// verdictTimeout is how long the node's lookup may take. A report within it would only lengthen the node's queue.
+	verdictTimeout = time.Second
 	// maxOrphanCount bounds the connections that one takeover tracks.
 	maxOrphanCount         = 1 << 17
 	maxPendingVerdictCount = 4096
@@ -83,21 +86,46 @@ const (
 
 // orphanFilter selects the segments that state a client's final position. The acknowledgments of data that the former
 // machine still has in flight do not: a socket that is restored too early can never catch up with its client.
+// It is safe for concurrent use.
 type orphanFilter struct {
+	mutex   sync.Mutex
 	orphans map[netip.AddrPort]orphanState
 }
 
-func newOrphanFilter() *orphanFilter { return &orphanFilter{map[netip.AddrPort]orphanState{}} }
+func newOrphanFilter() *orphanFilter { return &orphanFilter{orphans: map[netip.AddrPort]orphanState{}} }
 
 type orphanState struct {
 	acknowledgment uint32
 	window         uint16
-	// A segment with reportedAcknowledgment was last reported at reportTime.
+	// A segment with reportedAcknowledgment is not reported again before retryTime.
 	reportedAcknowledgment uint32
-	reportTime, probeTime  time.Time
+	retryTime, probeTime   time.Time
+	isRestored             bool
+}
+
+// recordVerdict lets the next answer of client be reported, because the segments of a verdict can be lost. A restored socket repeats its own.
+func (f *orphanFilter) recordVerdict(now time.Time, client netip.AddrPort, isRestored bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if state, isKnown := f.orphans[client]; isKnown {
+		state.retryTime, state.isRestored = now.Add(orphanRetryInterval), state.isRestored || isRestored
+		f.orphans[client] = state
+	}
+}
+
+// selectUnresolved omits the connections that this machine has restored, or is about to resolve.
+func (f *orphanFilter) selectUnresolved(now time.Time, connections []dataplane.Connection) []dataplane.Connection {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(connections), func(connection dataplane.Connection) bool {
+		state := f.orphans[connection.Client]
+		return state.isRestored || state.retryTime.Sub(now) > orphanRetryInterval
+	})
 }
 
 func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (action orphanAction) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	state, isKnown := f.orphans[segment.Client]
 	if segment.Flags&tcprepair.FlagRST != 0 || !isKnown && len(f.orphans) >= maxOrphanCount {
 		return orphanIgnore
@@ -107,8 +135,8 @@ func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (
 	isFinal := segment.AnswersProbe || segment.Flags&(tcprepair.FlagPSH|tcprepair.FlagFIN) != 0 ||
 		isKnown && segment.Acknowledgment == state.acknowledgment && segment.Window == state.window
 	switch {
-	case isFinal && (segment.Acknowledgment != state.reportedAcknowledgment || now.Sub(state.reportTime) >= orphanRetryInterval):
-		state.reportedAcknowledgment, state.reportTime, action = segment.Acknowledgment, now, orphanReport
+	case isFinal && (segment.Acknowledgment != state.reportedAcknowledgment || !now.Before(state.retryTime)):
+		state.reportedAcknowledgment, state.retryTime, action = segment.Acknowledgment, now.Add(verdictTimeout), orphanReport
 	case !isFinal && now.Sub(state.probeTime) >= orphanRetryInterval:
 		state.probeTime, action = now, orphanProbe
 	}
@@ -122,23 +150,26 @@ type orphanResolver struct {
 	member  *member
 	sender  *dataplane.Sender
 	address netip.AddrPort
+	filter  *orphanFilter
 
 	failureLog sync.Once
 }
 
 // reportOrphans returns when capture is closed.
 func (o *orphanResolver) reportOrphans(ctx context.Context, capture *dataplane.Capture) {
-	filter := newOrphanFilter()
 	capture.ReadPackets(func(packet *dataplane.Packet) {
 		segment := packet.Segment
-		switch action := filter.selectAction(time.Now(), &segment); {
+		switch action := o.filter.selectAction(time.Now(), &segment); {
 		case action == orphanProbe:
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildProbe())
-		case action == orphanIgnore || o.continueOpening(ctx, &segment):
+		case action == orphanIgnore:
+		case o.continueOpening(ctx, &segment):
+			o.filter.recordVerdict(time.Now(), segment.Client, false)
 		case o.member.entry.Role == pki.RoleEdge:
 			o.member.node.ReportOrphan(&supervision.Orphan{Segment: segment, Replicas: o.member.listReplicaAddresses()}, nil)
 		default: // A steering node speaks HTTP/2, and has no checkpoints.
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildReset())
+			o.filter.recordVerdict(time.Now(), segment.Client, false)
 		}
 	})
 }
@@ -176,6 +207,7 @@ func (o *orphanResolver) applyVerdicts(ctx context.Context) {
 // applyVerdict fills a hole with raw segments, because tcprepair.RestoreConnection needs a client without one.
 func (o *orphanResolver) applyVerdict(ctx context.Context, verdict *supervision.Verdict) {
 	orphan, client := &verdict.Orphan, verdict.Orphan.Client.Addr()
+	o.filter.recordVerdict(time.Now(), orphan.Client, false)
 	switch {
 	case o.continueOpening(ctx, orphan): // Another machine has sent it during the node's lookup.
 	case verdict.Parameters == nil || verdict.Parameters.MSS == 0 || orphan.Flags&tcprepair.FlagFIN != 0:
@@ -189,6 +221,7 @@ func (o *orphanResolver) applyVerdict(ctx context.Context, verdict *supervision.
 		if connection := o.restoreConnection(orphan, *verdict.Parameters, nil); connection != nil {
 			o.member.node.ReportOrphan(&supervision.Orphan{Segment: *orphan}, connection)
 			connection.Close()
+			o.filter.recordVerdict(time.Now(), orphan.Client, true)
 		}
 		if verdict.IsComplete {
 			// The socket has no sample of the round trip, so it would repeat a lost FIN only after 1 s.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 )
 
@@ -26,7 +27,7 @@ func TestOrphanIsReportedOnlyAtItsFinalPosition(t *testing.T) {
 		},
 		"probes of three machines": {
 			{0, newAnswer(1000), orphanReport}, {0, newAnswer(1000), orphanIgnore}, {0, newAnswer(1000), orphanIgnore},
-			{orphanRetryInterval, newAnswer(1000), orphanReport},
+			{orphanRetryInterval, newAnswer(1000), orphanIgnore}, {verdictTimeout, newAnswer(1000), orphanReport},
 		},
 		"filled hole":       {{0, newAnswer(1000), orphanReport}, {0, newAnswer(9000), orphanReport}},
 		"no duplicate SACK": {{0, newAcknowledgment(1000, 50), orphanProbe}, {0, newAcknowledgment(1000, 50), orphanReport}},
@@ -41,4 +42,25 @@ func TestOrphanIsReportedOnlyAtItsFinalPosition(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost(t *testing.T) {
+	filter, now, answer := newOrphanFilter(), time.Unix(1, 0), &tcprepair.Segment{Flags: tcprepair.FlagACK, AnswersProbe: true}
+	expectProbe := func(description string, isExpected bool) {
+		if isProbed := len(filter.selectUnresolved(now, []dataplane.Connection{{}})) > 0; isProbed != isExpected {
+			t.Errorf("%s: isProbed is %t", description, isProbed)
+		}
+	}
+	expectProbe("before an answer", true)
+	filter.selectAction(now, answer)
+	expectProbe("during the lookup", false)
+	filter.recordVerdict(now, answer.Client, false)
+	expectProbe("after a reset", true)
+	if now = now.Add(orphanRetryInterval); filter.selectAction(now, answer) != orphanReport {
+		t.Error("a client that has lost its reset is not reported again")
+	}
+	now = now.Add(verdictTimeout)
+	expectProbe("after a lost report", true)
+	filter.recordVerdict(now, answer.Client, true)
+	expectProbe("after the restoration", false)
 }
