@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -124,10 +127,31 @@ func (d *linkDeployment) finishDownload(download *interruptedDownload) error {
 	return err
 }
 
+// dropInvalidPackets gives machine a firewall that passes no packet to the viewer port of a connection whose handshake it has not seen.
+func dropInvalidPackets(t testing.TB, machine *lan.Machine) {
+	var batch nftables.Conn
+	table := batch.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: "firewall"})
+	chain := batch.AddChain(&nftables.Chain{Table: table, Name: "input", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter})
+	batch.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, 443)},
+		&expr.Ct{Key: expr.CtKeySTATE, Register: 1}, &expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, expr.CtStateBitINVALID)},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	}})
+	if err := errors.Join(machine.CallInside(batch.Flush), machine.WriteSettings(map[string]string{"netfilter/nf_conntrack_tcp_loose": "0"})); err != nil {
+		testutil.SkipOutsideCI(t, err.Error())
+	}
+}
+
 func TestSuccessorsFinishTheResponsesInProgress(t *testing.T) {
 	for name, injectFault := range map[string]func(d *linkDeployment){
-		"kill":      func(d *linkDeployment) { machineFaults["kill"](d, 1) },
-		"restart":   func(d *linkDeployment) { machineFaults["kill"](d, 1)() },
+		"kill":    func(d *linkDeployment) { machineFaults["kill"](d, 1) },
+		"restart": func(d *linkDeployment) { machineFaults["kill"](d, 1)() },
+		"strict firewall": func(d *linkDeployment) {
+			for _, successor := range d.machines[2:] {
+				dropInvalidPackets(d.t, successor)
+			}
+			machineFaults["dead link"](d, 1)
+		},
 		"dead link": func(d *linkDeployment) { machineFaults["dead link"](d, 1) },
 		"stop":      func(d *linkDeployment) { testutil.RequireSuccess(d.t, d.supervisors[1].Signal(syscall.SIGTERM)) },
 	} {

@@ -20,11 +20,7 @@ const (
 	replicationInterval = 20 * time.Millisecond
 	// maxPendingRecordCount per replicationInterval keeps a flood of forged packets from displacing the replicas' renewals.
 	maxPendingRecordCount = 2048
-	// The first maxListingCount rounds of probes cover the former machine's last records. Later records are of working connections.
-	maxListingCount = 3
-	// probingPeriod exceeds the sum of repetitionPauses.
-	probingPeriod       = 15 * time.Second
-	acceptRetryInterval = 100 * time.Millisecond
+	acceptRetryInterval   = 100 * time.Millisecond
 )
 
 // Announcements and probes are repeated after each of these pauses, for lost packets and for servers that were not yet prepared.
@@ -140,58 +136,6 @@ func (e *endpoint) applyOrder(next *order) error {
 	return e.probeConnections(ctx)
 }
 
-// probeConnections makes the clients of the former machine send a packet, which ends or continues their connections.
-func (e *endpoint) probeConnections(ctx context.Context) error {
-	m := e.member
-	sender, err := dataplane.OpenSender(e.address)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, probingPeriod)
-	context.AfterFunc(ctx, func() {
-		cancel()
-		sender.Close()
-	})
-	capture, err := e.binding.CaptureOrphans()
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { capture.Close() })
-	resolver := &orphanResolver{member: m, sender: sender, address: e.address, filter: newOrphanFilter()}
-	m.receivers.Go(func() { resolver.reportOrphans(ctx, capture) })
-	m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
-	var connections []dataplane.Connection
-	listingCount := 0
-	e.repeatAction(ctx, false, func() error {
-		if listingCount++; listingCount <= maxListingCount {
-			connections = m.listConnections(e.address.Addr())
-			e.shareOpenings(ctx, connections)
-		}
-		sender.ProbeConnections(ctx, resolver.filter.selectUnresolved(time.Now(), connections))
-		return nil
-	})
-	return nil
-}
-
-// shareOpenings sends the unanswered ones among connections to every other server, because only the kernel knows a client's bucket.
-func (e *endpoint) shareOpenings(ctx context.Context, connections []dataplane.Connection) {
-	m := e.member
-	var serverIDs []lease.ID
-	for _, server := range m.latestOrder.Load().Assignment.Servers {
-		if server.ID != m.id {
-			serverIDs = append(serverIDs, server.ID)
-		}
-	}
-	destinations := m.findPeerAddresses(ctx, serverIDs)
-	for _, connection := range connections {
-		if found, isUnanswered := m.openings.findOpening(connection); isUnanswered {
-			for _, payload := range found.encodeDatagrams() {
-				m.transport.sendDatagram(datagramOpening, payload, destinations...)
-			}
-		}
-	}
-}
-
 func (e *endpoint) buildState(next *order) (state dataplane.State) {
 	if !next.IsServing {
 		return state
@@ -260,9 +204,6 @@ func (e *endpoint) replicateConnections(ctx context.Context, records <-chan data
 		for _, replica := range e.member.latestOrder.Load().replicas {
 			replicas = append(replicas, replica.ID)
 		}
-		destinations := e.member.findPeerAddresses(ctx, replicas)
-		for batch := range slices.Chunk(pending, maxBatchLength) {
-			e.member.transport.sendDatagram(datagramConnections, batch, destinations...)
-		}
+		e.sendRecords(pending, e.member.findPeerAddresses(ctx, replicas))
 	}
 }
