@@ -118,6 +118,11 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 		selection.RenditionCount = 1 + slices.IndexFunc(placed.Renditions[1:], func(rendition media.Rendition) bool { return rendition.Bitrate > placed.MaxBitrate })
 	}
 	now, age := time.Now(), time.Since(s.relay.GetDueTime(newest))
+	// The edge has the entries that this node has missed, so the stream is not late there.
+	missedDuration := time.Duration(0)
+	if placed.ReplayOffset == 0 && s.isBehindEdges() {
+		missedDuration = max(0, age-newest.TargetDuration)
+	}
 	// A player polls, and needs all of the lag limit to learn of each segment in time.
 	position := newest.GetEnd() - media.MaxLiveLagSegments*newest.TargetDuration + min(max(age, 0), newest.TargetDuration)
 	firstPosition := position
@@ -125,7 +130,7 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 		position, firstPosition = position-vlcReloadInterval, position-vlcReloadInterval-2*newest.TargetDuration
 	}
 	// A name has whole milliseconds, which must not reach into the previous entry.
-	replayStart := max(0, placed.LiveEnd-placed.ReplayOffset) + time.Millisecond
+	replayStart := placed.GetReplayStart() + time.Millisecond
 	switch hasEnded := newest.IsEnd || placed.Recent == nil; {
 	case placed.ReplayOffset > 0 && (hasEnded || placed.ClipEnd > 0):
 		selection.Kind, selection.Start, selection.End = dashformat.Clip, replayStart, max(cmp.Or(placed.ClipEnd, placed.LiveEnd), replayStart+time.Millisecond)
@@ -138,13 +143,13 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 		return selection
 	case player.IsPinned():
 		// It plays one period. libavformat starts at the first segment, and would skip each one that leaves the live window meanwhile.
-		selection.Kind, selection.Start = dashformat.Live, max(firstPosition, newest.TimeOrigin.Start)+time.Millisecond
+		selection.Kind, selection.Start = dashformat.Live, max(firstPosition+missedDuration, newest.TimeOrigin.Start)+time.Millisecond
 	case placed.RewindDuration > 0:
 		selection.Kind, selection.Start = dashformat.Rewind, placed.RewindDuration
 	default:
 		selection.Kind = dashformat.Live
 	}
-	selection.SetClock(now, newest, age, position)
+	selection.SetClock(now.Add(-missedDuration), newest, age-missedDuration, position)
 	return selection
 }
 

@@ -43,7 +43,7 @@ func TestJoinSelectsARewindWindowOrAClip(t *testing.T) {
 		from + "&to=soon":                 {http.StatusBadRequest, "to must be a time"},
 		"to=2027-01-07T20:00:15Z":         {http.StatusBadRequest, "from must be a time"},
 	} {
-		if status, body := fixture.sendJoin(http.MethodGet, "index.m3u8?"+query); status != expected.status || !strings.Contains(body, expected.text) {
+		if status, body := fixture.sendJoinWithFeed(query); status != expected.status || !strings.Contains(body, expected.text) {
 			t.Errorf("%s: status %d, expected %d and %q in\n%s", query, status, expected.status, expected.text, body)
 		}
 	}

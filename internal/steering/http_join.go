@@ -194,6 +194,10 @@ func (s *server) describeStream(writer http.ResponseWriter, request *http.Reques
 		playlist.LiveEnd = newest.GetEnd()
 		playlist.SetReplayStream(replayEntries, newest)
 	}
+	if err := s.checkLivePoint(request, playlist, newest); err != nil {
+		writeReplayError(writer, err)
+		return nil
+	}
 	if !checkDASHFormat(writer, request, playlist, newest, replayEntries) {
 		return nil
 	}
@@ -247,7 +251,7 @@ func (s *server) listUnexpired(channel string) []*media.Entry {
 	return s.relay.GetWindow().ClipExpired(s.relay.ListRecent(channel), s.env.GetConfig().Origin.GetRetention(channel))
 }
 
-// findNewestEntry asks a shield only while this node has no current timeline.
+// findNewestEntry asks a shield only while this node has no entry of channel and no current timeline. See checkLivePoint.
 func (s *server) findNewestEntry(ctx context.Context, channel string) (*media.Entry, error) {
 	if recent := s.relay.ListRecent(channel); len(recent) > 0 {
 		return recent[len(recent)-1], nil

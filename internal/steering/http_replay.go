@@ -66,6 +66,8 @@ func (s *server) resolveInterval(request *http.Request, newest *media.Entry, pla
 		return cmp.Or(endErr, startErr)
 	case !endTime.After(startTime):
 		return parameterError("to must be later than from")
+	case isPastEnd && s.mayLackEntries() && (!newest.IsEnd || playlist.ReplayOffset == 0):
+		return errUnknownLivePoint
 	case isPastEnd && !newest.IsEnd:
 		return errClipUnfinished
 	case isPastEnd:
@@ -103,6 +105,9 @@ func (s *server) resolveReplayOffset(request *http.Request, newest *media.Entry,
 	if err != nil {
 		return 0, err
 	}
+	if retained := s.skipExpiredEntries(ctx, entry); retained != entry {
+		return 0, media.ErrExpired
+	}
 	return max(0, newest.GetEnd()-entry.Start-max(0, startTime.Sub(entry.GetProgramTime()))), nil
 }
 
@@ -111,9 +116,12 @@ func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, off
 	ctx, cancel := context.WithTimeout(ctx, shieldTimeout)
 	defer cancel()
 	first, err := s.relay.FindEntryByPosition(ctx, newest.Channel, newest.GetEnd()-offset)
+	if err != nil {
+		return nil, err
+	}
 	// Every stream begins with a discontinuity.
-	if err != nil || first.Discontinuity == newest.Discontinuity && presentation.HasPicture(first) {
-		return []*media.Entry{first, newest}, err
+	if first = s.skipExpiredEntries(ctx, first); first.Discontinuity == newest.Discontinuity && presentation.HasPicture(first) {
+		return []*media.Entry{first, newest}, nil
 	}
 	var entries []*media.Entry
 	from := first.Sequence - (first.Sequence-1)%replayPageAlignment
@@ -123,11 +131,26 @@ func (s *server) listReplayEntries(ctx context.Context, newest *media.Entry, off
 			break
 		}
 	}
-	if len(entries) > 0 {
+	if entries = feed.ClipEntries(entries, first.Sequence, len(entries)); len(entries) > 0 {
 		return entries, nil
 	}
 	// Without the later entries, the tracks that the stream gains after first are missing, and the playlist counts as reaching the live point.
 	return []*media.Entry{first}, nil
+}
+
+// skipExpiredEntries returns entry, or the oldest retained entry if the origin says that entry has expired.
+// The relay answers lookups from the pushed entries, which outlast their retention if the channel has paused.
+func (s *server) skipExpiredEntries(ctx context.Context, entry *media.Entry) *media.Entry {
+	recent := s.relay.ListRecent(entry.Channel)
+	if len(recent) == 0 || entry.Sequence < recent[0].Sequence || time.Since(s.relay.GetSavedTime(entry)) < s.env.GetConfig().Origin.GetRetention(entry.Channel) {
+		return entry
+	}
+	// After a failed lookup, the edge decides.
+	retained, _ := s.relay.ListEntries(ctx, entry.Channel, recent[0].Sequence-1, len(recent)+1)
+	if len(retained) > 0 && retained[0].Sequence > entry.Sequence {
+		return retained[0]
+	}
+	return entry
 }
 
 func writeReplayError(writer http.ResponseWriter, err error) {
@@ -140,6 +163,8 @@ func writeReplayError(writer http.ResponseWriter, err error) {
 		http.Error(writer, err.Error(), http.StatusNotFound)
 	case errors.Is(err, media.ErrExpired):
 		http.Error(writer, "from is before the replay window", http.StatusNotFound)
+	case errors.Is(err, errUnknownLivePoint):
+		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, err.Error())
 	default:
 		viewerhttp.WriteRefusal(writer, http.StatusServiceUnavailable, unknownChannelRetryAfter, "no shield answers")
 	}

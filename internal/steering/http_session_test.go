@@ -54,7 +54,10 @@ func startHLSFixtureWithEdges(t *testing.T, edgeCount int) *hlsFixture {
 
 func startHLSFixtureWithSource(t *testing.T, edgeCount int, source *feedtest.Source) *hlsFixture {
 	t.Parallel()
-	deployment := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount})
+	return startHLSFixtureInDeployment(t, nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: edgeCount}), source)
+}
+
+func startHLSFixtureInDeployment(t *testing.T, deployment *nodetest.Deployment, source *feedtest.Source) *hlsFixture {
 	deployment.Start("shield-1", relaytest.ServeSource(source))
 	return &hlsFixture{t, deployment, deployment.Start("steering-1", steering.Run).WaitUntilReady(), startReportingEdge(deployment, "edge-1", 0), time.Now().Add(time.Hour), "", source}
 }

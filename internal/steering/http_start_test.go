@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/node/nodetest"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/presentation/hlsplaylist"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -58,6 +59,7 @@ func TestStartPathwayKeepsItsStartTag(t *testing.T) {
 }
 
 func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {
+	env := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}).NewEnvironment("steering-1")
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
 		var newest *media.Entry
@@ -70,7 +72,7 @@ func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {
 				})
 			}
 		}
-		s := &server{relay: relaytest.Start(t, source)}
+		s := &server{env: env, relay: relaytest.Start(t, source)}
 		for offset, expected := range map[time.Duration]int{time.Hour: 3, 50 * time.Second: 3, 30 * time.Second: 3, 21 * time.Second: 1, time.Second: 1} {
 			playlist := hlsformat.Multivariant{ReplayOffset: offset, LiveEnd: newest.GetEnd()}
 			if playlist.SetReplayStream(testutil.RequireValue(s.listReplayEntries(t.Context(), newest, offset)), newest); len(playlist.Renditions) != expected {
@@ -81,6 +83,7 @@ func TestReplayJoinHasTheRenditionsOfItsStream(t *testing.T) {
 }
 
 func TestReplayJoinFindsAContainerChangeBeyondOnePage(t *testing.T) {
+	env := nodetest.NewDeployment(t, nodetest.Layout{ShieldCount: 1, SteeringCount: 1, EdgeCount: 1}).NewEnvironment("steering-1")
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
 		entry := media.Entry{Channel: "final", Duration: time.Second, TargetDuration: time.Second, Container: media.ContainerFMP4, Renditions: make([]media.Rendition, 1)}
@@ -89,7 +92,7 @@ func TestReplayJoinFindsAContainerChangeBeyondOnePage(t *testing.T) {
 		}
 		entry.Container, entry.Discontinuity = media.ContainerMPEGTS, 1
 		newest := source.Append(entry, []byte("video"))
-		s := &server{relay: relaytest.Start(t, source)}
+		s := &server{env: env, relay: relaytest.Start(t, source)}
 		playlist := hlsformat.Multivariant{ReplayOffset: 4901 * time.Second, LiveEnd: newest.GetEnd()}
 		playlist.SetReplayStream(testutil.RequireValue(s.listReplayEntries(t.Context(), newest, playlist.ReplayOffset)), newest)
 		if text := string(playlist.Render()); !strings.Contains(text, "TIME-OFFSET=-4900.000") {

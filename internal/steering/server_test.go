@@ -27,6 +27,10 @@ const edgeMaxViewers = 100
 
 // startReportingEdge runs an edge that only reports viewerCount viewers.
 func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCount int) *nodetest.Node {
+	return startEdgeWithHeartbeatAge(deployment, name, viewerCount, 0)
+}
+
+func startEdgeWithHeartbeatAge(deployment *nodetest.Deployment, name string, viewerCount int, heartbeatAge time.Duration) *nodetest.Node {
 	return deployment.Start(name, func(ctx context.Context, env *node.Environment) error {
 		env.SetReady(true)
 		reporter := loadreport.Reporter{
@@ -35,7 +39,7 @@ func startReportingEdge(deployment *nodetest.Deployment, name string, viewerCoun
 			CollectReport: func() loadreport.Report {
 				return loadreport.Report{
 					Name: name, Address: netip.MustParseAddrPort(env.GetNode().ViewerAddress), HTTPSHost: env.GetNode().ViewerAddress,
-					Capacity: 1e9, MeanDemand: 1e6, Demand: int64(viewerCount) * 1e6, ViewerCount: viewerCount, MaxViewers: edgeMaxViewers,
+					Capacity: 1e9, MeanDemand: 1e6, Demand: int64(viewerCount) * 1e6, ViewerCount: viewerCount, MaxViewers: edgeMaxViewers, HeartbeatAge: heartbeatAge,
 				}
 			},
 		}

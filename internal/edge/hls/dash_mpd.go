@@ -165,10 +165,16 @@ func (h *Handler) selectMPDEntries(ctx context.Context, r *mediaRequest) (listed
 		if listed = presentation.SelectClip(history, selection.Start, selection.End); history[0].Start >= selection.End {
 			return listed, version, media.ErrExpired
 		}
+		if history[len(history)-1].GetEnd()+time.Millisecond < selection.End { // Steering rounds a position up.
+			return listed, version, errStreamLate // Steering is ahead of this edge.
+		}
 	case dashformat.Replay:
 		history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return end.GetEnd() > selection.Start })
 		if err != nil {
 			return listed, version, err
+		}
+		if selection.Start > r.getNewestEntry().GetEnd() && h.store.mayLackEntries() {
+			return listed, version, feed.ErrUnavailable
 		}
 		if listed = presentation.SelectStream(history, presentation.FindStart(history, selection.Start)); r.player.IsPinned() {
 			listed.ClipStart(selection.Start) // VLC starts in the first period.

@@ -66,7 +66,7 @@ func (h *Handler) findDASHSegment(ctx context.Context, r *mediaRequest) (present
 		if segment, isFound = name.FindSegment(history, r.file.Track); !isFound {
 			// A player can start at an entry that has just expired, and the origin keeps its files for some seconds.
 			if segment, isFound = name.FindSegment(h.store.listExpired(newest.Channel), r.file.Track); !isFound {
-				return segment, errNotFound
+				return segment, h.store.getAbsenceError()
 			}
 		}
 		return segment, nil
@@ -82,7 +82,7 @@ func (h *Handler) findDASHSegment(ctx context.Context, r *mediaRequest) (present
 			return segment, nil
 		}
 	}
-	return segment, errNotFound
+	return segment, h.store.getAbsenceError()
 }
 
 // listExpired returns the entries that the history of channel has dropped last.

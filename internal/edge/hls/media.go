@@ -337,7 +337,7 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 		}
 		return entry, err
 	}
-	return nil, errNotFound
+	return nil, h.store.getAbsenceError()
 }
 
 func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -59,14 +61,9 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	newest := playlist.Recent[len(playlist.Recent)-1]
 	playlist.Renditions, playlist.Program = newest.Renditions, newest.Program
 	if playlist.ReplayOffset > 0 {
-		history, err := h.store.listHistory(request.Context(), ticket.Channel)
-		if err != nil {
+		if err := h.resolvePlacedReplay(request.Context(), playlist, newest); err != nil {
 			return err
 		}
-		playlist.LiveEnd = cmp.Or(playlist.LiveEnd, newest.GetEnd())
-		delay := max(0, newest.GetEnd()-playlist.LiveEnd)
-		playlist.ReplayOffset, playlist.LiveEnd = playlist.ReplayOffset+delay, playlist.LiveEnd+delay
-		playlist.SetReplayStream(history, newest)
 	}
 	if len(cdns) > 0 {
 		directory := overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID)
@@ -79,6 +76,23 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	playlist.OfferFirstManifest(request.Host, h.options.Edge.GetViewerAddress)
 	playlist.SetHeaders(writer.Header())
 	_, _ = writer.Write(viewerhttp.NewText(playlist.Render()).Encode(writer.Header(), request, "")) // an error means that the viewer has disconnected
+	return nil
+}
+
+// resolvePlacedReplay makes the position of playlist count from newest, the channel's newest entry, and selects its stream.
+func (h *Handler) resolvePlacedReplay(ctx context.Context, playlist *hlsformat.Multivariant, newest *media.Entry) error {
+	// Without a quorum, every edge lacks the feed and none is leaving for that reason.
+	if h.store.mayLackEntries() && (h.options.Edge.ShouldViewersMove() || playlist.LiveEnd > newest.GetEnd()) {
+		return feed.ErrUnavailable
+	}
+	history, err := h.store.listHistory(ctx, newest.Channel)
+	if err != nil {
+		return err
+	}
+	playlist.LiveEnd = cmp.Or(playlist.LiveEnd, newest.GetEnd())
+	delay := max(0, newest.GetEnd()-playlist.LiveEnd)
+	playlist.ReplayOffset, playlist.LiveEnd = playlist.ReplayOffset+delay, playlist.LiveEnd+delay
+	playlist.SetReplayStream(history, newest)
 	return nil
 }
 

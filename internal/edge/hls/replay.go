@@ -27,7 +27,7 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 		return hlsformat.NewChannelPlaylist(history, presentation.FindStart(history, newest.GetEnd()-route.ReplayOffset), &r.file), nil
 	}
 	position := route.LiveEnd - route.ReplayOffset
-	if newest.IsEnd && position >= newest.GetEnd() {
+	if (newest.IsEnd || h.store.mayLackEntries()) && position >= newest.GetEnd() {
 		return playlist, errStreamLate // Steering is ahead of this edge.
 	}
 	return hlsformat.NewReplayPlaylist(history, presentation.FindStart(history, position), presentation.FindPosition(history, route.LiveEnd-1), &r.file), nil
@@ -49,7 +49,7 @@ func (h *Handler) buildNamedReplayPlaylist(ctx context.Context, r *mediaRequest)
 	case file.Scope == hlsformat.ScopeNone:
 		return hlsformat.NewChannelPlaylist(history, len(history)-1, file), nil
 	case file.Number > uint64(newestPeriod) || file.LiveDiscontinuity > newestPeriod+1: // Steering can be one period ahead of this edge.
-		return playlist, errNotFound
+		return playlist, h.store.getAbsenceError()
 	case file.Scope == hlsformat.ScopeChannel:
 		return hlsformat.NewChannelPlaylist(history, presentation.FindPeriod(history, file.Number), file), nil
 	}

@@ -23,7 +23,7 @@ const historyRefreshTimeout = 10 * time.Second
 // If a later stream has begun than the one that r names, it replaces live by the playlist of that one.
 func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	if r.file.NextPeriod > r.getNewestEntry().Discontinuity+2 { // Steering can be one period ahead of this edge.
-		return viewerhttp.Text{}, errNotFound
+		return viewerhttp.Text{}, h.store.getAbsenceError()
 	}
 	if end := h.findEarlierEnd(r); end != nil {
 		history, err := h.store.listHistory(ctx, end.Channel)

@@ -67,6 +67,17 @@ func (s *store) listRecent(channel string) ([]*media.Entry, error) {
 	return nil, feed.ErrUnavailable
 }
 
+// mayLackEntries reports whether the origin may have saved entries that this edge does not know.
+func (s *store) mayLackEntries() bool { return s.timeline.GetStatus().IsStale(time.Now()) }
+
+// getAbsenceError returns the error for a file that follows the newest entry.
+func (s *store) getAbsenceError() error {
+	if s.mayLackEntries() {
+		return feed.ErrUnavailable
+	}
+	return errNotFound
+}
+
 // getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
 func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) { return s.renderText(playlist), nil })
@@ -99,7 +110,7 @@ func (s *store) checkTrack(ctx context.Context, recent []*media.Entry, track pre
 	}
 	entries, err := s.listHistory(ctx, recent[0].Channel)
 	if err == nil && !track.OccursIn(entries) {
-		return errNotFound
+		return s.getAbsenceError()
 	}
 	return err
 }

@@ -70,8 +70,8 @@ type Multivariant struct {
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
 	// replayFile names a replay's media playlists on the CDN. replayPosition is the middle of its first entry.
-	replayFile     File
-	replayPosition time.Duration
+	replayFile                  File
+	replayPosition, replayStart time.Duration
 	// unlistedDuration is the media time between the end of a replay's media playlists and LiveEnd.
 	unlistedDuration time.Duration
 	player           Player

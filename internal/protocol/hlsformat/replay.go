@@ -56,7 +56,7 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 		m.Recent = nil
 	}
 	m.replayFile = File{Scope: ScopeStream, Number: uint64(first.Discontinuity), LiveDiscontinuity: first.Discontinuity}
-	m.replayPosition = first.Start + first.Duration/2
+	m.replayPosition, m.replayStart = first.Start+first.Duration/2, max(first.Start, m.LiveEnd-m.ReplayOffset)
 	if stream.HasEnded() {
 		m.unlistedDuration = m.LiveEnd - stream.GetEnd()
 	}
@@ -66,3 +66,6 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 		m.replayFile = File{Scope: ScopeClip, ClipStart: m.replayPosition, ClipEnd: m.ClipEnd}
 	}
 }
+
+// GetReplayStart returns the media time at which the replay of SetReplayStream starts. It never precedes the oldest segment, as ReplayOffset can.
+func (m *Multivariant) GetReplayStart() time.Duration { return m.replayStart }
