@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// Path is where a steering node takes a POST of a Message, and answers with one.
-	Path = "/v1/session-counts"
+	// Path is where a steering node takes a POST of a Message, and answers with one. Its version is that of the encoding.
+	Path = "/v2/session-counts"
 	// MaxRecordCount bounds the records of a Message, and of each queue.
 	MaxRecordCount = 1 << 16
 	// MaxMessageLength holds that many records with the longest subject.

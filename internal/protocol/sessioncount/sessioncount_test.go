@@ -134,3 +134,12 @@ func TestParseStreamAgreesWithParse(t *testing.T) {
 		}
 	})
 }
+
+// A node of another release would take the fields of a changed encoding for others.
+func TestEncodingChangesOnlyWithItsPath(t *testing.T) {
+	message := Message{Records: []Record{{Subject: "a", Limit: 1, Count: 2, Seniority: 3 * time.Millisecond}}}
+	_, record, _ := strings.Cut(string(message.Append(nil, 0)), "a")
+	if expected := strings.Repeat("\x00", 16) + "\x01\x02\x00\x00\x03"; record != expected || Path != "/v2/session-counts" {
+		t.Errorf("%s has the record %q after its subject, expected %q in version 2", Path, record, expected)
+	}
+}

@@ -184,6 +184,17 @@ func TestSlotReturnsTheLastCompleteCheckpointOfItsSocket(t *testing.T) {
 	}
 }
 
+func TestSlotsKeepTheOffsetsOfReleasedVersions(t *testing.T) {
+	for slot, expected := range map[uint32]int64{0: 2 << 20, 3: 14 << 20} {
+		if offset := (&slotLog{slot: slot}).getCopyOffset(1); offset != expected {
+			t.Errorf("the odd copy of slot %d is at %d, expected %d", slot, offset, expected)
+		}
+	}
+	if end := (&slotLog{slot: maxSlotCount - 1}).getCopyOffset(1) + copyLength; (&slotLog{}).getMappedOffset(0) < end {
+		t.Errorf("the mapped copies begin before the end of the slots at %d", end)
+	}
+}
+
 // checkSlot expects a short checkpoint at the result of getShortOffset.
 func checkSlot(t *testing.T, log *slotLog, getShortOffset func(generation uint64) int64) {
 	saveInput := func(input string) {

@@ -21,12 +21,13 @@ const (
 	smallCopyLength, maxLargeLength = 16 << 10, 1 << 30
 )
 
-// The file starts with two further copies for each of its first slots, which take the usual checkpoint without a system call.
+// After all slots, the file has two further copies for each of the first ones, which take the usual checkpoint without a system call.
 // They are adjacent, because a mapping of the sparse copies would need a page table for each.
 const (
 	mappedCopyLength = 4 << 10
 	mappedSlotLength = 2 * mappedCopyLength
 	mappedLength     = 1 << 30
+	mappedStart      = maxSlotCount * slotLength
 )
 
 // The fields of a copy's header are 64-bit integers with these indexes. The checksum covers the rest, and the encoded checkpoint that follows.
@@ -63,18 +64,19 @@ type slotLog struct {
 	isAllocated bool
 }
 
+// getCopyOffset must not change between releases, because a supervisor passes the file from one to the next.
 func (l *slotLog) getCopyOffset(generation uint64) int64 {
-	return mappedLength + int64(l.slot)*slotLength + int64(generation%2)*copyLength
+	return int64(l.slot)*slotLength + int64(generation%2)*copyLength
 }
 
-// getMappedOffset returns at least mappedLength for a slot without mapped copies.
+// getMappedOffset returns at least mappedStart+mappedLength for a slot without mapped copies.
 func (l *slotLog) getMappedOffset(generation uint64) int64 {
-	return int64(l.slot)*mappedSlotLength + int64(generation%2)*mappedCopyLength
+	return mappedStart + int64(l.slot)*mappedSlotLength + int64(generation%2)*mappedCopyLength
 }
 
 // writeCopy never overwrites the previous generation.
 func (l *slotLog) writeCopy(data []byte, generation uint64) error {
-	offset := l.getMappedOffset(generation)
+	offset := l.getMappedOffset(generation) - mappedStart
 	if !l.isAllocated && offset < int64(len(l.store.mapping)) {
 		l.isAllocated = unix.Fallocate(int(l.store.checkpoints.Fd()), 0, l.getMappedOffset(0), mappedSlotLength) == nil
 	}
@@ -129,7 +131,7 @@ func (l *slotLog) setLargeLength(length int) {
 // freeCopies erases the slot.
 func (l *slotLog) freeCopies() {
 	l.store.freeRange(l.getCopyOffset(0), slotLength)
-	if offset := l.getMappedOffset(0); offset < mappedLength {
+	if offset := l.getMappedOffset(0); offset < mappedStart+mappedLength {
 		l.store.freeRange(offset, mappedSlotLength)
 	}
 }
@@ -143,7 +145,7 @@ func (l *slotLog) Close() {
 func (l *slotLog) loadCheckpoint() (*checkpoint.Checkpoint, error) {
 	var newest []byte
 	offsets := []int64{l.getCopyOffset(0), l.getCopyOffset(1)}
-	if l.getMappedOffset(0) < mappedLength {
+	if l.getMappedOffset(0) < mappedStart+mappedLength {
 		offsets = append(offsets, l.getMappedOffset(0), l.getMappedOffset(1))
 	}
 	for _, offset := range offsets {

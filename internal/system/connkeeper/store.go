@@ -21,7 +21,7 @@ const flushTimeout = time.Second
 type Store struct {
 	channel     channel
 	checkpoints *os.File
-	// mapping is the first mappedLength bytes of checkpoints, or nil. It lasts as long as the process.
+	// mapping is the mappedLength bytes of checkpoints from mappedStart, or nil. It lasts as long as the process.
 	mapping     []byte
 	largeLength atomic.Int64
 
@@ -67,7 +67,7 @@ func Inherit() (store *Store, continuations []checkpoint.Continuation, err error
 
 // mapFile ignores an error, such as a limit of the address space, after which each checkpoint takes a system call.
 func (s *Store) mapFile() {
-	s.mapping, _ = unix.Mmap(int(s.checkpoints.Fd()), 0, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	s.mapping, _ = unix.Mmap(int(s.checkpoints.Fd()), mappedStart, mappedLength, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 func (s *Store) receiveConnections() (continuations []checkpoint.Continuation, err error) {
