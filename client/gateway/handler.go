@@ -170,6 +170,9 @@ func (g *Gateway) readPlaybackFile(request *http.Request) ([]byte, *httpError) {
 		return nil, errNotFound
 	}
 	p.fetchedCounts[playlistName] = max(p.fetchedCounts[playlistName], nextIndex)
+	if nextIndex > 0 && !strings.HasPrefix(playlistName, string(client.TrackSubtitles)) {
+		p.fetchedEntryCount = max(p.fetchedEntryCount, p.window.CountEntriesThrough(playlistName, nextIndex-1))
+	}
 	p.changed.Broadcast()
 	if p.player.IsBrowser() && path.Ext(name) == ".vtt" {
 		data = adjustTimestampMap(data)

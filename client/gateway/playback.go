@@ -64,8 +64,10 @@ type playback struct {
 	window  *localhls.Window
 	// fetchedCounts holds the media sequence number after the newest file that the player has requested, by playlist.
 	fetchedCounts map[string]uint64
-	converter     converter
-	aligner       audioAligner
+	// fetchedEntryCount counts the entries up to the newest whose video or audio the player has requested. A player can take only the sound.
+	fetchedEntryCount uint64
+	converter         converter
+	aligner           audioAligner
 	// listsAudio means that the selected audio has a playlist of its own.
 	listsAudio bool
 	// trackNames holds the name under which the selected track of each kind was first listed.
@@ -248,7 +250,7 @@ func (p *playback) receiveEvents(ctx context.Context, options client.Options) er
 		} else if p.IsReplay() {
 			// A replay whose events stay unread pauses.
 			p.updateState(ctx, func() {
-				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedCounts[localhls.MediaPlaylistName] < maxUnfetchedCount })
+				p.gateway.waitUntil(ctx, p, func() bool { return p.getEntryCount()-p.fetchedEntryCount < maxUnfetchedCount })
 			})
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"testing"
 	"time"
 
@@ -45,5 +46,24 @@ func TestFirstTokenRequestHasATimeout(t *testing.T) {
 		if timeout := <-timeouts; timeout <= 0 || timeout > viewer.TokenTimeout {
 			t.Errorf("the request has a timeout of %s, expected up to %s", timeout, viewer.TokenTimeout)
 		}
+	}
+}
+
+func TestReplayAdvancesForAPlayerThatTakesOnlyTheAudio(t *testing.T) {
+	const segmentCount = 3 * maxUnfetchedCount
+	var script []any
+	for sequence := range uint64(segmentCount) {
+		script = append(script, newSegmentWithAudio(sequence+1, client.ContainerMPEGTS, "", false))
+	}
+	f := startFixture(t, client.Options{}, append(script, client.End{Sequence: segmentCount + 1}))
+	_, multivariant := f.fetchFile("index.m3u8?replay=1m")
+	name := regexp.MustCompile(`TYPE=AUDIO.*URI="(.*?)"`).FindStringSubmatch(multivariant)[1]
+	for index := range segmentCount {
+		_, playlist := f.fetchFile(name)
+		files := regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(playlist, -1)
+		if len(files) <= index {
+			t.Fatalf("after %d files, the playlist is\n%s", index, playlist)
+		}
+		f.expectFile("0/"+files[index], http.StatusOK, "")
 	}
 }

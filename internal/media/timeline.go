@@ -166,6 +166,11 @@ func (e *Entry) IsRemainder() bool {
 	return e.Duration == RemainderDuration && !e.IsEnd && !slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return !rendition.IsGap() })
 }
 
+// LacksVideo reports whether every rendition is a gap or filler.
+func (e *Entry) LacksVideo() bool {
+	return !slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return rendition.HasMedia() })
+}
+
 // HasGap reports whether any rendition or track lacks its segment or has filler, which a late segment can replace.
 func (e *Entry) HasGap() bool {
 	return slices.ContainsFunc(e.Renditions, func(rendition Rendition) bool { return !rendition.HasMedia() }) ||

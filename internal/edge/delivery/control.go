@@ -120,7 +120,7 @@ func (e *Engine) sealAnnouncement(now time.Duration, s *session, t *transfer) []
 	announcement.Status.Rebalance = e.shared.Ledger.TakeMoveRequest(s.admission)
 	if t.segment != nil {
 		announcement.Start, announcement.Duration, announcement.EndsStream = t.segment.Start, t.segment.Duration, t.segment.IsEnd
-		announcement.IsRemainder = t.encoding != nil && t.segment.IsRemainder()
+		announcement.IsRemainder = t.encoding != nil && t.segment.LacksVideo()
 		s.setAnnouncedTags(announcement, t.segment, t.encoding == nil || announcement.IsRemainder)
 	}
 	if t.encoding != nil {

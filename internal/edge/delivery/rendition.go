@@ -250,7 +250,7 @@ func (s *session) estimateSendDuration(length int) time.Duration {
 // abandonIfLate replaces t, of which the viewer lacks missingLength bytes, by a lower
 // rendition if it would end too late, or if the edge's capacity no longer covers it.
 func (e *Engine) abandonIfLate(now time.Duration, s *session, t *transfer, missingLength int) {
-	if t.rendition == 0 || int(t.rendition) == s.getLowestRendition(t.segment) || s.isPlaying(t.sequence) || t.segment.IsRemainder() {
+	if t.rendition == 0 || int(t.rendition) == s.getLowestRendition(t.segment) || s.isPlaying(t.sequence) || t.segment.LacksVideo() {
 		return
 	}
 	rendition := int(t.rendition)

@@ -60,7 +60,7 @@ func (e *Engine) openTransfer(now time.Duration, s *session, sequence uint64, se
 	}
 	s.recordRendition(segment, uint8(rendition))
 	t.rendition, t.wireRate = uint8(rendition), e.computeRealTimeRate(segment, rendition, s.controller.GetLoss())
-	if s.phase == phasePlaying && !segment.IsRemainder() {
+	if s.phase == phasePlaying && !segment.LacksVideo() {
 		s.controller.SetLowestRate(congestion.Rate(e.computeRealTimeRate(segment, max(0, s.findAvailableRendition(segment, 0)), s.controller.GetLoss())))
 	}
 

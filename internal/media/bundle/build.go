@@ -24,6 +24,7 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 		segment, err := getSegment(renditionIndex)
 		return segment, key.Digest, err
 	}
+	saved, entry := entry, selectRemainder(entry)
 	header, indexes := newHeader(entry, renditionIndex, key.tracks)
 	segments, digests := make([][]byte, len(indexes)), []byte(nil)
 	var fetches errgroup.Group
@@ -33,9 +34,13 @@ func Build(entry *media.Entry, renditionIndex int, selection string, getSegment 
 		}
 		described := entry.GetSegment(index)
 		digests = append(digests, described.Digest[:]...)
-		fetches.Go(func() (err error) {
-			if segments[position], err = getSegment(index); err == nil && len(segments[position]) != described.Length {
-				err = fmt.Errorf("segment %d must have %d bytes, got %d", index, described.Length, len(segments[position]))
+		fetches.Go(func() error {
+			segment, err := getSegment(index)
+			if length := saved.GetSegment(index).Length; err == nil && len(segment) != length {
+				err = fmt.Errorf("segment %d must have %d bytes, got %d", index, length, len(segment))
+			}
+			if err == nil {
+				segments[position] = segment[:described.Length]
 			}
 			return err
 		})

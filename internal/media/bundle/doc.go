@@ -10,6 +10,7 @@
 //
 // An entry of 1 ms whose renditions are all gaps carries late audio and cues. A viewer whose selection begins with r=1& gets them
 // as a bundle without a rendition, under an Announcement with IsRemainder. Other viewers get a gap.
+// The same holds for those files of a dropout's first entry that belong to the video before it.
 //
 // The viewer protocol moves one run of bytes per entry. With tracks, tags or keys, that is a bundle:
 //

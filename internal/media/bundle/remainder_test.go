@@ -40,3 +40,21 @@ func TestRemainderContinuesTheMultiplexedAudio(t *testing.T) {
 		t.Errorf("got %v of media with IsMultiplexed %t, expected 1s of multiplexed audio", clip.GetDuration(), output.IsMultiplexed)
 	}
 }
+
+func TestFillerEntryCarriesTheAudioOfThePreviousVideo(t *testing.T) {
+	segments, selection := [][]byte{[]byte("held picture"), []byte("soundsilence")}, WithRemainders(FormatSelection("", ""), 128)
+	entry := &media.Entry{Duration: 2 * time.Second, Container: media.ContainerMPEGTS, Renditions: []media.Rendition{{Length: len(segments[0]), IsFiller: true}}}
+	files := []media.File{{Length: 5, StartOffset: -time.Second, Duration: time.Second}, {Length: 7, Duration: 2 * time.Second, IsFiller: true}}
+	entry.Tracks = []media.Track{{Container: media.ContainerMPEGTS, Rendition: media.Rendition{Length: len(segments[1])}, Files: files}}
+	if !HasRemainder(entry, 0, selection) {
+		t.Fatal("the entry has no remainder")
+	}
+	data, _, err := Build(entry, 0, selection, func(index int) ([]byte, error) { return segments[index], nil })
+	testutil.RequireSuccess(t, err)
+	if header, video, err := Split(data); err != nil || len(video) > 0 || string(header.Tracks[0].Data) != "sound" || len(header.Tracks[0].Files) != 1 {
+		t.Errorf("got the video %q, the tracks %+v and the error %v, expected only the first file", video, header.Tracks, err)
+	}
+	if files[0].StartOffset = -10 * time.Millisecond; HasRemainder(entry, 0, selection) {
+		t.Error("audio of the dropout's own time is a remainder")
+	}
+}

@@ -39,11 +39,12 @@ func WithRemainders(selection string, maxLength int) string {
 	return remainderPrefix + selection
 }
 
-// HasRemainder reports whether a viewer with selection gets a bundle of tracks for entry, although its renditions are gaps.
+// HasRemainder reports whether a viewer with selection gets a bundle of tracks for entry, although no rendition has media.
 func HasRemainder(entry *media.Entry, renditionIndex int, selection string) bool {
-	if !entry.IsRemainder() || !strings.HasPrefix(selection, remainderPrefix) {
+	if !entry.LacksVideo() || entry.IsEnd || !strings.HasPrefix(selection, remainderPrefix) {
 		return false
 	}
+	entry = selectRemainder(entry)
 	selected := SelectTracks(entry, renditionIndex, selection)
 	for index := range entry.Tracks {
 		if track := &entry.Tracks[index]; selected.HasTrack(index) && track.Length > track.InitLength {

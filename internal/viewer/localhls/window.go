@@ -148,6 +148,16 @@ func (w *Window) GetNewestEntry() *Entry {
 // GetNextIndex returns the media sequence number after the last file of a playlist, or 0 if it has never had one.
 func (w *Window) GetNextIndex(playlistName string) uint64 { return w.nextIndexes[playlistName] }
 
+// CountEntriesThrough returns how many entries the window has ever held up to the one that has the file with index in the named playlist.
+func (w *Window) CountEntriesThrough(playlistName string, index uint64) (count uint64) {
+	for _, entry := range w.entries {
+		if group, isListed := entry.groups[playlistName]; isListed && group.firstIndex <= index {
+			count = entry.Index + 1
+		}
+	}
+	return count
+}
+
 // FindFile returns the bytes of a segment or an initialization section, or nil. It also returns the name
 // of its playlist, and the media sequence number after it, which is 0 for an initialization section.
 func (w *Window) FindFile(name string) (data []byte, playlistName string, nextIndex uint64) {
