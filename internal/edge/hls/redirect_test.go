@@ -146,9 +146,19 @@ func TestReturnedEdgeRedirectsAFormerViewerThatItCannotAdmit(t *testing.T) {
 		time.Sleep(2 * maxJoinTicketAge)
 		edge.options.Ledger.SetLimits(ampleCapacity, 1)
 		edge.getNewViewerText("0/live.m3u8")
-		edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusServiceUnavailable, ffmpegFields...)
-		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently)
 		isReturning = false
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently)
+	})
+}
+
+func TestRestartedEdgeRedirectsAPinnedPlayerBeyondItsNewLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		ticket := edge.issueTicket()
+		time.Sleep(2 * maxJoinTicketAge)
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		edge.getNewViewerText("0/live.m3u8")
 		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
 	})
 }

@@ -24,7 +24,8 @@ type refusalPeriod struct{ firstTime, lastTime time.Time }
 
 // redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here, or an evicted one that is pinned, has no other way to another edge.
 func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
-	isEvictedAndPinned := r.player.IsPinned() && h.sessions.getSession(newSessionKey(ticket)) != nil
+	// The edge's previous process may have had the session.
+	isEvictedAndPinned := r.player.IsPinned() && (h.sessions.getSession(newSessionKey(ticket)) != nil || time.Since(ticket.IssuedAt) > maxJoinTicketAge)
 	if mayRedirect && (isEvictedAndPinned || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
 		return nil
 	}
