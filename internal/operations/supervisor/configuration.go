@@ -17,6 +17,14 @@ type configHistory struct {
 	snapshots map[int64]*takeover.Configuration
 }
 
+// setVersion keeps the snapshots to which the process can still return.
+func (h *configHistory) setVersion(reloadCount, version int64) {
+	if version > h.version {
+		maps.DeleteFunc(h.snapshots, func(other int64, _ *takeover.Configuration) bool { return other != h.version })
+	}
+	h.reloadCount, h.version = reloadCount, version
+}
+
 // prepareAgent gives the child the agent that its next process needs. If the configuration is invalid, that process reports it.
 func (s *Supervisor) prepareAgent(child *child) error {
 	child.history = configHistory{snapshots: map[int64]*takeover.Configuration{}}
@@ -41,10 +49,7 @@ func (s *Supervisor) followReloads(child *child, heartbeat *supervision.Heartbea
 		return
 	}
 	agent, previousVersion := child.link.agent.Load(), history.version
-	maps.DeleteFunc(history.snapshots, func(other int64, _ *takeover.Configuration) bool {
-		return other < min(version, previousVersion) || other > version
-	})
-	history.reloadCount, history.version = heartbeat.ReloadCount, version
+	history.setVersion(heartbeat.ReloadCount, version)
 	if version < previousVersion && history.snapshots[version] != nil {
 		agent.Reload(history.snapshots[version])
 		return
