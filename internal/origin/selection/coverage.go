@@ -95,9 +95,19 @@ func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession) []D
 }
 
 // ClassifyLate decides on the late segments of a candidate that was covered.
-func (s *Selector) ClassifyLate(late Candidate) Decision {
+// They can be the only media of a candidate that had just gaps, so they need a proof too, and cannot wait for it.
+func (s *Selector) ClassifyLate(late Candidate, clock time.Duration) Decision {
 	late.MinEnd += s.Drift
-	return s.classifyPassed(late)
+	decision := s.classifyPassed(late)
+	if s.IsVersion7 && decision.State == upload.StateCovered {
+		late.MaxEnd, late.EarliestStart = late.MaxEnd+s.Drift+late.Lag, late.getStart()
+		if session := s.FindSession(late.Session); late.HasTimestamp && session != nil && session.Last.TimestampOffset != 0 {
+			late.TimestampOffset = session.Last.TimestampOffset
+			late.MinEnd = late.applyOffset(late.TimestampOffset)
+		}
+		decision.NeedsCopy = s.evaluateProof(&late, clock) != proofFound
+	}
+	return decision
 }
 
 func (s *Selector) classifyPassed(candidate Candidate) Decision {

@@ -26,7 +26,7 @@ func (s *State) saveLateSegments(late *upload.Entry, command *Command, change *C
 	}
 	decision := selection.Decision{State: upload.StateMissed, SkippedBy: key}
 	if !isKept {
-		decision = selected.ClassifyLate(newCandidate(late, command.getTime().getOriginTime()))
+		decision = selected.ClassifyLate(newCandidate(late, command.getTime().getOriginTime()), s.Clock)
 	} else if s.hasCopy(late.Channel, key) {
 		decision = selection.Decision{State: upload.StateCovered, NeedsCopy: true}
 	}

@@ -257,3 +257,21 @@ func TestBacklogFollowsItsSpoolsEarlierUploadsAfterAStepOfTheClock(t *testing.T)
 	l.uploadRuns(l.scheduleRun("a", 1, 20, 0), []scheduledUpload{{52 * second, l.newCandidate("a21", makeEnd)}}, backlog, l.scheduleRun("b", 37, 40, 0, usePublisher('a')))
 	l.requireExactTimeline(formatRun("a", 1, 20), "end |", formatRun("b", 28, 40))
 }
+
+func TestLateMediaOfACoveredGapNeedsAProof(t *testing.T) {
+	for expected, isLocked := range map[string]bool{"b3": false, "": true} {
+		l := newTestLog(t)
+		getChange := func(index int) func(*upload.Entry) {
+			return func(entry *upload.Entry) {
+				if isLocked {
+					lockTo(0)(index)(entry)
+				}
+			}
+		}
+		standby := l.scheduleRun("b", 1, 5, millisecond, getChange)
+		makeFiller(&standby[2].entry)
+		l.uploadRuns(l.scheduleRun("a", 1, 6, 0, getChange), standby)
+		l.uploadAt(l.now, l.newCandidate("b3", makeLate, withAge(6*second), getChange(3)))
+		l.requireCopies(expected)
+	}
+}
