@@ -33,8 +33,15 @@
 ## Cost
 
 A steady unlocked standby holds 30 s of its media on each replica instead of about 2 s. A takeover, a pause or an end keeps up to 60 s of it for the retention. A locked standby that has run for one segment costs nothing more.
+Two unlocked encoders with segments of 1 MB, on real processes on one machine, left these segment files on a replica (one run each). The effect on a save's p99 was not measured.
+
+| Time | Release 0.6.0 | Now |
+|---|---|---|
+| After 78 s without a fault | 45 MB | 60 MB, and no copy |
+| After 139 s, with one takeover | 71 MB | 104 MB, with 28 copies |
 
 ## Replicas of different versions
 
 The selection is part of the replicated state, so its rules have command version 7. They start at the log index at which `CommonVersion` reaches 7, and the data directory has version 7.
 Until then the new fields stay zero, so a snapshot of either release gives the same state. `TestCommandsOfVersion6KeepTheirOutcomes` has a digest that release 0.6.0 computed.
+A rolling upgrade of real replicas through seven takeovers left all three with equal entries, also after they were killed and had replayed their logs.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -29,7 +30,12 @@ func TestStartingReplicasSkipTheNumbersOfShieldsAndSteeringNodes(t *testing.T) {
 			if lastSequence := lastSequences[target.Role]; lastSequence > 0 {
 				c.deployment.StartHandlers(target.Name, func(env *node.Environment) {
 					env.Handle("GET "+upload.ChannelsPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-						fmt.Fprintf(writer, `{"channels": {"final": {"last_sequence": %d}}}`, lastSequence)
+						fmt.Fprint(writer, `{"channels": `)
+						// An answer that has begun may take longer than shieldQueryTimeout.
+						if http.NewResponseController(writer).Flush() == nil && target.Role == pki.RoleSteering {
+							time.Sleep(shieldQueryTimeout * 5 / 4)
+						}
+						fmt.Fprintf(writer, `{"final": {"last_sequence": %d}}}`, lastSequence)
 					}), pki.RoleOrigin)
 				}).WaitUntilReady()
 			}
