@@ -44,6 +44,19 @@ func (b *Backlog) SkipThrough(sequence uint64) {
 	}
 }
 
+// KeepDecisions makes b skip exactly what listed has skipped of the entries up to the last of listed. It reports whether b has all of those.
+func (b *Backlog) KeepDecisions(listed Backlog) (isCurrent bool) {
+	if listed.lastSequence > b.lastSequence {
+		b.skippedMask = listed.skippedMask >> (listed.lastSequence - b.lastSequence)
+		return false
+	}
+	if listed.lastSequence > 0 {
+		addedCount := b.lastSequence - listed.lastSequence
+		b.skippedMask = b.skippedMask&^(math.MaxUint64<<addedCount) | listed.skippedMask<<addedCount
+	}
+	return true
+}
+
 // PrecedesResumption reports whether a later entry than that with sequence, or that one, is skipped.
 func (b Backlog) PrecedesResumption(sequence uint64) bool {
 	return b.skippedMask != 0 && sequence+uint64(bits.TrailingZeros64(b.skippedMask)) <= b.lastSequence

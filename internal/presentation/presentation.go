@@ -109,6 +109,9 @@ func (p *Presentation) GetEntry(index int) *media.Entry {
 	return nil
 }
 
+// MarkEnded makes p end with its last entry, which a later stream follows.
+func (p *Presentation) MarkEnded() { p.isComplete = true }
+
 // ClipStart makes p begin with the entry at position.
 func (p *Presentation) ClipStart(position time.Duration) {
 	if index := FindStart(p.Entries, position); index > 0 {

@@ -145,7 +145,7 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 		// It plays one period. libavformat starts at the first segment, and would skip each one that leaves the live window meanwhile.
 		selection.Kind, selection.Start = dashformat.Live, max(firstPosition+missedDuration, newest.TimeOrigin.Start)+time.Millisecond
 	case placed.RewindDuration > 0:
-		selection.Kind, selection.Start = dashformat.Rewind, placed.RewindDuration
+		selection.Kind, selection.Start, selection.NextPeriod = dashformat.Rewind, placed.RewindDuration, newest.Discontinuity+1
 	default:
 		selection.Kind = dashformat.Live
 	}

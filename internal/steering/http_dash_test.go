@@ -50,7 +50,7 @@ func TestDASHJoinRedirectsToTheSelectedMPD(t *testing.T) {
 		"":                   {Kind: dashformat.Live},
 		"?max_bitrate=1Mbps": {Kind: dashformat.Live, RenditionCount: 1},
 		"?max_bitrate=9Mbps": {Kind: dashformat.Live},
-		"?dvr=30m":           {Kind: dashformat.Rewind, Start: 30 * time.Minute},
+		"?dvr=30m":           {Kind: dashformat.Rewind, Start: 30 * time.Minute, NextPeriod: 1},
 		"?replay=20s":        {Kind: dashformat.Replay, Start: 40*time.Second + time.Millisecond},
 	} {
 		response, body := f.sendDASHJoin(query)

@@ -347,3 +347,30 @@ func TestSubtitlesBeginAtAStepInTheDatesOnceItIsListed(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowBacklogChangesNoEntryThatABuiltInPlayerWasListed(t *testing.T) {
+	for _, interval := range []time.Duration{400 * time.Millisecond, 1100 * time.Millisecond, 1300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(8, media.ContainerMPEGTS)
+			edge, gaps := startTestEdge(t, source, ampleCapacity), map[string]bool{}
+			for index := range 10 {
+				time.AfterFunc(12*time.Second+time.Duration(index)*interval, func() { appendEntry(source, media.ContainerMPEGTS, 0) })
+			}
+			for ticket, endTime := edge.issueTicket(), time.Now().Add(28*time.Second); time.Now().Before(endTime); time.Sleep(time.Second) {
+				isGap := false
+				for line := range strings.Lines(edge.getText(ticket, "0/live.m3u8", "Origin", "")) {
+					if isGap = isGap || line == "#EXT-X-GAP\n"; strings.HasPrefix(line, "#") {
+						continue
+					}
+					if wasGap, isListed := gaps[line]; isListed && wasGap != isGap {
+						t.Errorf("interval %v: EXT-X-GAP of %q has changed to %t", interval, line, isGap)
+					}
+					gaps[line], isGap = isGap, false
+				}
+			}
+			if len(gaps) != 16 {
+				t.Errorf("interval %v: the player was listed %d segments, expected 16", interval, len(gaps))
+			}
+		})
+	}
+}

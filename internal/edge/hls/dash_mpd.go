@@ -91,7 +91,7 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	if err != nil {
 		return err
 	}
-	text, err := h.store.mpds.GetValue(r.getNewestEntry(), version, func() (mpdText, error) { return h.renderMPD(ctx, r, listed) })
+	text, err := h.store.mpds.GetValue(r.getNewestEntry(), version, func() (mpdText, error) { return h.renderMPD(ctx, r, listed, version.RewindDuration) })
 	if err != nil {
 		return err
 	}
@@ -144,16 +144,23 @@ func (h *Handler) waitForNextEntry(ctx context.Context, r *mediaRequest) error {
 	return err
 }
 
-// selectMPDEntries returns what the MPD of r lists, and the version of its text. For a Rewind, they are those of the live window, which renderMPD extends.
+// selectMPDEntries returns what the MPD of r lists, and the version of its text. With version.RewindDuration, they are those of the live window, which renderMPD extends.
 func (h *Handler) selectMPDEntries(ctx context.Context, r *mediaRequest) (listed presentation.Presentation, version hlsformat.PlaylistVersion, err error) {
 	selection := r.dash.selection
 	version = hlsformat.PlaylistVersion{Kind: hlsformat.PlaylistKind(selection.Kind), Track: presentation.Track{RenditionIndex: selection.RenditionCount}}
 	switch selection.Kind {
 	case dashformat.Rewind:
-		version.RewindDuration = selection.Start.Truncate(time.Minute)
-		fallthrough
+		switch ended, err := h.listEarlierStream(ctx, r, selection.NextPeriod); {
+		case err != nil:
+			return listed, version, err
+		case ended != nil:
+			listed = presentation.SelectRewindable(ended, selection.Start.Truncate(time.Minute))
+			listed.MarkEnded()
+		default:
+			listed, version.RewindDuration = h.buildLivePlaylist(ctx, r).Presentation, selection.Start.Truncate(time.Minute)
+		}
 	case dashformat.Live:
-		if listed = h.buildLivePlaylist(ctx, r).Presentation; selection.Kind == dashformat.Live && selection.Start > 0 {
+		if listed = h.buildLivePlaylist(ctx, r).Presentation; selection.Start > 0 {
 			listed = presentation.SelectStream(r.recent, len(r.recent)-1)
 			listed.ClipStart(selection.Start)
 		}
@@ -193,14 +200,14 @@ func (h *Handler) selectMPDEntries(ctx context.Context, r *mediaRequest) (listed
 	return listed, version, nil
 }
 
-func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed presentation.Presentation) (mpdText, error) {
+func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed presentation.Presentation, rewindDuration time.Duration) (mpdText, error) {
 	selection := r.dash.selection
-	if selection.Kind == dashformat.Rewind {
+	if rewindDuration > 0 {
 		history, err := h.store.listLiveHistory(ctx, r.recent)
 		if err != nil {
 			return mpdText{}, err
 		}
-		listed = presentation.SelectRewindable(history, selection.Start.Truncate(time.Minute))
+		listed = presentation.SelectRewindable(history, rewindDuration)
 	}
 	h.store.renders.Inc()
 	source := mpd.Source{

@@ -342,3 +342,22 @@ func TestMPDOfMPEGTSNamesTheContainer(t *testing.T) {
 		expectContains(t, edge.expectStatus(edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0), http.StatusNotAcceptable).Body.String(), "got mpegts")
 	})
 }
+
+func TestRewindMPDStaysEndedWhenTheChannelStartsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encoder := newDASHEncoder(20)
+		edge := startDASHEdge(t, encoder, ampleCapacity)
+		selection := dashformat.Selection{Kind: dashformat.Rewind, Start: time.Minute, NextPeriod: encoder.discontinuity + 1}
+		end := *encoder.appendEntry()
+		end.Duration, end.IsEnd = time.Millisecond, true
+		encoder.source.Append(end, make([][]byte, end.CountSegments())...)
+		synctest.Wait()
+		ended, _ := edge.getMPD(edge.issueTicket(), selection.FormatName())
+		encoder.restartAt(0)
+		encoder.appendEntries(20)
+		later, text := edge.getMPD(edge.issueTicket(), selection.FormatName())
+		if expectContains(t, text, `start="PT0S" duration="PT42S">`); !slices.Equal(later.listSegments(""), ended.listSegments("")) {
+			t.Errorf("expected the segments of the ended stream in\n%s", text)
+		}
+	})
+}

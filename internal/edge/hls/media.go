@@ -102,7 +102,9 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 			hlsformat.SetProgramHeaders(header, newest)
 		}
 	}
-	playlist.SkipThrough(missedSequence)
+	if playlist.SkipThrough(missedSequence); playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileBuiltIn {
+		r.session.reloads.keepListedEntries(&playlist)
+	}
 	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
 	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || hasBacklog && r.wasHeld || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
 	if playlist.Kind == hlsformat.ReplayPlaylist {

@@ -22,6 +22,8 @@ type reloadHistory struct {
 	// The video that withheldBacklog skips is withheld until releaseTime.
 	withheldBacklog presentation.Backlog
 	releaseTime     time.Time
+	// listedBacklog is that of a built-in player's latest live playlist, of any track.
+	listedBacklog presentation.Backlog
 }
 
 type reloadState struct {
@@ -55,6 +57,16 @@ func (h *reloadHistory) keepOverlap(playlist *hlsformat.MediaPlaylist, wasHeld b
 		h.withheldBacklog, h.releaseTime = playlist.Backlog, time.Now().Add(time.Duration(withholdTargetCount*float64(newest.TargetDuration)))
 	}
 	return hasBacklog
+}
+
+// keepListedEntries keeps each entry of a built-in player's live playlist as it was first listed, as media or as a gap.
+// The rest of a slow backlog follows only after its beginning has been listed as media.
+func (h *reloadHistory) keepListedEntries(playlist *hlsformat.MediaPlaylist) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if playlist.KeepDecisions(h.listedBacklog) {
+		h.listedBacklog = playlist.Backlog
+	}
 }
 
 // hasListedBacklog reports whether the next playlist of track is the second one, which needs no new entry.

@@ -80,22 +80,35 @@ func (h *Handler) buildClipPlaylist(ctx context.Context, r *mediaRequest, start,
 	}
 }
 
-// listReplayHistory returns the entries from which the replay playlist of r is selected. The error is media.ErrExpired
-// if all of its stream has expired, which is when followsStream holds for an end that precedes the replay window.
+// listReplayHistory is listStreamHistory without the entries that the replay playlist of r withholds.
 func (h *Handler) listReplayHistory(ctx context.Context, r *mediaRequest, followsStream func(end *media.Entry) bool) ([]*media.Entry, error) {
-	channel := r.getNewestEntry().Channel
-	history, err := h.store.listHistory(ctx, channel)
+	history, err := h.listStreamHistory(ctx, r, followsStream)
 	if err != nil {
 		return nil, err
 	}
-	ends := h.options.Timeline.GetWindow().ListStreamEnds(channel)
-	if change := history[0].ContainerChange; change.End > 0 {
-		ends = append(ends, &media.Entry{Start: change.End, Discontinuity: change.Discontinuity})
+	return r.file.Profile.ClipTimeline(history, hlsformat.ReplayPlaylist), nil
+}
+
+// listStreamHistory returns the replay window, from which the stream of r is selected. The error is media.ErrExpired
+// if all of that stream has expired, which is when followsStream holds for an end that precedes the replay window.
+func (h *Handler) listStreamHistory(ctx context.Context, r *mediaRequest, followsStream func(end *media.Entry) bool) ([]*media.Entry, error) {
+	history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
+	if err != nil {
+		return nil, err
 	}
-	if slices.ContainsFunc(ends, func(end *media.Entry) bool { return end.Sequence < history[0].Sequence && followsStream(end) }) {
+	if slices.ContainsFunc(h.listStreamEnds(history[0]), func(end *media.Entry) bool { return end.Sequence < history[0].Sequence && followsStream(end) }) {
 		return nil, media.ErrExpired
 	}
-	return r.file.Profile.ClipTimeline(history, hlsformat.ReplayPlaylist), nil
+	return history, nil
+}
+
+// listStreamEnds returns the known ends of the streams of the channel of entry. The last change of container up to entry is one, with sequence number 0.
+func (h *Handler) listStreamEnds(entry *media.Entry) []*media.Entry {
+	ends := h.options.Timeline.GetWindow().ListStreamEnds(entry.Channel)
+	if change := entry.ContainerChange; change.End > 0 {
+		ends = append(ends, &media.Entry{Start: change.End, Discontinuity: change.Discontinuity})
+	}
+	return ends
 }
 
 // clipToPlayhead makes a player that ignores EXT-X-START begin at the position of route. Such a player begins at the first entry of a playlist

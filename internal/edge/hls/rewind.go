@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -22,17 +21,15 @@ const historyRefreshTimeout = 10 * time.Second
 // Only the first request after each change of that window takes time in proportion to the playlist's length.
 // If a later stream has begun than the one that r names, it replaces live by the playlist of that one.
 func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
-	if r.file.NextPeriod > r.getNewestEntry().Discontinuity+2 { // Steering can be one period ahead of this edge.
-		return viewerhttp.Text{}, h.store.getAbsenceError()
+	ended, err := h.listEarlierStream(ctx, r, r.file.NextPeriod)
+	if err != nil {
+		return viewerhttp.Text{}, err
 	}
-	if end := h.findEarlierEnd(r); end != nil {
-		history, err := h.store.listHistory(ctx, end.Channel)
-		if history = feed.ClipEntries(history, 0, int(end.Sequence)+1); len(history) == 0 {
-			return viewerhttp.Text{}, cmp.Or(err, media.ErrExpired)
-		}
+	if ended != nil {
 		options := live.Options
-		*live = hlsformat.NewRewindPlaylist(history, &r.file)
+		*live = hlsformat.NewRewindPlaylist(ended, &r.file)
 		live.Options = options
+		live.MarkEnded()
 		return h.store.getPlaylist(r.getNewestEntry(), live)
 	}
 	version := hlsformat.PlaylistVersion{
@@ -70,16 +67,28 @@ func (h *Handler) buildReload(r *mediaRequest, isBlocking bool) hlsplaylist.Relo
 	return reload
 }
 
-// findEarlierEnd returns the end of the stream that the rewind playlist of r names, or nil if that is the newest stream.
-func (h *Handler) findEarlierEnd(r *mediaRequest) *media.Entry {
-	if newest := r.getNewestEntry(); r.file.NextPeriod > 0 && r.file.NextPeriod <= newest.Discontinuity {
-		for _, end := range h.options.Timeline.GetWindow().ListStreamEnds(newest.Channel) {
-			if end.Discontinuity+1 >= r.file.NextPeriod && end.Sequence < newest.Sequence {
-				return end
-			}
-		}
+// listEarlierStream returns the replay window up to the end of the stream that has the period before nextPeriod.
+// It returns nil if that is the newest stream or nextPeriod is 0, and media.ErrExpired if all of it has expired.
+func (h *Handler) listEarlierStream(ctx context.Context, r *mediaRequest, nextPeriod uint32) ([]*media.Entry, error) {
+	newest := r.getNewestEntry()
+	if nextPeriod > newest.Discontinuity+2 { // Steering can be one period ahead of this edge.
+		return nil, h.store.getAbsenceError()
 	}
-	return nil
+	if nextPeriod == 0 || nextPeriod > newest.Discontinuity {
+		return nil, nil
+	}
+	followsStream := func(end *media.Entry) bool {
+		return end.Discontinuity+1 >= nextPeriod && end.Discontinuity < newest.Discontinuity
+	}
+	if !slices.ContainsFunc(h.listStreamEnds(newest), followsStream) {
+		return nil, nil
+	}
+	history, err := h.listStreamHistory(ctx, r, followsStream)
+	if err != nil {
+		return nil, err
+	}
+	stream := presentation.SelectStream(history, presentation.FindPeriod(history, uint64(nextPeriod-1)))
+	return feed.ClipEntries(history, 0, int(stream.GetLastEntry().Sequence)+1), nil
 }
 
 // knownHistory is a result of listHistory.

@@ -316,3 +316,27 @@ func TestClipIsTheSameFinishedPlaylistOnAnEdgeAndOnTheCDN(t *testing.T) {
 		}
 	})
 }
+
+func TestRewindPlaylistEndsAtAChangeOfContainer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(2, media.ContainerFMP4)
+		edge := startTestEdge(t, source, ampleCapacity)
+		expectSegments := func(target, expected string) {
+			t.Helper()
+			if actual := strings.Join(regexp.MustCompile(`\d+\.(ts|m4s)|ENDLIST`).FindAllString(edge.getText(edge.issueTicket(), target), -1), " "); actual != expected {
+				t.Errorf("%s lists %q, expected %q", target, actual, expected)
+			}
+		}
+		for index, container := range []media.Container{media.ContainerFMP4, media.ContainerMPEGTS, media.ContainerFMP4, media.ContainerMPEGTS} {
+			appendEntry(source, container, uint32(index+1))
+			if synctest.Wait(); index > 0 {
+				expectSegments("0/dvr-1-1.m3u8", "1.m4s 2.m4s 3.m4s ENDLIST")
+			}
+		}
+		expectSegments("0/dvr-1-3.m3u8", "4.ts 5.m4s ENDLIST")
+		expectSegments("0/dvr-1-5.m3u8", "6.ts")
+		source.ExpireBefore(testChannel, 4)
+		time.Sleep(10 * expiryLookupInterval) // The relay caches the origin's last answer.
+		edge.expectStatus(edge.issueTicket(), "0/dvr-1-1.m3u8", http.StatusNotFound)
+	})
+}

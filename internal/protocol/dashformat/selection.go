@@ -56,6 +56,8 @@ type Selection struct {
 	// Delay is the suggestedPresentationDelay.
 	Delay      time.Duration
 	Start, End time.Duration
+	// NextPeriod, unless 0, makes a Rewind end with the stream that has the period before it. It has the position of End in the name.
+	NextPeriod uint32
 	// RenditionCount, unless 0, omits the higher renditions.
 	RenditionCount int
 	// IsFinal makes the MPD of an ended stream static. No browser player ends a dynamic MPD. They get this name last, because dash.js requests
@@ -85,7 +87,7 @@ func (s *Selection) SetClock(now time.Time, newest *media.Entry, age, position t
 // FormatName returns the file name of the MPD.
 func (s *Selection) FormatName() string {
 	name := []byte(s.Kind)
-	for _, number := range [...]int64{s.StartUnixMillis, s.Delay.Milliseconds(), s.Start.Milliseconds(), s.End.Milliseconds(), int64(s.RenditionCount)} {
+	for _, number := range [...]int64{s.StartUnixMillis, s.Delay.Milliseconds(), s.Start.Milliseconds(), s.End.Milliseconds() + int64(s.NextPeriod), int64(s.RenditionCount)} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}
 	if s.IsFinal {
@@ -105,7 +107,15 @@ func ParseName(name string) (*Selection, error) {
 		numbers[index] = min(max(number, 0), maxMillis)
 	}
 	toDuration := func(millis int64) time.Duration { return time.Duration(millis) * time.Millisecond }
-	s := &Selection{Kind(fields[0]), numbers[0], toDuration(numbers[1]), toDuration(numbers[2]), toDuration(numbers[3]), int(min(numbers[4], media.MaxRenditionCount)), isFinal}
+	s := &Selection{
+		Kind: Kind(fields[0]), StartUnixMillis: numbers[0], Delay: toDuration(numbers[1]), Start: toDuration(numbers[2]),
+		RenditionCount: int(min(numbers[4], media.MaxRenditionCount)), IsFinal: isFinal,
+	}
+	if s.Kind == Rewind {
+		s.NextPeriod = uint32(numbers[3])
+	} else {
+		s.End = toDuration(numbers[3])
+	}
 	if s.FormatName() != name || s.Kind != Live && s.Kind != Rewind && s.Kind != Replay && (s.Kind != Clip || s.End <= s.Start) {
 		return nil, fmt.Errorf("name of an MPD must be one that a join has returned, got %.64q", name)
 	}
