@@ -55,7 +55,7 @@ So that MPD is not reloaded, and Shaka Player plays to the last picture without 
 `$Number$` cannot skip a gap without `S@n`, which dash.js does not read, and audio has its own numbers. With `$Time$`, the edge finds the entry from the time origin with one binary search.
 dash.js looks for the next segment 10 ms after the last one's end, and waits for ever at a hole, so a segment is listed up to its successor.
 
-Filler and the late media that replaces it have one URL. Filler is therefore `no-store` in DASH.
+Filler and the late media that replaces it have one URL. Filler is therefore `no-store` in DASH, and has a lifetime of 1 s on the CDN.
 
 ## Lowering a viewer
 

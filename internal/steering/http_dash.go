@@ -52,8 +52,8 @@ func (s *server) serveDASHJoin(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	if player == hlsformat.PlayerLibavformat && selection.Kind == dashformat.Replay {
-		// It starts within a minute of the end of a dynamic MPD, and a shared one cannot follow its playhead.
-		selection = dashformat.Selection{Kind: dashformat.Clip, Start: selection.Start, End: newest.GetEnd(), RenditionCount: selection.RenditionCount}
+		// It starts within a minute of the end of a dynamic MPD, and the CDN has no session. See redirectDASHFile.
+		selection.End = time.Millisecond
 	}
 	redirectToMPD(writer, request, player, placed.CDNs[0].BaseURL+selection.FormatName())
 }
@@ -70,17 +70,27 @@ func (s *server) findRewindStart(ctx context.Context, newest *media.Entry, durat
 // redirectToMPD gives a pinned player location also as a cookie. Such a player reloads the URL of its join, and would be placed again each time.
 func redirectToMPD(writer http.ResponseWriter, request *http.Request, player hlsformat.Player, location string) {
 	if player.IsPinned() {
-		value := fmt.Sprint(time.Now().Unix(), ".", base64.RawURLEncoding.EncodeToString([]byte(location)))
-		http.SetCookie(writer, &http.Cookie{Name: formatCookieName(request), Value: value, Path: path.Dir(request.URL.EscapedPath())})
+		setLocationCookie(writer, formatCookieName(request), path.Dir(request.URL.EscapedPath()), location)
 	}
 	http.Redirect(writer, request, location, http.StatusFound)
 }
 
+func setLocationCookie(writer http.ResponseWriter, name, joinDirectory, location string) {
+	value := fmt.Sprint(time.Now().Unix(), ".", base64.RawURLEncoding.EncodeToString([]byte(location)))
+	http.SetCookie(writer, &http.Cookie{Name: name, Value: value, Path: joinDirectory})
+}
+
 // redirectDASHFile serves libavformat on a CDN. That MPD has no BaseURL, and the player resolves its names against the URL of the join.
+// In a replay, each segment changes the player's cookie, so that its next reload gets the MPD around that segment.
 func redirectDASHFile(writer http.ResponseWriter, request *http.Request) {
 	for _, cookie := range request.Cookies() {
 		if location := decodeLocation(cookie, hlsformat.ClassifyPlayer(request.Header)); location != "" && strings.HasPrefix(cookie.Name, locationCookiePrefix) {
-			directory := location[:strings.LastIndexByte(location, '/')+1]
+			directory, name := path.Split(location)
+			segment, isSegment := mpd.ParseSegmentName(request.PathValue("file"))
+			if selection, err := dashformat.ParseName(name); err == nil && isSegment && selection.Kind == dashformat.Replay {
+				selection.End = max(0, segment.GetTimestamp()) + time.Millisecond
+				setLocationCookie(writer, cookie.Name, path.Dir(path.Dir(request.URL.EscapedPath())), directory+selection.FormatName())
+			}
 			http.Redirect(writer, request, directory+url.PathEscape(request.PathValue("rendition"))+"/"+url.PathEscape(request.PathValue("file")), http.StatusFound)
 			return
 		}

@@ -122,8 +122,11 @@ type parsedMPD struct {
 	Update    string   `xml:"minimumUpdatePeriod,attr"`
 	BaseURLs  []string `xml:"BaseURL"`
 	Locations []string `xml:"Location"`
-	Steering  string   `xml:"ContentSteering"`
-	Periods   []struct {
+	Clocks    []struct {
+		URL string `xml:"value,attr"`
+	} `xml:"UTCTiming"`
+	Steering string `xml:"ContentSteering"`
+	Periods  []struct {
 		ID    string `xml:"id,attr"`
 		Start string `xml:"start,attr"`
 		Sets  []struct {

@@ -183,21 +183,35 @@ func (h *Handler) selectMPDEntries(ctx context.Context, r *mediaRequest) (listed
 		if selection.Start > r.getNewestEntry().GetEnd() && h.store.mayLackEntries() {
 			return listed, version, feed.ErrUnavailable
 		}
-		if listed = presentation.SelectStream(history, presentation.FindStart(history, selection.Start)); r.player.IsPinned() {
-			listed.ClipStart(selection.Start) // VLC starts in the first period.
-		}
-		if r.session != nil && r.player == hlsformat.PlayerLibavformat {
-			position := selection.Start
-			if requested := feed.ClipEntries(listed.Entries, r.session.getRequestedSequence(), 1); len(requested) > 0 {
-				position = max(position, requested[0].Start)
-			}
+		listed = presentation.SelectStream(history, presentation.FindStart(history, selection.Start))
+		if position, isKnown := r.findLibavformatPosition(&listed); isKnown {
 			// Its audio can be an entry behind its video.
+			position = max(position, selection.Start)
 			listed.ClipStart(max(selection.Start, position-libavformatLeadCount*listed.Entries[0].TargetDuration))
 			listed.ClipEnd(position, libavformatLeadCount)
+		} else if r.player.IsPinned() {
+			listed.ClipStart(selection.Start) // VLC starts in the first period.
 		}
 	}
 	version.Version = listed.ComputeVersion()
 	return listed, version, nil
+}
+
+// findLibavformatPosition returns the media time in stream of the last segment that the player of r's replay has requested, or 0 before the first.
+// It returns false unless that player is libavformat.
+func (r *mediaRequest) findLibavformatPosition(stream *presentation.Presentation) (position time.Duration, isKnown bool) {
+	if selection := r.dash.selection; selection.End > 0 {
+		// The player stays in one period.
+		origin := stream.Entries[presentation.FindStart(stream.Entries, selection.Start)].TimeOrigin
+		return origin.Start + selection.End - origin.Timestamp, true
+	}
+	if r.session == nil || r.player != hlsformat.PlayerLibavformat {
+		return 0, false
+	}
+	if requested := feed.ClipEntries(stream.Entries, r.session.getRequestedSequence(), 1); len(requested) > 0 {
+		position = requested[0].Start
+	}
+	return position, true
 }
 
 func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed presentation.Presentation, rewindDuration time.Duration) (mpdText, error) {
@@ -272,6 +286,7 @@ func (h *Handler) describeInit(ctx context.Context, r *mediaRequest, segment *pr
 // sessionEnvelope is the result of getEnvelope for the MPD at host and path.
 type sessionEnvelope struct {
 	host, path string
+	isLeaving  bool
 	dashformat.Envelope
 }
 
@@ -280,7 +295,8 @@ func (h *Handler) getEnvelope(r *mediaRequest) *dashformat.Envelope {
 	if r.session == nil {
 		return new(dashformat.Envelope)
 	}
-	if known := r.session.envelope.Load(); known != nil && known.host == r.Host && known.path == r.URL.Path {
+	isLeaving := h.options.Edge.ShouldViewersMove()
+	if known := r.session.envelope.Load(); known != nil && known.host == r.Host && known.path == r.URL.Path && known.isLeaving == isLeaving {
 		return &known.Envelope
 	}
 	ticketText, steeringURL := r.PathValue("ticket"), ""
@@ -297,7 +313,11 @@ func (h *Handler) getEnvelope(r *mediaRequest) *dashformat.Envelope {
 		}
 		steeringURL = hlsformat.FormatDASHManifestURL(r.Host, ticketText, h.options.Edge.GetViewerAddress(ticket.Candidates[len(ticket.Candidates)-1]) != "")
 	}
-	built := &sessionEnvelope{r.Host, r.URL.Path, dashformat.NewEnvelope(pathways, steeringURL)}
+	built := &sessionEnvelope{r.Host, r.URL.Path, isLeaving, dashformat.NewEnvelope(pathways, steeringURL)}
+	// The script players choose by Content Steering.
+	if r.player != hlsformat.PlayerScript && !isLeaving {
+		built.RepeatFirstLocation()
+	}
 	r.session.envelope.Store(built)
 	return &built.Envelope
 }

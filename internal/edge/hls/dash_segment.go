@@ -110,6 +110,10 @@ func (s *session) chooseDASHRendition(entry *media.Entry, renditionIndex int, ca
 
 // adaptDASHResponse corrects the headers, and the location in segment, of a DASH request. It returns nil unless the body differs from the saved bytes, as WebVTT does.
 func (r *mediaRequest) adaptDASHResponse(entry *media.Entry, location *hlsformat.Location, segment []byte) (converted []byte) {
+	if r.session == nil && r.dash.duration > 0 && location.IsReplaceable {
+		// Late media has the same URL, and either is right for it. With no-store, the CDN would pull filler for each viewer, one at a time.
+		r.writer.Header().Set("Cache-Control", "max-age=1")
+	}
 	switch trackIndex := location.SegmentIndex - len(entry.Renditions); {
 	case r.dash.repeatsInit:
 		location.Start = 0

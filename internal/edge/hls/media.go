@@ -271,7 +271,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	source.Start, source.End = location.Start, location.End
 	writer.bodyName = source.FormatName()
 	h.sendBody(writer, segment[source.Start:source.End])
-	if r.needsGrant() {
+	if r.needsGrant() && r.Method != http.MethodHead {
 		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)
 	}
 	return nil
@@ -298,7 +298,11 @@ func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, 
 	// A player that begins with the newest entry has a buffer from another node.
 	w.hasPriority, w.keepsPriority = isFirst, isFirst && renditionIndex == 0 && entry.Sequence < r.getNewestEntry().Sequence
 	milliseconds := min(entry.Duration, 2*entry.TargetDuration).Milliseconds()
-	if viewerhttp.HasRange(r.Request) {
+	isHead := r.Method == http.MethodHead
+	if isHead && r.session.metadataLimiter.Wait(ctx) != nil {
+		return errTooFast
+	}
+	if isHead || viewerhttp.HasRange(r.Request) { // These are charged by the bytes of their bodies.
 		w.millisecondsPerByte = float64(milliseconds) / float64(entry.Renditions[renditionIndex].Length)
 		if entry.Sequence < r.recent[0].Sequence {
 			return r.session.chargeFetch(ctx, entry.Renditions[renditionIndex].Digest, int(milliseconds))

@@ -37,7 +37,10 @@ var (
 func (p *period) buildAdaptationSets() (sets []adaptationSet, err error) {
 	p.tracks = p.listTracks()
 	fullest := slices.MaxFunc(p.entries, func(a, b *media.Entry) int { return cmp.Compare(len(a.Renditions), len(b.Renditions)) })
-	for index := range min(len(fullest.Renditions), cmp.Or(p.source.RenditionCount, media.MaxRenditionCount)) {
+	for index := range fullest.Renditions {
+		if index >= cmp.Or(p.source.RenditionCount, media.MaxRenditionCount) && media.FindLowestOfCodec(fullest.Renditions, index) < index {
+			continue
+		}
 		if sets, err = p.addRendition(sets, index); err != nil {
 			return nil, err
 		}

@@ -32,7 +32,7 @@ type Source struct {
 	presentation.Presentation
 	// IsStatic makes the presentation time begin at 0 with the first entry.
 	IsStatic bool
-	// RenditionCount, unless 0, omits the higher renditions.
+	// RenditionCount, unless 0, omits the higher renditions, except the lowest of each video codec.
 	RenditionCount int
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry

@@ -22,6 +22,9 @@ const segmentPrefix, segmentExtension = "dash-", ".m4s"
 // searchRadius entries on either side of its time can store a segment.
 const searchRadius = 8
 
+// maxOriginTicks is half of the integers that JavaScript holds exactly. A period that begins at a later decode time is listed in microseconds.
+const maxOriginTicks = 1 << 52
+
 // CheckFormat returns an error that names the reason if DASH cannot carry entry.
 func CheckFormat(entry *media.Entry) error {
 	for index := range entry.Renditions {
@@ -70,6 +73,9 @@ func NameSegment(segment *presentation.Segment) (SegmentName, bool) {
 				break
 			}
 		}
+	}
+	if origin.Timestamp.Seconds()*float64(name.TimeScale) >= maxOriginTicks {
+		name.DecodeTime, name.TimeScale = name.GetTimestamp().Microseconds(), uint32(time.Second/time.Microsecond)
 	}
 	isReadable := (segment.Container == media.ContainerFMP4 || segment.Container == media.ContainerWebVTT) && !hlstag.EncryptsWholeFile(segment.Keys)
 	return name, segment.HasData() && isReadable && origin.Sequence != 0 && name.TimeScale != 0 && name.DecodeTime >= 0

@@ -21,9 +21,7 @@ const (
 	header = `<?xml version="1.0" encoding="UTF-8"?>` + "\n" +
 		`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013" xmlns:dvb="urn:dvb:dash:dash-extensions:2014-1" profiles="urn:mpeg:dash:profile:isoff-live:2011`
 	dvbProfiles = ",urn:dvb:dash:profile:dvb-dash:2014,urn:dvb:dash:profile:dvb-dash:isoff-ext-live:2014"
-	// utcTiming has a relative URL, and so follows the player to another pathway.
-	utcTiming  = `<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="` + TimeFileName + `"/>` + "\n"
-	timeLayout = "2006-01-02T15:04:05.000Z"
+	timeLayout  = "2006-01-02T15:04:05.000Z"
 )
 
 // Pathway is an edge or a CDN that has a viewer's files under BaseURL.
@@ -31,7 +29,7 @@ type Pathway struct{ ID, BaseURL string }
 
 // Envelope is the text around the periods that names one viewer's pathways. The zero value has none, and suits a CDN.
 type Envelope struct {
-	baseURLs, steering string
+	baseURLs, clocks, steering string
 	// locations has the beginning of each Location element, up to the name of the MPD.
 	locations []string
 }
@@ -43,11 +41,24 @@ func NewEnvelope(pathways []Pathway, steeringURL string) (e Envelope) {
 		id, address := ` serviceLocation="`+html.EscapeString(pathway.ID)+`"`, html.EscapeString(pathway.BaseURL)
 		baseURLs.WriteString("<BaseURL" + id + ` dvb:priority="` + strconv.Itoa(index+1) + `">` + address + "</BaseURL>\n")
 		e.locations = append(e.locations, "<Location"+id+">"+address)
+		e.clocks += formatUTCTiming(address)
 	}
 	if e.baseURLs = baseURLs.String(); steeringURL != "" {
 		e.steering = `<ContentSteering defaultServiceLocation="` + html.EscapeString(pathways[0].ID) + `">` + html.EscapeString(steeringURL) + "</ContentSteering>\n"
 	}
 	return e
+}
+
+// RepeatFirstLocation keeps a player that takes the last Location, as Media3 does before 1.11, on the first pathway.
+func (e *Envelope) RepeatFirstLocation() {
+	if len(e.locations) > 1 {
+		e.locations = append(e.locations, e.locations[0])
+	}
+}
+
+// formatUTCTiming names the clock under baseURL, which is escaped. Media3 and GStreamer resolve no relative URL there.
+func formatUTCTiming(baseURL string) string {
+	return `<UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-xsdate:2014" value="` + baseURL + TimeFileName + `"/>` + "\n"
 }
 
 // Progress is what an edge knows about a viewer of an ended stream.
@@ -111,7 +122,12 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 }
 
 // FormatSuffix returns the text between the periods and Footer.
-func (e *Envelope) FormatSuffix() string { return utcTiming + e.steering }
+func (e *Envelope) FormatSuffix() string {
+	if e.clocks == "" { // The URLs on a CDN are signed for each viewer, so a shared MPD can have only relative ones.
+		return formatUTCTiming("")
+	}
+	return e.clocks + e.steering
+}
 
 // FormatTime returns an xs:dateTime.
 func FormatTime(value time.Time) string { return value.UTC().Format(timeLayout) }

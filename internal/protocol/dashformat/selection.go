@@ -42,6 +42,7 @@ const (
 	// Rewind extends the live window to Selection.Start before the live point.
 	Rewind Kind = "rewind"
 	// Replay has the stream at the media time Selection.Start, which was still growing at the join.
+	// Selection.End, unless 0, is the decode time of the last segment that its player has requested, and limits it to the entries around that.
 	Replay Kind = "replay"
 	// Clip is static, and has the media time from Selection.Start to Selection.End.
 	Clip Kind = "clip"
@@ -58,7 +59,7 @@ type Selection struct {
 	Start, End time.Duration
 	// NextPeriod, unless 0, makes a Rewind end with the stream that has the period before it. It has the position of End in the name.
 	NextPeriod uint32
-	// RenditionCount, unless 0, omits the higher renditions.
+	// RenditionCount, unless 0, omits the higher renditions, except the lowest of each video codec.
 	RenditionCount int
 	// IsFinal makes the MPD of an ended stream static. No browser player ends a dynamic MPD. They get this name last, because dash.js requests
 	// no further segment of a static one, and Shaka Player shifts its periods unless a dynamic one has had the duration.

@@ -138,8 +138,8 @@ type Location struct {
 	// SegmentIndex is for Entry.GetSegment. The file is the bytes from Start to End of that segment.
 	SegmentIndex, Start, End int
 	ContentType              string
-	// isReplaceable is set for filler that was requested under the URI of the media.
-	isReplaceable bool
+	// IsReplaceable is set for filler that was requested under the URI of the media.
+	IsReplaceable bool
 }
 
 // Locate returns false if entry has no such file.
@@ -149,7 +149,7 @@ func (f *File) Locate(entry *media.Entry) (Location, bool) {
 	if !isFound || f.IsFiller && !isFiller || f.RepeatsInit && !canPrependInit(&segment) {
 		return Location{}, false
 	}
-	location := Location{SegmentIndex: segment.StorageIndex, Start: segment.Offset, End: segment.Offset + segment.Length, isReplaceable: isFiller && !f.IsFiller}
+	location := Location{SegmentIndex: segment.StorageIndex, Start: segment.Offset, End: segment.Offset + segment.Length, IsReplaceable: isFiller && !f.IsFiller}
 	if !segment.HasData() && !f.IsInit {
 		location.End = location.Start
 	}
@@ -190,7 +190,7 @@ func (l Location) IsGap() bool { return l.Start >= l.End }
 // SetHeaders sets the type and the lifetime of a segment or an initialization section.
 func (l Location) SetHeaders(header http.Header) {
 	header["Content-Type"], header["Cache-Control"] = []string{l.ContentType}, []string{"max-age=7200, immutable"}
-	if l.isReplaceable {
+	if l.IsReplaceable {
 		header["Cache-Control"] = []string{"no-store"}
 	}
 }

@@ -1,0 +1,124 @@
+package hls
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+)
+
+// newVideoSource has three entries with the renditions that buildRenditions returns for their indexes. Each segment names its index.
+func newVideoSource(buildRenditions func(index int64) []media.Rendition) *feedtest.Source {
+	source := feedtest.NewSource()
+	for index := range int64(3) {
+		renditions := buildRenditions(index)
+		entry := media.Entry{Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerFMP4, Renditions: renditions}
+		source.Append(entry, slices.Repeat([][]byte{fmt.Append(nil, "video ", index)}, len(renditions))...)
+	}
+	return source
+}
+
+func TestMPDKeepsTheLowestRenditionOfEachCodec(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newVideoSource(func(index int64) (renditions []media.Rendition) {
+			for position, codecs := range []string{"hvc1.1.6.L93", "hvc1.1.6.L93", "avc1.64001f", "avc1.64001f"} {
+				renditions = append(renditions, media.Rendition{Bitrate: int64(position+1) * 1000, Codecs: codecs, FirstTimestamp: 2 * index, TimeScale: 1})
+			}
+			return renditions
+		}), ampleCapacity)
+		parsed := parseMPD(edge.getText(edge.issueTicket(), (&dashformat.Selection{Kind: dashformat.Live, RenditionCount: 1}).FormatName()))
+		for index, expected := range []int{3, 0, 3, 0} {
+			if count := len(parsed.listSegments(fmt.Sprint(index))); count != expected {
+				t.Errorf("rendition %d has %d segments, expected %d", index, count, expected)
+			}
+		}
+	})
+}
+
+func TestMPDHasOnlyTimesThatJavaScriptHoldsExactly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeScale, firstSecond = 10_000_000, 1_800_000_000
+		edge := startTestEdge(t, newVideoSource(func(index int64) []media.Rendition {
+			return []media.Rendition{{Bitrate: 1000, FirstTimestamp: (firstSecond+2*index)*timeScale + 1001, TimeScale: timeScale}}
+		}), ampleCapacity)
+		ticket := edge.issueTicket()
+		segments := parseMPD(edge.getText(ticket, edge.formatMPDName(dashformat.Live, 0, 0))).listSegments("0")
+		for index := range 3 {
+			segment := segments[index]
+			if body := edge.getText(ticket, segment.uri); segment.ticks >= 1<<53 || (segment.start-time.Duration(2*index)*time.Second).Abs() > time.Microsecond || body != fmt.Sprint("video ", index) {
+				t.Errorf("segment %d is %+v with the body %q, expected its own at %d s and a time below 2^53", index, segment, body, 2*index)
+			}
+		}
+	})
+}
+
+func TestCDNMayBrieflyCacheDASHFiller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newVideoSource(func(index int64) []media.Rendition {
+			return []media.Rendition{{Bitrate: 1000, FirstTimestamp: 2 * index, TimeScale: 1, IsFiller: index == 1}}
+		}))
+		segments := parseMPD(edge.sendPull(testChannel + "/" + edge.formatMPDName(dashformat.Live, 0, 0)).Body.String()).listSegments("0")
+		for index, expected := range []string{"max-age=7200, immutable", "max-age=1"} {
+			if actual := edge.sendPull(testChannel + "/" + segments[index].uri).Header().Get("Cache-Control"); actual != expected {
+				t.Errorf("segment %d has the Cache-Control %q, expected %q", index, actual, expected)
+			}
+		}
+	})
+}
+
+func TestMPDKeepsABuiltInPlayerOnItsEdgeAndClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newDASHEncoder(3).source)
+		ticket, name := edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0)
+		for _, isDraining := range []bool{false, true} {
+			edge.isDraining.Store(isDraining)
+			parsed, _ := edge.getMPD(ticket, name, "Origin", "")
+			if last := parsed.Locations[len(parsed.Locations)-1]; (last == parsed.BaseURLs[0]+name) == isDraining {
+				t.Errorf("draining %t: the last Location is %s, expected this edge unless it drains", isDraining, last)
+			}
+			for index, baseURL := range parsed.BaseURLs {
+				if index >= len(parsed.Clocks) || parsed.Clocks[index].URL != baseURL+dashformat.TimeFileName {
+					t.Errorf("got the clocks %v, expected that of %s at index %d", parsed.Clocks, baseURL, index)
+				}
+			}
+		}
+	})
+}
+
+func TestPulledReplayFollowsTheDecodeTimeInItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newDASHEncoder(50).source)
+		for decodeTime, expected := range map[time.Duration]string{time.Millisecond: "10s-22s", time.Hour + 41*time.Second: "28s-52s", time.Hour + 97*time.Second: "1m24s-1m40s"} {
+			parsed := parseMPD(edge.sendPull(testChannel + "/" + edge.formatMPDName(dashformat.Replay, 11*time.Second, decodeTime)).Body.String())
+			segments := parsed.listSegments("0")
+			if actual := fmt.Sprint(segments[0].start, "-", segments[len(segments)-1].end); actual != expected || parsed.Type != "dynamic" {
+				t.Errorf("decode time %v: got a %s MPD with %s, expected a dynamic one with %s", decodeTime, parsed.Type, actual, expected)
+			}
+		}
+	})
+}
+
+func TestHEADDoesNotCountAsADownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(1, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		for range 60 {
+			time.Sleep(feedtest.SegmentDuration)
+			target, startTime, recorder := fmt.Sprintf("0/%d.ts", appendEntry(source, media.ContainerMPEGTS, 0).Sequence), time.Now(), httptest.NewRecorder()
+			edge.ServeHTTP(recorder, httptest.NewRequest(http.MethodHead, hlsformat.PathPrefix+ticket+"/"+target, nil))
+			if body := edge.getText(ticket, target); recorder.Code != http.StatusOK || !strings.HasPrefix(body, "init") || time.Since(startTime) > 100*time.Millisecond {
+				t.Fatalf("%s: HEAD has status %d, and both requests took %v, expected 200 and no delay", target, recorder.Code, time.Since(startTime))
+			}
+		}
+	})
+}
