@@ -175,6 +175,9 @@ func (h *Handler) selectMPDEntries(ctx context.Context, r *mediaRequest) (listed
 		if history[len(history)-1].GetEnd()+time.Millisecond < selection.End { // Steering rounds a position up.
 			return listed, version, errStreamLate // Steering is ahead of this edge.
 		}
+		if err := h.chargeClip(r, &listed); err != nil {
+			return listed, version, err
+		}
 	case dashformat.Replay:
 		history, err := h.listReplayHistory(ctx, r, func(end *media.Entry) bool { return end.GetEnd() > selection.Start })
 		if err != nil {

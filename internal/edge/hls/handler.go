@@ -120,6 +120,7 @@ type Handler struct {
 	pacer *pacing.Pacer
 	// expiredTrackLimiter enforces expiredTrackPullRate.
 	expiredTrackLimiter *rate.Limiter
+	clipLimiter         *rate.Limiter
 	startTime           time.Time
 	// lifetime ends when Run returns.
 	lifetime    context.Context
@@ -149,6 +150,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.traffic.sessionsByAddress = newAddressTable()
+	h.clipLimiter = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.sessions.refusalTimes = map[wire.SessionID]refusalPeriod{}

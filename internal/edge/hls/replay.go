@@ -76,7 +76,8 @@ func (h *Handler) buildClipPlaylist(ctx context.Context, r *mediaRequest, start,
 	case history[len(history)-1].GetEnd() < end:
 		return playlist, errStreamLate // Steering is ahead of this edge.
 	default:
-		return hlsformat.NewClipPlaylist(history, start, end, &r.file), nil
+		playlist = hlsformat.NewClipPlaylist(history, start, end, &r.file)
+		return playlist, h.chargeClip(r, &playlist.Presentation)
 	}
 }
 

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"path"
@@ -338,5 +339,27 @@ func TestRewindPlaylistEndsAtAChangeOfContainer(t *testing.T) {
 		source.ExpireBefore(testChannel, 4)
 		time.Sleep(10 * expiryLookupInterval) // The relay caches the origin's last answer.
 		edge.expectStatus(edge.issueTicket(), "0/dvr-1-1.m3u8", http.StatusNotFound)
+	})
+}
+
+func TestInventedClipsOnTheCDNAreRefusedBeforeTheirRendering(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newLongSource(2*time.Hour))
+		pullClip := func(start, end time.Duration) int {
+			return edge.sendPull(fmt.Sprintf("%s/0/clip-%d-%d.m3u8", testChannel, start.Milliseconds(), end.Milliseconds())).Code
+		}
+		startTime, servedCount := time.Now(), 0
+		for index := range 100 {
+			if pullClip(time.Duration(index)*feedtest.SegmentDuration, 2*time.Hour) == http.StatusOK {
+				servedCount++
+			}
+		}
+		if maxCount := (pulledClipEntryBurst + time.Since(startTime).Seconds()*pulledClipEntryRate) / 3500; servedCount < 20 || servedCount == 100 || float64(servedCount) > maxCount {
+			t.Errorf("%d of 100 long clips were served, expected 20 to %.0f", servedCount, maxCount)
+		}
+		time.Sleep(10 * time.Millisecond)
+		if status := pullClip(0, time.Minute); status != http.StatusOK {
+			t.Errorf("a short clip has status %d, expected 200", status)
+		}
 	})
 }
