@@ -36,8 +36,8 @@ func (c *Client) CheckHealth(ctx context.Context) (prefersRanges bool, err error
 // FollowTimeline passes to apply what a Window with the status known lacks, and
 // then every change and heartbeat, with times on the local clock. All updates of
 // one feed have the same TimelineID. sendTime is when an update would
-// have arrived without queueing. It returns the first error.
-func (c *Client) FollowTimeline(ctx context.Context, known Status, apply func(update Update, sendTime time.Time) error) error {
+// have arrived without queueing. It calls onProgress whenever bytes of the first update arrive, which can be a whole Window. It returns the first error.
+func (c *Client) FollowTimeline(ctx context.Context, known Status, onProgress func(), apply func(update Update, sendTime time.Time) error) error {
 	body, err := c.openBody(ctx, fmt.Sprintf("%s?timeline_id=%d&position=%d", timelinePath, known.TimelineID, known.Position))
 	if err != nil {
 		return err
@@ -45,8 +45,8 @@ func (c *Client) FollowTimeline(ctx context.Context, known Status, apply func(up
 	defer body.Close()
 	var clock feedClock
 	getSendTime := func(sendOffset time.Duration) time.Time { return clock.estimateSendTime(time.Now(), sendOffset) }
-	for {
-		payload, err := readFrame(body)
+	for reader := io.Reader(progressReader{body, onProgress}); ; reader = body {
+		payload, err := readFrame(reader)
 		if err != nil {
 			return fmt.Errorf("read timeline stream: %w", err)
 		}
@@ -58,6 +58,22 @@ func (c *Client) FollowTimeline(ctx context.Context, known Status, apply func(up
 			return err
 		}
 	}
+}
+
+// progressReader calls onProgress after each read that returns bytes.
+type progressReader struct {
+	reader     io.Reader
+	onProgress func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	// A chunked body returns only once it has filled the buffer or finished its chunk.
+	const maxReadLength = 16 << 10
+	length, err := r.reader.Read(buffer[:min(len(buffer), maxReadLength)])
+	if length > 0 {
+		r.onProgress()
+	}
+	return length, err
 }
 
 // ListEntries calls Source.ListEntries on the node.
@@ -102,6 +118,6 @@ func (c *Client) fetchEntries(ctx context.Context, target string) ([]*media.Entr
 }
 
 func (c *Client) openBody(ctx context.Context, target string) (io.ReadCloser, error) {
-	body, err := httpcall.OpenURL(ctx, c.httpClient, c.baseURL+target)
+	body, err := httpcall.OpenURL(ctx, c.httpClient, c.baseURL+target+"&"+compressionParameter+"=true")
 	return body, convertError(err)
 }

@@ -17,7 +17,8 @@
 //     exists. unavailable after 10 s, or for a gap.
 //   - health: 200 if the node's confirmation is at most 500 ms old. A replica without BBR adds the header Spillway-Prefer-Ranges.
 //
-// A frame is a 32-bit big-endian length and a payload, which internal/distribution/feed/encoding.go defines. The position grows
+// A frame is a 32-bit big-endian length and a payload, which internal/distribution/feed/encoding.go defines. With deflate=true
+// in the query, a payload of 1 MiB or more is compressed with DEFLATE, and the length has its highest bit set. The position grows
 // with the origin's log. The timeline ID changes only when all three replicas are wiped; relays then drop their mirror and follow
 // the new one, and edges end their sessions. An error's Spillway-Error header is unknown-channel, expired, overloaded or
 // unavailable. Only the first two are definite.

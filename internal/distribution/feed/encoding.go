@@ -99,13 +99,16 @@ func readFrame(reader io.Reader) ([]byte, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, err
 	}
-	length := binary.BigEndian.Uint32(header[:])
+	field := binary.BigEndian.Uint32(header[:])
+	length := field &^ compressedFlag
 	if length > maxFrameLength {
 		return nil, fmt.Errorf("frame length must be at most %d, got %d", maxFrameLength, length)
 	}
 	payload := make([]byte, length)
-	_, err := io.ReadFull(reader, payload)
-	return payload, err
+	if _, err := io.ReadFull(reader, payload); err != nil || field == length {
+		return payload, err
+	}
+	return decompressPayload(payload)
 }
 
 func appendAge(buffer []byte, now, past time.Time) []byte {

@@ -98,7 +98,7 @@ func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Reques
 			return
 		}
 		now := time.Now()
-		if writeFrame(writer, appendUpdateFrame(nil, update, now, now.Sub(startTime))) != nil {
+		if writeFrame(writer, request, appendUpdateFrame(nil, update, now, now.Sub(startTime))) != nil {
 			return
 		}
 		known = update.Status
@@ -112,7 +112,7 @@ func (h *handler) serveTimeline(writer http.ResponseWriter, request *http.Reques
 func (h *handler) serveEntries(writer http.ResponseWriter, request *http.Request) {
 	query := queryParser{values: request.URL.Query()}
 	channel, from, count := query.parseChannel(), query.parseInteger("from", MaxSequence), query.parseInteger("count", MaxListCount)
-	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
+	answerLookup(writer, request, query.err, func() ([]*media.Entry, error) {
 		if source, ok := h.source.(QuorumSource); ok && query.values.Get("unconfirmed") == "true" {
 			return source.ListUnconfirmedEntries(request.Context(), channel, from, int(count))
 		}
@@ -123,13 +123,13 @@ func (h *handler) serveEntries(writer http.ResponseWriter, request *http.Request
 func (h *handler) serveFind(writer http.ResponseWriter, request *http.Request) {
 	query := queryParser{values: request.URL.Query()}
 	channel, offset := query.parseChannel(), query.parseInteger("offset_ns", math.MaxInt64)
-	answerLookup(writer, query.err, func() ([]*media.Entry, error) {
+	answerLookup(writer, request, query.err, func() ([]*media.Entry, error) {
 		entry, err := h.source.FindEntry(request.Context(), channel, time.Duration(offset))
 		return []*media.Entry{entry}, err
 	})
 }
 
-func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*media.Entry, error)) {
+func answerLookup(writer http.ResponseWriter, request *http.Request, queryErr error, lookUp func() ([]*media.Entry, error)) {
 	if queryErr != nil {
 		http.Error(writer, queryErr.Error(), http.StatusBadRequest)
 		return
@@ -140,7 +140,7 @@ func answerLookup(writer http.ResponseWriter, queryErr error, lookUp func() ([]*
 		return
 	}
 	// A client that fails to receive the answer asks again.
-	_ = writeFrame(writer, encodeEntriesFrame(entries))
+	_ = writeFrame(writer, request, encodeEntriesFrame(entries))
 }
 
 func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request) {
@@ -239,10 +239,16 @@ func (w batchWriter) Write(data []byte) (writtenLength int, err error) {
 	return writtenLength, nil
 }
 
-func writeFrame(writer http.ResponseWriter, frame []byte) error {
-	extendWriteDeadline(writer)
-	if _, err := writer.Write(frame); err != nil {
-		return err
+// writeFrame applies writeTimeout to each part of frame, so that a snapshot can take longer on a narrow link.
+func writeFrame(writer http.ResponseWriter, request *http.Request, frame []byte) error {
+	if len(frame) >= minCompressedLength && request.URL.Query().Get(compressionParameter) == "true" {
+		frame = compressFrame(frame)
+	}
+	for part := range slices.Chunk(frame, minCompressedLength) {
+		extendWriteDeadline(writer)
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
 	}
 	return http.NewResponseController(writer).Flush()
 }

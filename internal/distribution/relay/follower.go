@@ -134,7 +134,9 @@ func (f *follower) runFeed(ctx context.Context, current *upstream) {
 		}
 	})
 	defer watch.timer.Stop()
-	watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip()))
+	// A feed whose first update is arriving is not stale. A new one would start that from nothing.
+	postponeStaleTime := func() { watch.setStaleTime(time.Now().Add(feed.StaleAge + current.getRoundTrip())) }
+	postponeStaleTime()
 	feedContext, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -156,7 +158,7 @@ func (f *follower) runFeed(ctx context.Context, current *upstream) {
 		cancel()
 	})
 	known, isFirst, openTime := f.relay.window.GetStatus(), true, time.Now()
-	err := current.client.FollowTimeline(feedContext, known, func(update feed.Update, sendTime time.Time) error {
+	err := current.client.FollowTimeline(feedContext, known, postponeStaleTime, func(update feed.Update, sendTime time.Time) error {
 		now := time.Now()
 		previousTime := current.updateTime.Swap(&now)
 		current.wasPunctual.Store(previousTime != nil && now.Sub(*previousTime) < feed.HeartbeatInterval+feed.ProgressInterval)

@@ -42,6 +42,10 @@ type history struct {
 	// lookupSequence was the newest sequence number when the origin was last asked for the first entry, at lookupTime.
 	lookupSequence uint64
 	lookupTime     time.Time
+	// partial holds the newest part of a window whose first fetch has failed at partialTime, as a long one does at the timeout of its request.
+	partial      []*media.Entry
+	partialEpoch uint64
+	partialTime  time.Time
 }
 
 // listHistory returns the entries of the replay window, or media.ErrExpired if it is empty.
@@ -96,8 +100,14 @@ func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent [
 	}
 	isOutdated := time.Since(h.fetchTime) > historyRefreshInterval && slices.ContainsFunc(older, (*media.Entry).HasGap)
 	if olderCount > 0 && (len(entries) == 0 || isOutdated) {
-		switch fetched, err := fetchEntriesBefore(ctx, timeline, from, next); {
+		if epoch != h.partialEpoch || time.Since(h.partialTime) > historyRefreshInterval {
+			h.partial = nil
+		}
+		switch fetched, err := fetchEntriesBefore(ctx, timeline, from, next, h.partial); {
 		case err != nil && len(entries) == 0:
+			if len(fetched) > len(h.partial) {
+				h.partial, h.partialEpoch, h.partialTime = fetched, epoch, time.Now()
+			}
 			return err
 		case err != nil: // The entries have every revision that was pushed.
 		case len(fetched) > 0:
@@ -105,7 +115,7 @@ func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent [
 		default:
 			entries = dropExpiredEntries(ctx, timeline, recent, next)
 		}
-		h.fetchTime = time.Now()
+		h.fetchTime, h.partial = time.Now(), nil
 	}
 	h.firstSequence = newest.Sequence + 1 - uint64(len(entries))
 	expired := slices.Concat(h.expired, feed.ClipEntries(h.entries, 0, int(h.firstSequence)))
@@ -115,18 +125,27 @@ func (h *history) updateEntries(ctx context.Context, timeline Timeline, recent [
 }
 
 // fetchEntriesBefore returns the retained entries from sequence number from until next, exclusive. It begins later after a long loss.
-func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, next *media.Entry) (entries []*media.Entry, err error) {
+// With an error, it returns the newest of them. A later call that gets those as known does not fetch them again.
+func fetchEntriesBefore(ctx context.Context, timeline Timeline, from uint64, next *media.Entry, known []*media.Entry) (entries []*media.Entry, err error) {
 	for end, lostCount := next.Sequence, 0; end > from && lostCount < feed.MaxLostEntryCount; {
+		first := from
+		if known = feed.ClipEntries(known, from, int(end-from)); len(known) > 0 {
+			first = known[len(known)-1].Sequence + 1
+		}
+		if first == end {
+			entries, end, lostCount = slices.Concat(known, entries), known[0].Sequence, lostCount+feed.CountLostEntries(known)
+			continue
+		}
 		// Each page includes a known entry, which shows that the answer is complete.
-		count := min(end-from+1, feed.MaxListCount)
+		count := min(end-first+1, feed.MaxListCount)
 		page, err := timeline.ListEntries(ctx, next.Channel, end+1-count, int(count))
 		switch {
 		case feed.IsDefinite(err):
 			return entries, nil
 		case err != nil:
-			return nil, err
+			return entries, err
 		case len(page) == 0 || page[len(page)-1].Sequence != end:
-			return nil, feed.ErrUnavailable
+			return entries, feed.ErrUnavailable
 		}
 		entries, end = slices.Concat(page[:len(page)-1], entries), page[0].Sequence
 		if lostCount += feed.CountLostEntries(page); uint64(len(page)) < count {

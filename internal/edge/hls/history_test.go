@@ -13,6 +13,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay/relaytest"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -190,6 +191,46 @@ func TestHistoryRegainsRestoredEntries(t *testing.T) {
 			timeline.firstSequence, timeline.epoch = firstSequence, timeline.epoch+1
 			if actual := testutil.RequireValue(s.listHistory(t.Context(), testChannel))[0].Sequence; actual != firstSequence {
 				t.Errorf("the history begins at %d, expected %d", actual, firstSequence)
+			}
+		}
+	})
+}
+
+// slowTimeline takes 1 s for each 2,000 entries.
+type slowTimeline struct{ Timeline }
+
+func (s slowTimeline) ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error) {
+	if err := wait.Sleep(ctx, time.Duration(count)*time.Second/2000); err != nil {
+		return nil, err
+	}
+	return s.Timeline.ListEntries(ctx, channel, from, count)
+}
+
+func TestLongHistoryKeepsItsProgressAcrossRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		appendEntries := func(count int) {
+			for range count {
+				source.Append(media.Entry{Channel: testChannel, Duration: time.Second, TargetDuration: time.Second, Renditions: []media.Rendition{{Bitrate: 8}}}, []byte{0})
+			}
+			synctest.Wait()
+		}
+		appendEntries(5 * feed.MaxListCount)
+		source.ExpireBefore(testChannel, 100)
+		s := &store{timeline: slowTimeline{relaytest.Start(t, source)}}
+		var entries []*media.Entry
+		for range 3 {
+			appendEntries(3)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			entries, _ = s.listHistory(ctx, testChannel)
+			cancel()
+		}
+		if expected := 5*feed.MaxListCount + 9 - 99; len(entries) != expected {
+			t.Fatalf("the third request got %d entries, expected %d", len(entries), expected)
+		}
+		for index, entry := range entries {
+			if entry.Sequence != uint64(100+index) {
+				t.Fatalf("entry %d has the sequence number %d, expected %d", index, entry.Sequence, 100+index)
 			}
 		}
 	})
