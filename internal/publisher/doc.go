@@ -10,6 +10,7 @@
 //     to the faster of the two. If the publisher's own uplink is the cause, it tries this less and less often.
 //   - The uplink is narrower than the channels: Uploads last up to 20 s, or two entries. None is given up while the replica reports
 //     that its bytes arrive.
+//   - The origin holds all that it can of a standby: The channel's other sessions pass it in the queue.
 //   - A spooled entry is invalid: Its time is converted to UTC, and bytes that are not UTF-8 become ?. If it is still invalid, it
 //     becomes a gap.
 //   - The spool is full: Uploads continue. Synthetic segments wait, and an encoder's become gaps, up to 4,096 in a row. One small

@@ -47,6 +47,8 @@ type channelQueue struct {
 	events eventReporter
 	// batchCountLimit bounds the candidates of an upload. It is 0 before the first.
 	batchCountLimit int
+	// busySessions has those for which the origin has had no room since the last wait.
+	busySessions []uint64
 	// refusalDelay is 0 unless the origin has no room for the channel.
 	refusalDelay time.Duration
 	// isAwaitingLease is true from the refusal of a pinned record until pollLease permits another upload.

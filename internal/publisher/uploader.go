@@ -64,7 +64,7 @@ func (q *channelQueue) uploadBatch(ctx context.Context, batch []*record, length 
 		return q.waitForRoom(ctx)
 	case isCandidate:
 		q.batchCountLimit = 1
-		return wait.Sleep(ctx, retryInterval)
+		return q.deferSession(ctx, unsaved[0].Session)
 	case unsaved[0].IsPinned:
 		return q.handlePinnedRefusal(ctx, unsaved, result)
 	default:

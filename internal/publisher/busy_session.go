@@ -1,0 +1,53 @@
+package publisher
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bolero-sports/spillway/internal/system/wait"
+)
+
+// deferSession follows the refusal of a session of which the origin holds all that it can. That is a standby which
+// is ahead, and only the uploads of the session on air make room for it. It waits if no other session has a record.
+func (q *channelQueue) deferSession(ctx context.Context, session uint64) error {
+	if !slices.Contains(q.busySessions, session) {
+		q.busySessions = append(q.busySessions, session)
+	}
+	if q.overtakeBusySessions() {
+		return nil
+	}
+	for range retryInterval / probeInterval {
+		if err := wait.Sleep(ctx, probeInterval); err != nil {
+			return err
+		} else if q.overtakeBusySessions() {
+			break
+		}
+	}
+	q.busySessions = nil
+	return nil
+}
+
+// overtakeBusySessions moves the records of other sessions to the front, and reports whether there are any.
+// Each session keeps its order, and none passes a session that it continues. An operator's end passes nothing.
+func (q *channelQueue) overtakeBusySessions() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var overtaking, waiting []*record
+	blocked := slices.Clone(q.busySessions)
+	for index, stored := range q.records {
+		if stored.IsPinned || stored.IsOperatorEnd || q.getSequence(stored) != 0 {
+			waiting = append(waiting, q.records[index:]...)
+			break
+		}
+		if stored.ContinuedSession != 0 && slices.Contains(blocked, stored.ContinuedSession) {
+			blocked = append(blocked, stored.Session)
+		}
+		if slices.Contains(blocked, stored.Session) {
+			waiting = append(waiting, stored)
+		} else {
+			overtaking = append(overtaking, stored)
+		}
+	}
+	q.records = slices.Concat(overtaking, waiting)
+	return len(overtaking) > 0
+}

@@ -1,0 +1,72 @@
+package publisher
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// fullStandbyOrigin has no room for the segments whose label begins with b until it has saved a2.
+type fullStandbyOrigin struct{ labels []string }
+
+func (o *fullStandbyOrigin) RoundTrip(request *http.Request) (*http.Response, error) {
+	result := upload.Result{Outcome: upload.Saved}
+	if request.URL.Path == upload.CandidatesPath {
+		entries := testutil.RequireValue(upload.ReadManifest(request.Body))
+		result = newAppendedResult(entries)
+		for index, entry := range entries {
+			if len(entry.Renditions) == 0 {
+				continue
+			}
+			label := testutil.RequireValue(io.ReadAll(io.LimitReader(request.Body, int64(entry.Renditions[0].Length))))
+			if bytes.HasPrefix(label, []byte("b")) && !slices.Contains(o.labels, "a2") {
+				result = newAppendedResult(entries[:index])
+				result.Outcome = upload.ChannelBusy
+				break
+			}
+			o.labels = append(o.labels, string(label))
+		}
+	}
+	recorder := httptest.NewRecorder()
+	err := json.NewEncoder(recorder).Encode(result)
+	return recorder.Result(), err
+}
+
+func TestSessionOnAirPassesAStandbyForWhichTheOriginHasNoRoom(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		origin := &fullStandbyOrigin{}
+		p := testutil.RequireValue(Open(Options{
+			SpoolDirectory: t.TempDir(), OriginAddresses: []string{"origin"}, HTTPClient: &http.Client{Transport: origin}, Logger: slog.New(slog.DiscardHandler),
+		}))
+		defer p.Close()
+		// The session c continues b.
+		for label := range strings.FieldsSeq("b0 a0 b1 c0 a1 c1 a2") {
+			submission := newSubmission(label)
+			if submission.Session = uint64(label[0]); label == "c0" {
+				submission.ContinuedSession = 'b'
+			}
+			testutil.RequireValue(p.Submit(t.Context(), submission))
+		}
+		err := p.RunSource(t.Context(), func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			return p.Flush(ctx)
+		})
+		if actual, expected := strings.Join(origin.labels, " "), "a0 a1 a2 b0 b1 c0 c1"; err != nil || actual != expected {
+			t.Errorf("got the uploads %q and %v, expected %q", actual, err, expected)
+		}
+	})
+}
