@@ -110,7 +110,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 	spoolDirectory := common.options.SpoolDirectory
 	options := ingest.Options{
 		StateDirectory: filepath.Join(spoolDirectory, "ingest"), SegmentDuration: segmentDuration, RenditionDeadline: f.renditionDeadline,
-		EndDelay: f.endDelay, HasSharedTimestamps: f.hasSharedTimestamps, Pulls: pulls, PullClient: ingest.NewPullClient(),
+		EndDelay: f.endDelay, HasSharedTimestamps: f.hasSharedTimestamps, Pulls: pulls,
 	}
 	if err := options.Validate(); err != nil {
 		return newUsageError("%w", err)

@@ -71,7 +71,7 @@ func TestPullFromFFmpegIsPlayable(t *testing.T) {
 		origin := httptest.NewServer(http.FileServer(http.Dir(directory)))
 		defer origin.Close()
 		options, sink := newTestOptions(t)
-		options.RenditionDeadline, options.PullClient = maxLateness, NewPullClient()
+		options.RenditionDeadline = maxLateness
 		options.Pulls = []Pull{{"final", testutil.RequireValue(url.Parse(origin.URL + "/master.m3u8"))}}
 		_, stop := startServer(t, options)
 		testutil.RequireSuccess(t, newFFmpeg(t, directory, "-re", flags, "-t 8").Run())

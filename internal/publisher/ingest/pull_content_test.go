@@ -2,20 +2,16 @@ package ingest
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -378,54 +374,4 @@ func TestPullWithoutASavedHistoryContinuesByNumber(t *testing.T) {
 		p.expectPulledSegments(pulledTracks, 0, 15)
 		p.expectSessionCount(1)
 	})
-}
-
-// silentConn discards what is written to it once isSilent is set.
-type silentConn struct {
-	net.Conn
-	isSilent *atomic.Bool
-}
-
-func (c silentConn) Write(data []byte) (int, error) {
-	if c.isSilent.Load() {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
-func TestPullClientReplacesASilentHTTP2Connection(t *testing.T) {
-	t.Parallel()
-	origin := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	origin.EnableHTTP2 = true
-	origin.StartTLS()
-	defer origin.Close()
-	client := NewPullClient()
-	defer client.CloseIdleConnections()
-	var dialCount atomic.Int32
-	var isFirstSilent atomic.Bool
-	transport := client.Transport.(*http.Transport)
-	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = origin.Client().Transport.(*http.Transport).TLSClientConfig, true
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil || dialCount.Add(1) > 1 {
-			return connection, err
-		}
-		return silentConn{connection, &isFirstSilent}, nil
-	}
-	sendRequest := func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-		defer cancel()
-		response, err := client.Do(testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, origin.URL, nil)))
-		if err == nil && response.ProtoMajor != 2 {
-			t.Errorf("got %s, expected HTTP/2", response.Proto)
-		}
-		return err
-	}
-	if err := sendRequest(); err != nil {
-		t.Fatal(err)
-	}
-	isFirstSilent.Store(true)
-	if firstErr, err := sendRequest(), sendRequest(); err != nil {
-		t.Errorf("both requests have failed, with %v and %v, expected the second to use a new connection", firstErr, err)
-	}
 }

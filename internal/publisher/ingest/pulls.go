@@ -1,13 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/cookiejar"
 	"net/url"
 	"os"
 	"time"
@@ -23,7 +22,6 @@ const (
 	// pullID is the @ID of the files that a pull has fetched.
 	pullID          = "@pull"
 	pullStatePrefix = "pull"
-	pullPingTimeout = 2 * time.Second
 )
 
 // Pull is an HLS origin that the publisher follows.
@@ -31,15 +29,6 @@ type Pull struct {
 	Channel string
 	// URL is that of a multivariant or media playlist.
 	URL *url.URL
-}
-
-// NewPullClient returns a client that keeps a connection for each track, and the cookies with which a CDN continues a token.
-func NewPullClient() *http.Client {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: 2 * maxTrackCount, IdleConnTimeout: idleTimeout}
-	// A cancelled request leaves its HTTP/2 connection in use, so only a ping ends one that has fallen silent.
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pullPingTimeout, PingTimeout: pullPingTimeout}
-	jar, _ := cookiejar.New(nil) // It returns no error.
-	return &http.Client{Transport: transport, Jar: jar}
 }
 
 // pullTarget implements pull.Target.
@@ -53,7 +42,7 @@ func (s *server) followOrigin(ctx context.Context, source Pull) {
 		return
 	}
 	defer s.channels.releaseChannel(target)
-	pull.Follow(ctx, s.options.PullClient, source.URL, pullTarget{target})
+	pull.Follow(ctx, cmp.Or(s.options.PullClient, pull.NewClient()), source.URL, pullTarget{target})
 }
 
 func (t pullTarget) AddFiles(files ...translate.File) error { return t.addFiles(pullID, 0, files) }

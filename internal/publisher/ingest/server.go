@@ -76,7 +76,7 @@ type Options struct {
 	// HasSharedTimestamps is as in publisher.Submission.
 	HasSharedTimestamps bool
 	Logger              *slog.Logger
-	// Pulls is optional. PullClient sends their requests.
+	// Pulls is optional. PullClient, unless nil, replaces the client of each.
 	Pulls      []Pull
 	PullClient *http.Client
 }
@@ -183,7 +183,7 @@ func (s *server) newHandler(metrics http.Handler) http.Handler {
 					writer.WriteHeader(http.StatusUnauthorized)
 					return
 				}
-				s.refuseRequest(writer, "", http.StatusUnauthorized, fmt.Errorf("request from %s has a missing or wrong token", request.RemoteAddr))
+				s.refuseRequest(writer, "", selectRefusalStatus(request), fmt.Errorf("request from %s has a missing or wrong token", request.RemoteAddr))
 			})
 		}
 	}

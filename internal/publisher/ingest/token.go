@@ -44,3 +44,11 @@ func hasToken(request *http.Request, expected string) bool {
 	}
 	return subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
 }
+
+// selectRefusalStatus returns the status for a request without the right token. DASH-IF's Live Media Ingest tells an encoder by 403 to renew its credentials.
+func selectRefusalStatus(request *http.Request) int {
+	if strings.Contains(request.Pattern, "/ingest/") && (request.PathValue("token") != "" || request.Header.Get("Authorization") != "") {
+		return http.StatusForbidden
+	}
+	return http.StatusUnauthorized
+}

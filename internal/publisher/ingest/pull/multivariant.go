@@ -158,18 +158,18 @@ func computeURIChecksum(uri string) uint32 {
 type multivariantPlaylist struct {
 	text []byte
 	// tracks has the URLs of each media playlist by its directory.
-	tracks map[string][]*url.URL
+	tracks map[string][]resource
 	names  trackNames
 }
 
 // parseMultivariant gives a track its directory in previous if only its URI has changed, because an origin can put a new session ID there with each reload.
-func parseMultivariant(base *url.URL, lines []string, previous trackNames) (*multivariantPlaylist, error) {
+func parseMultivariant(base resource, lines []string, previous trackNames) (*multivariantPlaylist, error) {
 	all, err := parseDeclarations(lines)
 	if err != nil {
 		return nil, err
 	}
 	all = all.selectTracks()
-	parsed := &multivariantPlaylist{tracks: map[string][]*url.URL{}, names: trackNames{}}
+	parsed := &multivariantPlaylist{tracks: map[string][]resource{}, names: trackNames{}}
 	directories, counts, isListed := map[string]string{}, map[string]int{}, map[uint32]bool{}
 	for _, declared := range all {
 		if declared.uris != nil {
@@ -178,28 +178,28 @@ func parseMultivariant(base *url.URL, lines []string, previous trackNames) (*mul
 	}
 	for _, declared := range all {
 		if declared.uris == nil {
-			parsed.text = append(parsed.text, localizeTag(base, declared.line)+"\n"...)
+			parsed.text = append(parsed.text, localizeTag(base.address, declared.line)+"\n"...)
 			continue
 		}
-		addresses := make([]*url.URL, len(declared.uris))
+		addresses := make([]resource, len(declared.uris))
 		for index, uri := range declared.uris {
-			if addresses[index], err = resolveURI(base, uri); err != nil {
+			if addresses[index], err = parseResource(base, uri, "", resource{}); err != nil {
 				return nil, err
 			}
 		}
-		directory := directories[addresses[0].RequestURI()] // The same path on a later host is a backup too.
+		directory := directories[addresses[0].address.RequestURI()] // The same path on a later host is a backup too.
 		if directory == "" {
 			key := declared.attributes.GetValue("RESOLUTION") + declared.attributes.GetValue("GROUP-ID") + " " + declared.attributes.GetValue("NAME")
 			counts[key]++
-			key, directory = fmt.Sprint(key, " ", counts[key]), formatLocalName(addresses[0], "")
+			key, directory = fmt.Sprint(key, " ", counts[key]), formatLocalName(addresses[0].address, "")
 			checksum := computeURIChecksum(declared.uris[0])
 			if old, isKnown := previous[key]; isKnown && (old.URIChecksum == checksum || !isListed[old.URIChecksum]) {
 				directory = old.Directory
 			}
 			if parsed.tracks[directory] != nil {
-				directory = formatLocalName(addresses[0], "?"+addresses[0].RawQuery)
+				directory = formatLocalName(addresses[0].address, "?"+addresses[0].address.RawQuery)
 			}
-			parsed.names[key], directories[addresses[0].RequestURI()] = trackName{directory, checksum}, directory
+			parsed.names[key], directories[addresses[0].address.RequestURI()] = trackName{directory, checksum}, directory
 		}
 		parsed.addTrack(declared, directory, addresses)
 	}
@@ -209,10 +209,10 @@ func parseMultivariant(base *url.URL, lines []string, previous trackNames) (*mul
 	return parsed, nil
 }
 
-func (p *multivariantPlaylist) addTrack(declared *declaration, directory string, addresses []*url.URL) {
-	for _, address := range addresses {
-		if !slices.ContainsFunc(p.tracks[directory], func(known *url.URL) bool { return known.String() == address.String() }) {
-			p.tracks[directory] = append(p.tracks[directory], address)
+func (p *multivariantPlaylist) addTrack(declared *declaration, directory string, addresses []resource) {
+	for _, added := range addresses {
+		if !slices.ContainsFunc(p.tracks[directory], func(known resource) bool { return known.address.String() == added.address.String() }) {
+			p.tracks[directory] = append(p.tracks[directory], added)
 		}
 	}
 	if uri := directory + "/" + playlistName; declared.isVariant() {

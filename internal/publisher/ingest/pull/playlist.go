@@ -39,6 +39,8 @@ var (
 type resource struct {
 	address        *url.URL
 	offset, length int64
+	// isFromPublicServer means that such a server has named address, which therefore must not be internal.
+	isFromPublicServer bool
 }
 
 // segment is what a media playlist says about one.
@@ -150,8 +152,9 @@ func formatLocalName(address *url.URL, suffix string) string {
 }
 
 // parseResource reads uri and an optional byte range, whose offset defaults to the end of previous.
-func parseResource(base *url.URL, uri, byteRange string, previous resource) (parsed resource, err error) {
-	if parsed.address, err = resolveURI(base, uri); err != nil || byteRange == "" {
+func parseResource(base resource, uri, byteRange string, previous resource) (parsed resource, err error) {
+	parsed.isFromPublicServer = base.isFromPublicServer
+	if parsed.address, err = resolveURI(base.address, uri); err != nil || byteRange == "" {
 		return parsed, err
 	}
 	match := byteRangePattern.FindStringSubmatch(byteRange)
@@ -167,7 +170,7 @@ func parseResource(base *url.URL, uri, byteRange string, previous resource) (par
 }
 
 // parseMediaPlaylist keeps the tags that it does not interpret.
-func parseMediaPlaylist(base *url.URL, lines []string) (*mediaPlaylist, error) {
+func parseMediaPlaylist(base resource, lines []string) (*mediaPlaylist, error) {
 	parsed, next, byteRange := &mediaPlaylist{}, segment{}, ""
 	for _, line := range lines {
 		var err error
@@ -191,7 +194,7 @@ func parseMediaPlaylist(base *url.URL, lines []string) (*mediaPlaylist, error) {
 			next.initName = formatLocalName(next.initSection.address, next.initSection.address.RawQuery+attributes.GetValue("BYTERANGE"))
 			next.tags = append(next.tags, mapTagPrefix+next.initName)
 		case name == "#EXT-X-KEY":
-			if err = next.addKey(resolveExternalURI(base, line)); err != nil {
+			if err = next.addKey(resolveExternalURI(base.address, line)); err != nil {
 				return nil, err
 			}
 		case line[0] == '#':

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
@@ -61,14 +62,14 @@ type origin struct {
 func Follow(ctx context.Context, client *http.Client, address *url.URL, target Target) {
 	o := &origin{client: client, target: target, tracks: map[string]*track{}}
 	var followers sync.WaitGroup
+	defer client.CloseIdleConnections()
 	defer followers.Wait()
 	target.LoadState(multivariantName, &o.names)
 	var declared []byte
 	for interval := time.Duration(0); wait.Sleep(ctx, interval) == nil; {
 		playlist, err := o.fetchMultivariant(ctx, address)
 		if interval = multivariantInterval; err == nil && playlist.text != nil && !bytes.Equal(playlist.text, declared) {
-			target.SaveState(multivariantName, playlist.names)
-			err = target.AddFiles(translate.File{Path: multivariantName, Body: playlist.text})
+			err = o.passMultivariant(playlist)
 		}
 		if err != nil {
 			o.reportError(ctx, err)
@@ -83,15 +84,21 @@ func Follow(ctx context.Context, client *http.Client, address *url.URL, target T
 // fetchMultivariant returns no text if address is that of a media playlist.
 func (o *origin) fetchMultivariant(ctx context.Context, address *url.URL) (playlist *multivariantPlaylist, err error) {
 	defer recoverError(&err)
-	lines, base, err := o.fetchPlaylist(ctx, address)
+	lines, base, err := o.fetchPlaylist(ctx, resource{address: address})
 	if err != nil {
 		return nil, err
 	}
 	if !isMultivariant(lines) {
-		return &multivariantPlaylist{tracks: map[string][]*url.URL{"media": {address}}}, nil
+		return &multivariantPlaylist{tracks: map[string][]resource{"media": {{address: address}}}}, nil
 	}
 	playlist, err = parseMultivariant(base, lines, o.names)
 	return playlist, describeError(address, err)
+}
+
+func (o *origin) passMultivariant(playlist *multivariantPlaylist) (err error) {
+	defer recoverError(&err)
+	o.target.SaveState(multivariantName, playlist.names)
+	return o.target.AddFiles(translate.File{Path: multivariantName, Body: playlist.text})
 }
 
 // recoverError keeps a defect that one origin's files expose from ending the other channels. It must be deferred.
@@ -102,7 +109,7 @@ func recoverError(err *error) {
 }
 
 // setTracks starts and stops followers, and gives the others their current URLs.
-func (o *origin) setTracks(ctx context.Context, addresses map[string][]*url.URL, followers *sync.WaitGroup) {
+func (o *origin) setTracks(ctx context.Context, addresses map[string][]resource, followers *sync.WaitGroup) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	maps.DeleteFunc(o.tracks, func(directory string, followed *track) bool {
@@ -132,21 +139,23 @@ func (o *origin) reportError(ctx context.Context, err error) {
 	}
 }
 
-// fetchPlaylist returns the lines at address, and the URL after any redirect.
-func (o *origin) fetchPlaylist(ctx context.Context, address *url.URL) (lines []string, base *url.URL, err error) {
-	body, base, err := o.fetchResource(ctx, resource{address: address})
+// fetchPlaylist returns the lines of source, and the base of their URIs.
+func (o *origin) fetchPlaylist(ctx context.Context, source resource) (lines []string, base resource, err error) {
+	body, base, err := o.fetchResource(ctx, source)
 	if err != nil {
-		return nil, nil, err
+		return nil, base, err
 	}
 	if len(body) > maxPlaylistLength {
-		return nil, nil, describeError(address, fmt.Errorf("playlist length must be at most %d bytes, got %d", maxPlaylistLength, len(body)))
+		return nil, base, describeError(source.address, fmt.Errorf("playlist length must be at most %d bytes, got %d", maxPlaylistLength, len(body)))
 	}
 	lines, err = listLines(body)
-	return lines, base, describeError(address, err)
+	return lines, base, describeError(source.address, err)
 }
 
-func (o *origin) fetchResource(ctx context.Context, source resource) (body []byte, base *url.URL, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+func (o *origin) fetchResource(ctx context.Context, source resource) (body []byte, base resource, err error) {
+	var isPublic atomic.Bool
+	isPublic.Store(source.isFromPublicServer)
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, publicFlagKey{}, &isPublic))
 	defer cancel(nil)
 	silence := time.AfterFunc(silenceTimeout, func() {
 		cancel(fmt.Errorf("the origin has sent nothing for %v", silenceTimeout))
@@ -155,7 +164,7 @@ func (o *origin) fetchResource(ctx context.Context, source resource) (body []byt
 	defer silence.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, source.address.String(), nil)
 	if err != nil {
-		return nil, nil, describeError(source.address, err)
+		return nil, base, describeError(source.address, err)
 	}
 	expectedStatus := http.StatusOK
 	if source.length > 0 {
@@ -164,17 +173,17 @@ func (o *origin) fetchResource(ctx context.Context, source resource) (body []byt
 	}
 	response, err := o.client.Do(request)
 	if err != nil {
-		return nil, nil, describeError(source.address, err)
+		return nil, base, describeError(source.address, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != expectedStatus {
-		return nil, nil, describeError(source.address, fmt.Errorf("status must be %d, got %d", expectedStatus, response.StatusCode))
+		return nil, base, describeError(source.address, fmt.Errorf("status must be %d, got %d", expectedStatus, response.StatusCode))
 	}
 	body, err = o.target.ReadBody(&progressReader{response.Body, silence})
 	if err == nil && (len(body) == 0 || source.length > 0 && int64(len(body)) != source.length) {
 		err = fmt.Errorf("body must have %d bytes or, without a range, at least one, got %d", source.length, len(body))
 	}
-	return body, response.Request.URL, describeError(source.address, err)
+	return body, resource{address: response.Request.URL, isFromPublicServer: isPublic.Load()}, describeError(source.address, err)
 }
 
 // progressReader postpones silence with each read.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -31,12 +30,12 @@ type track struct {
 	directory string
 	stop      func()
 	// The origin's mutex guards addresses, which are those in the newest multivariant playlist, and trackStatus.
-	addresses []*url.URL
+	addresses []resource
 	trackStatus
 
 	history
-	// address is the playlist's URL, which is kept while it works. It has been the one at addressIndex since addressTime.
-	address      *url.URL
+	// resource is the playlist, whose address is kept while it works. It has been the one at addressIndex since addressTime.
+	resource
 	addressIndex int
 	addressTime  time.Time
 	// isTrusted means that address has continued the history, and that nothing has put its names in doubt since.
@@ -86,7 +85,7 @@ func (t *track) followPlaylist(ctx context.Context) {
 // selectAddress takes the newest URL of the server at index, and reports whether that differs from the current one.
 func (t *track) selectAddress(index int) (isChanged bool) {
 	previous := t.address
-	t.updateStatus(func() { t.addressIndex, t.address = index%len(t.addresses), t.addresses[index%len(t.addresses)] })
+	t.updateStatus(func() { t.addressIndex, t.resource = index%len(t.addresses), t.addresses[index%len(t.addresses)] })
 	isChanged = previous == nil || previous.String() != t.address.String()
 	t.addressTime, t.isTrusted = time.Now(), t.isTrusted && !isChanged
 	return isChanged
@@ -104,7 +103,7 @@ func (t *track) pollPlaylist(ctx context.Context) (interval time.Duration, err e
 	interval = retryInterval / 2
 	defer recoverError(&err)
 	pollTime := time.Now()
-	lines, base, err := t.origin.fetchPlaylist(ctx, t.address)
+	lines, base, err := t.origin.fetchPlaylist(ctx, t.resource)
 	if err != nil {
 		return interval, err
 	}
