@@ -181,6 +181,28 @@ func TestMPDRepeatsTheProtectionOfItsInitSections(t *testing.T) {
 	})
 }
 
+func TestMPDHasTheSystemHeadersThatOnlyTheDefaultKeysLinesHave(t *testing.T) {
+	const keyID, widevineBox = "00112233445566778899aabbccddeeff", "AAAAJHBzc2gAAAAA7e+LqXnWSs6jyCfc1R0h7QAAAARkYXRh"
+	for lineKeyID, expectedCount := range map[string]int{keyID: 2, strings.Repeat("1", 32): 0} {
+		synctest.Test(t, func(t *testing.T) {
+			encoder := newDASHEncoder(0)
+			section := testutil.RequireValue(mp4.DecodeFile(bytes.NewReader(encoder.audioInit))).Init
+			testutil.RequireValue(mp4.InitProtect(section, make([]byte, 16), make([]byte, 16), "cbcs", testutil.RequireValue(mp4.NewUUIDFromString(keyID)), nil))
+			var buffer bytes.Buffer
+			testutil.RequireSuccess(t, section.Encode(&buffer))
+			const line = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"data:text/plain;base64,%s\",KEYID=0x%s,KEYFORMAT=%q\n"
+			encoder.audioInit = buffer.Bytes()
+			encoder.keys = fmt.Sprintf(line+line, widevineBox, lineKeyID, "urn:uuid:edef8ba9-79d6-4ace-a3c8-27dcd51d21ed", "ZGF0YQ==", lineKeyID, "com.microsoft.playready")
+			encoder.appendEntries(1)
+			edge := startDASHEdge(t, encoder, ampleCapacity)
+			_, text := edge.getMPD(edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0))
+			if count := strings.Count(text, ">"+widevineBox+"<") + strings.Count(text, ">AAAAJHBzc2gAAAAAmgTweZhAQoarkuZb4IhflQAAAARkYXRh<"); count != expectedCount {
+				t.Errorf("with the key ID %s the MPD has %d pssh boxes, expected %d: %s", lineKeyID, count, expectedCount, text)
+			}
+		})
+	}
+}
+
 func TestWebVTTIsServedAsFMP4AtTheTimeOfItsVideo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startDASHEdge(t, newDASHEncoder(2), ampleCapacity)

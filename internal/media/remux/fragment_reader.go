@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/abema/go-mp4"
@@ -15,13 +16,14 @@ import (
 type TrackHeader struct {
 	// Handler is vide, soun, text, subt, or the type of other data.
 	Handler string
-	// Language has three letters, or is empty.
-	Language string
+	// Language is the tag in the elng box, or has three letters, or is empty. Label is the text of a labl box, or empty.
+	Language, Label string
+	Kinds           []TrackKind
 	// Bitrate is the declared mean of all tracks in bit/s, or 0.
 	Bitrate int64
 	Description
 	InitDescription
-	// FurtherTracks reads the fragments of the section's other tracks. Their only fields are Handler and Language.
+	// FurtherTracks reads the fragments of the section's other tracks. They have only Handler and the labels.
 	FurtherTracks []*TrackHeader
 
 	main     *track
@@ -63,7 +65,7 @@ func ParseTrackHeader(initSection []byte) (*TrackHeader, error) {
 	return header, nil
 }
 
-// describeTrack sets only Handler, Language and what ReadFragment needs.
+// describeTrack sets only Handler, the labels and what ReadFragment needs.
 func describeTrack(initSection []byte, main *track) (*TrackHeader, error) {
 	header := &TrackHeader{main: main}
 	hasDefaults := false
@@ -85,7 +87,35 @@ func describeTrack(initSection []byte, main *track) (*TrackHeader, error) {
 			}
 		}
 	}
+	header.readLabels()
 	return header, nil
+}
+
+// TrackKind is a kind box, which has the meaning of a descriptor of DASH.
+type TrackKind struct{ Scheme, Value string }
+
+// readLabels reads the boxes elng, kind and labl. Each has strings that end with a zero byte. The label of a group comes before those of its languages.
+func (h *TrackHeader) readLabels() {
+	const labelIDLength, groupLabelFlag = 2, 1
+	cutStrings := func(box []byte, offset int) (first, second string) {
+		first, second, _ = strings.Cut(string(box[min(fullBoxHeaderLength+offset, len(box)):]), "\x00")
+		second, _, _ = strings.Cut(second, "\x00")
+		return first, second
+	}
+	for _, box := range findBoxes(h.main.trackBox, "trak/mdia/elng") {
+		// Some packagers omit the version and the flags.
+		tag := strings.Trim(string(box[mp4.SmallHeaderSize:]), "\x00")
+		h.Language = cmp.Or(tag, h.Language)
+	}
+	for _, box := range findBoxes(h.main.trackBox, "trak/udta/kind") {
+		scheme, value := cutStrings(box, 0)
+		h.Kinds = append(h.Kinds, TrackKind{scheme, value})
+	}
+	for _, box := range findBoxes(h.main.trackBox, "trak/udta/labl") {
+		if _, label := cutStrings(box, labelIDLength); h.Label == "" || readWord(box, -1)&groupLabelFlag != 0 {
+			h.Label = label
+		}
+	}
 }
 
 // readDeclaredBitrate returns the last field of the btrt box of a video or audio track, or 0.

@@ -60,6 +60,11 @@ func ParseProtectionSystems(boxes []byte) (systems []ProtectionSystem) {
 	return systems
 }
 
+// EncodeSystemHeader returns a pssh box of version 0.
+func EncodeSystemHeader(systemID, data []byte) []byte {
+	return encodeBox("pssh", encodeWords(0), systemID, encodeWords(uint32(len(data))), data)
+}
+
 func describeAudio(codec codecs.Codec, trak []byte) (sampleRate, channelCount int) {
 	switch codec := codec.(type) {
 	case *codecs.MPEG4Audio:

@@ -1,8 +1,10 @@
 package mpd
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -219,7 +221,7 @@ func (p *period) describeSet(set *adaptationSet, newest *presentation.Segment) e
 }
 
 // describeProtection lists the DRM systems of an initialization section, and those that only the EXT-X-KEY lines in keys name.
-// The latter get no pssh box, because keys can rotate and an AdaptationSet must not change. The segments then have the boxes.
+// The latter get a pssh box only for the default key, because others rotate and an AdaptationSet must not change. The segments then have the boxes.
 func describeProtection(description *remux.InitDescription, keys string) []contentProtection {
 	if description.Scheme == "" {
 		return nil
@@ -234,7 +236,7 @@ func describeProtection(description *remux.InitDescription, keys string) []conte
 	for line := range strings.Lines(keys) {
 		scheme := strings.ToLower(attribute.ParseList(line).GetValue("KEYFORMAT"))
 		if scheme = cmp.Or(keyFormatSchemes[scheme], scheme); strings.HasPrefix(scheme, "urn:uuid:") && !slices.ContainsFunc(protections, func(other contentProtection) bool { return other.Scheme == scheme }) {
-			protections = append(protections, contentProtection{descriptor: descriptor{Scheme: scheme}})
+			protections = append(protections, contentProtection{descriptor: descriptor{Scheme: scheme}, SystemHeader: findSystemHeader(description, line, scheme)})
 		}
 	}
 	// dash.js gets no licence under the ID of the common format, and needs a key ID under that of DASH-IF.
@@ -242,6 +244,25 @@ func describeProtection(description *remux.InitDescription, keys string) []conte
 		protections[index] = contentProtection{descriptor: descriptor{"urn:uuid:e2719d58-a985-b3c9-781a-b030af78d30e", "ClearKey1.0"}}
 	}
 	return protections
+}
+
+// findSystemHeader returns the pssh box, in base64, for an EXT-X-KEY line of the default key, or "". The line of PlayReady has only the data of the box.
+func findSystemHeader(description *remux.InitDescription, line, scheme string) string {
+	attributes := attribute.ParseList(line)
+	_, text, _ := strings.Cut(attributes.GetValue("URI"), ";base64,")
+	data, err := base64.StdEncoding.DecodeString(text)
+	keyID := attributes.GetBytes("KEYID")
+	if err != nil || len(data) == 0 || description.DefaultKeyID == [16]byte{} || keyID != nil && !bytes.Equal(keyID, description.DefaultKeyID[:]) {
+		return ""
+	}
+	if scheme == keyFormatSchemes["com.microsoft.playready"] && remux.ParseProtectionSystems(data) == nil {
+		systemID, _ := hex.DecodeString(strings.NewReplacer("urn:uuid:", "", "-", "").Replace(scheme)) // The constant is valid.
+		data = remux.EncodeSystemHeader(systemID, data)
+	}
+	if remux.ParseProtectionSystems(data) == nil {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(data)
 }
 
 // commonFormatScheme is that of the W3C's common pssh box, which players take for Clear Key.

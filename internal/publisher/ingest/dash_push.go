@@ -33,6 +33,8 @@ type mpdKey struct {
 type dashPush struct {
 	Key  mpdKey `json:"key"`
 	Body []byte `json:"body"`
+	// Playlists is the result of state.GetUploadPlaylists.
+	Playlists map[string]*translate.Playlist `json:"playlists,omitempty"`
 
 	channel    *channel
 	state      translate.DASHPush
@@ -116,6 +118,7 @@ func (c *channel) restoreMPDs() error {
 		if parsed, err := translate.ParseMPD(path.Base(push.Key.Path), bytes.TrimPrefix(push.Body, byteOrderMark)); err == nil {
 			push.channel, c.dash.pushes[push.Key] = c, push
 			push.state.SetMPD(parsed)
+			push.state.RestoreUploadPlaylists(push.Playlists)
 		}
 	})
 }
@@ -143,6 +146,9 @@ func (p *dashPush) addPlaylists(now time.Time) {
 		}
 	}
 	multivariant, files := p.state.TakePlaylists(p)
+	if p.Playlists = p.state.GetUploadPlaylists(); len(p.Playlists) > 0 && len(files) > 0 && p.Body != nil {
+		c.writeFormatState(mpdFilePrefix, p.Key, p)
+	}
 	if multivariant != nil {
 		files = slices.Insert(files, 0, translate.File{Path: url.PathEscape(path.Base(p.Key.Path)) + ".m3u8", Body: multivariant})
 	}

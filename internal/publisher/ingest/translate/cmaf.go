@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media/remux"
@@ -72,7 +71,9 @@ type CMAFTrack struct {
 	isDeclared bool
 	// followsHeader is set from a header until the next fragment with samples.
 	followsHeader bool
-	files         []File
+	// isInLastSegment is set by the brand lmsg, which marks all fragments up to the end of the request or the next header.
+	isInLastSegment bool
+	files           []File
 }
 
 // CountBufferedBytes returns the length of the boxes that are in no File yet.
@@ -93,7 +94,9 @@ func (t *CMAFTrack) AddBox(boxType string, box []byte) error {
 	}
 	switch boxType {
 	case "ftyp":
-		t.prefix = box
+		if t.prefix = box; t.isInLastSegment {
+			t.endTrack()
+		}
 	case "moov":
 		return t.addHeader(box)
 	case "moof":
@@ -101,12 +104,7 @@ func (t *CMAFTrack) AddBox(boxType string, box []byte) error {
 	case "mdat":
 		return t.endFragment(box)
 	case "mfra":
-		t.cutSegment()
-		t.Further.discardHeld()
-		if !t.Playlist.IsEnded && len(t.Playlist.Listings) > 0 {
-			t.Playlist.IsEnded = true
-			t.files = append(t.files, File{t.Declaration.PlaylistURI, t.Playlist.Render()})
-		}
+		t.endTrack()
 	case "styp", "sidx", "prft", "emsg":
 		if t.prefix = append(t.prefix, box...); len(t.prefix) > MaxHeaderLength {
 			return fmt.Errorf("boxes before box moof must have at most %d bytes, got %d", MaxHeaderLength, len(t.prefix))
@@ -115,12 +113,23 @@ func (t *CMAFTrack) AddBox(boxType string, box []byte) error {
 	return nil
 }
 
+func (t *CMAFTrack) endTrack() {
+	t.cutSegment()
+	t.Further.discardHeld()
+	if t.isInLastSegment = false; !t.Playlist.IsEnded && len(t.Playlist.Listings) > 0 {
+		t.Playlist.IsEnded = true
+		t.files = append(t.files, File{t.Declaration.PlaylistURI, t.Playlist.Render()})
+	}
+}
+
 // EndRequest makes a segment of the complete fragments, because the response acknowledges them. It returns an error if it discards the beginning of another.
 func (t *CMAFTrack) EndRequest() (err error) {
 	if t.cutSegment(); t.fragment != nil {
 		err = errors.New("box mdat must follow box moof, got the end of the upload")
 	}
-	t.DiscardPartialFragment()
+	if t.DiscardPartialFragment(); t.isInLastSegment {
+		t.endTrack()
+	}
 	return err
 }
 
@@ -142,11 +151,13 @@ func (t *CMAFTrack) addHeader(moov []byte) error {
 	}
 	t.header, t.InitSection, t.isDeclared, t.followsHeader = header, section, false, true
 	t.Declaration = Declaration{
-		PlaylistURI: t.Directory + "/index.m3u8", Kind: cmp.Or(trackKinds[header.Handler], Kind(header.Handler)), Language: strings.TrimPrefix(header.Language, "und"),
+		PlaylistURI: t.Directory + "/index.m3u8", Kind: cmp.Or(trackKinds[header.Handler], Kind(header.Handler)), Name: header.Label,
 		Codecs: header.Codecs, Bitrate: cmp.Or(header.Bitrate, t.Declaration.Bitrate), ChannelCount: header.ChannelCount,
 	}
-	if t.Declaration.Language == "" {
-		t.Declaration.Name = t.Directory
+	t.Declaration.setLanguage(header.Language)
+	t.Declaration.Name = cmp.Or(t.Declaration.Name, t.Directory)
+	for _, kind := range header.Kinds {
+		t.Declaration.addDescriptor(kind.Scheme, kind.Value)
 	}
 	return nil
 }
@@ -203,7 +214,7 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		// Numbers that begin again give a restarted encoder a session of its own.
 		t.cutSegment()
 		t.Playlist, t.Remembered, t.hasSync, t.hasChunks, t.syncInterval, t.isDeclared = Playlist{}, nil, false, false, 0, false
-		t.RestartCount++
+		t.RestartCount, t.isInLastSegment = t.RestartCount+1, false
 	}
 	if t.Further.followMainFragment(goesBack); len(t.segment) == 0 {
 		t.segmentStart = info.Start
@@ -218,7 +229,7 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 	}
 	t.completeFragment()
 	if brands, _, _ := bytes.Cut(prefix, []byte("moof")); len(brands) > 8 && string(brands[4:8]) == "styp" && bytes.Contains(brands, []byte("lmsg")) {
-		return t.AddBox("mfra", nil)
+		t.isInLastSegment = true
 	}
 	return nil
 }

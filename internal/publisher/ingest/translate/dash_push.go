@@ -74,7 +74,7 @@ func (m *MPD) isOvertakenBy(current *MPD) bool {
 // HasSegments reports whether the first call of TakePlaylists would list a segment.
 func (p *DASHPush) HasSegments(uploads Uploads) bool {
 	return slices.ContainsFunc(p.mpd.Tracks, func(track *MPDTrack) bool {
-		return len(track.playlist.Listings) > 0 || len(track.findOpenSegments(uploads)) > 0
+		return len(track.playlist.Listings) > 0 || len(track.findOpenSegments(uploads)) > 0 || len(track.empty.findSegments(uploads, false)) > 0
 	})
 }
 
@@ -101,7 +101,7 @@ func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []
 	p.playlists = map[string]*Playlist{}
 	for _, track := range p.mpd.Tracks {
 		last := previous[track.PlaylistURI]
-		openSegments := track.findOpenSegments(uploads)
+		openSegments := slices.Concat(track.findOpenSegments(uploads), track.empty.findSegments(uploads, last != nil && last.FollowsUploads))
 		if p.playlists[track.PlaylistURI] = last; !p.isChanged && len(openSegments) == 0 {
 			continue
 		}
@@ -117,11 +117,11 @@ func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []
 			versions = append(versions, track.numberTimeline(last))
 		}
 		for _, segment := range openSegments {
-			last = track.listOpenSegment(last, segment, header)
+			last = track.listUpload(last, segment, header)
 			versions = append(versions, last)
 		}
-		if track.open != nil && last != nil && p.mpd.isEnded && p.isChanged && len(versions) == 0 {
-			versions = append(versions, &Playlist{last.FirstSequence, last.Listings, true})
+		if last != nil && (track.open != nil || last.FollowsUploads) && p.mpd.isEnded && p.isChanged && len(versions) == 0 {
+			versions = append(versions, &Playlist{FirstSequence: last.FirstSequence, Listings: last.Listings, IsEnded: true})
 		}
 		for _, version := range versions {
 			track.addKeys(version, uploads)
@@ -158,7 +158,7 @@ func (t *MPDTrack) addKeys(playlist *Playlist, uploads Uploads) {
 
 // numberTimeline returns the playlist of a track with a timeline. The segments that last has listed keep their numbers.
 func (t *MPDTrack) numberTimeline(last *Playlist) *Playlist {
-	next := &Playlist{t.playlist.FirstSequence, slices.Clone(t.playlist.Listings), t.playlist.IsEnded}
+	next := &Playlist{FirstSequence: t.playlist.FirstSequence, Listings: slices.Clone(t.playlist.Listings), IsEnded: t.playlist.IsEnded}
 	if last == nil {
 		return next
 	}
@@ -183,22 +183,29 @@ func (t *MPDTrack) findOpenSegments(uploads Uploads) (segments []openSegment) {
 	if t.open == nil {
 		return nil
 	}
-	for _, file := range uploads.ListUnlisted() {
-		for _, digits := range numberPattern.FindAllString(file.Path, -1) {
-			// The digits of an ID can precede those of the number. Shaka Packager's low-latency mode begins one before its startNumber.
-			for ; digits != ""; digits = digits[1:] {
-				number, _ := strconv.ParseUint(digits, 10, 64)
-				if t.open.findNumber != nil {
-					number = t.open.findNumber(number)
-				}
-				if number+1 >= t.open.startNumber && uploads.ResolveURI(t.open.formatURI(number, 0)) == file.Path &&
-					!slices.ContainsFunc(segments, func(other openSegment) bool { return other.number == number }) {
-					segments = append(segments, openSegment{number, file.Body})
-				}
-			}
+	return findNamedUploads(uploads, func(number uint64) (uint64, string) {
+		if t.open.findNumber != nil {
+			number = t.open.findNumber(number)
 		}
+		// Shaka Packager's low-latency mode begins one before its startNumber.
+		if number+1 < t.open.startNumber {
+			return 0, ""
+		}
+		return number, t.open.formatURI(number, 0)
+	})
+}
+
+// listUpload returns the playlist after last that has segment.
+func (t *MPDTrack) listUpload(last *Playlist, segment openSegment, header *remux.TrackHeader) *Playlist {
+	if t.open != nil {
+		return t.listOpenSegment(last, segment, header)
 	}
-	return segments
+	if last != nil && !last.FollowsUploads {
+		last = nil
+	}
+	next := t.empty.listSegment(last, segment, header, t.InitURI)
+	next.FollowsUploads = true
+	return next
 }
 
 // listOpenSegment returns the playlist that ends with segment. A predecessor that last lacks has the nominal duration.

@@ -24,15 +24,7 @@ import (
 // Limits of an MPD. Only its newest periods count.
 const maxMPDTrackCount, maxMPDPeriodCount, maxURILength, maxTicks = 64, 8, 1024, 1 << 62
 
-var (
-	identifierPattern = regexp.MustCompile(`\$(\w*)(?:%0(\d{1,2})d)?\$`)
-	videoRanges       = map[string]string{"16": "PQ", "18": "HLG"}
-	// roleAttributes maps the values of Role and Accessibility.
-	roleAttributes = map[string]string{
-		"forced-subtitle": ",FORCED=YES", "description": `,CHARACTERISTICS="public.accessibility.describes-video"`,
-		"caption": `,CHARACTERISTICS="public.accessibility.transcribes-spoken-dialog,public.accessibility.describes-music-and-sound"`,
-	}
-)
+var identifierPattern = regexp.MustCompile(`\$(\w*)(?:%0(\d{1,2})d)?\$`)
 
 // mpdElement is the MPD, a Period, an AdaptationSet or a Representation. Each inherits what it lacks.
 type mpdElement struct {
@@ -53,6 +45,7 @@ type mpdElement struct {
 	Accessibility   []descriptor     `xml:"Accessibility"`
 	Essentials      []descriptor     `xml:"EssentialProperty"`
 	Supplements     []descriptor     `xml:"SupplementalProperty"`
+	Channels        []descriptor     `xml:"AudioChannelConfiguration"`
 	Protections     []descriptor     `xml:"ContentProtection"`
 	EventStreams    []eventStream    `xml:"EventStream"`
 	Template        *segmentTemplate `xml:"SegmentTemplate"`
@@ -112,7 +105,9 @@ type MPDTrack struct {
 	// playlist has the segments of the timelines. Its numbers count from the oldest period that has the track.
 	playlist Playlist
 	// open is nil unless the newest period has no timeline, or one that ends with a negative S@r. Its segments are then known only by their uploads.
-	open    *openTemplate
+	open *openTemplate
+	// empty is nil unless the track's timeline has no segment.
+	empty   *emptyTimeline
 	systems []remux.ProtectionSystem
 	// formatFirstURI is nil unless the track has $Time$ names and lists a segment at the time 0. It returns that segment's URI for any time.
 	formatFirstURI func(decodeTime uint64) string
@@ -152,10 +147,16 @@ func ParseMPD(name string, body []byte) (*MPD, error) {
 			parent := set.inherit(period.inherit(defaults))
 			longest := parsed.findLongestTimeline(parent)
 			for _, representation := range set.Representations {
-				if err := parsed.addRepresentation(name, representation.inherit(parent), longest, cues); err != nil {
+				if err := parsed.addRepresentation(name, representation.inherit(parent), parent, longest, cues); err != nil {
 					return nil, fmt.Errorf("%s %.32q: %w", representation.XMLName.Local, representation.ID, err)
 				}
 			}
+		}
+	}
+	// An encoder that lists any segment will list the others too.
+	if slices.ContainsFunc(parsed.Tracks, func(track *MPDTrack) bool { return len(track.playlist.Listings) > 0 }) {
+		for _, track := range parsed.Tracks {
+			track.empty = nil
 		}
 	}
 	return parsed, nil
@@ -242,11 +243,11 @@ func (e *mpdElement) findKind() Kind {
 	}
 }
 
-func (m *MPD) addRepresentation(name string, e *mpdElement, longest []timedSegment, cues []cue) error {
+func (m *MPD) addRepresentation(name string, e, set *mpdElement, longest []timedSegment, cues []cue) error {
 	var numbers numberParser
 	declared := Declaration{
 		PlaylistURI: url.PathEscape(name + "." + strings.ReplaceAll(e.ID, "/", "_") + ".m3u8"), Kind: e.findKind(), Name: strings.TrimSpace(cmp.Or(e.Labels...)),
-		Language: strings.TrimPrefix(e.Language, "und"), Codecs: e.Codecs, Bitrate: int64(numbers.parseNumber("@bandwidth", e.Bandwidth, 0, 0, math.MaxUint32)),
+		Codecs: e.Codecs, Bitrate: int64(numbers.parseNumber("@bandwidth", e.Bandwidth, 0, 0, math.MaxUint32)),
 	}
 	switch {
 	case declared.Kind == "":
@@ -259,7 +260,7 @@ func (m *MPD) addRepresentation(name string, e *mpdElement, longest []timedSegme
 	case strings.HasSuffix(e.MIMEType, "/webm"):
 		return fmt.Errorf("@mimeType must be that of MP4, got %.32q", e.MIMEType)
 	}
-	e.describeRoles(&declared)
+	m.describeTrack(&declared, e, set)
 	index := slices.IndexFunc(m.Tracks, func(track *MPDTrack) bool { return track.PlaylistURI == declared.PlaylistURI })
 	if index < 0 {
 		if index, m.Tracks = len(m.Tracks), append(m.Tracks, &MPDTrack{}); index == maxMPDTrackCount {
@@ -274,24 +275,6 @@ func (m *MPD) addRepresentation(name string, e *mpdElement, longest []timedSegme
 	}
 	track.addSegments(e, longest, cues, &numbers)
 	return numbers.err
-}
-
-func (e *mpdElement) describeRoles(declared *Declaration) {
-	if declared.Kind != KindVideo && declared.Name == "" && declared.Language == "" {
-		declared.Name = e.ID
-	}
-	for _, property := range slices.Concat(e.Roles, e.Accessibility, e.Essentials, e.Supplements) {
-		added := ""
-		switch {
-		case declared.Kind == KindVideo && strings.HasSuffix(property.Scheme, "TransferCharacteristics") && videoRanges[property.Value] != "":
-			added = ",VIDEO-RANGE=" + videoRanges[property.Value]
-		case declared.Kind != KindVideo && strings.HasSuffix(property.Scheme, ":role:2011"):
-			added, declared.IsDefault = roleAttributes[property.Value], declared.IsDefault || property.Value == "main" && declared.Kind == KindAudio
-		}
-		if attributeName, _, _ := strings.Cut(added, "="); !strings.Contains(declared.Attributes, attributeName) {
-			declared.Attributes += added
-		}
-	}
 }
 
 // expandTemplate returns the URI of a segment. It keeps an unknown identifier.
@@ -328,7 +311,7 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 	if template.Timeline == nil && template.Duration == "" && !t.playlist.IsEnded {
 		return // Shaka Packager omits the SegmentTimeline until the track has a segment in the period.
 	}
-	t.InitURI, t.open = e.expandTemplate(template.Initialization, 0, 0), nil
+	t.InitURI, t.open, t.empty = e.expandTemplate(template.Initialization, 0, 0), nil, nil
 	if !hasNumbers && (template.Timeline == nil || formatURI(0, 0) == formatURI(0, 1)) {
 		numbers.err = fmt.Errorf("SegmentTemplate@media must have $Number$, or $Time$ and a SegmentTimeline, got %.64q", template.Media)
 		return
@@ -342,6 +325,9 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 	if openRun != nil {
 		t.open = newOpenTimeline(segments, *openRun, hasNumbers, formatURI)
 		return
+	}
+	if len(segments) == 0 && isFirstPeriod && !t.playlist.IsEnded {
+		t.empty = &emptyTimeline{formatURI, timeScale, hasNumbers}
 	}
 	if len(segments) > 0 && segments[0].decodeTime == 0 && formatURI(0, 0) != formatURI(0, 1) {
 		t.formatFirstURI = func(decodeTime uint64) string { return formatURI(number, decodeTime) }
@@ -437,5 +423,5 @@ func (m *MPD) findLongestTimeline(set *mpdElement) (longest []timedSegment) {
 
 // HasOpenTemplate reports whether m describes segments that it does not list, so that its encoder need not send another version.
 func (m *MPD) HasOpenTemplate() bool {
-	return slices.ContainsFunc(m.Tracks, func(track *MPDTrack) bool { return track.open != nil })
+	return slices.ContainsFunc(m.Tracks, func(track *MPDTrack) bool { return track.open != nil || track.empty != nil })
 }

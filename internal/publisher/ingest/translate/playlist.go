@@ -3,6 +3,7 @@
 package translate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
@@ -41,6 +42,10 @@ type Declaration struct {
 	IsDefault    bool  `json:"default,omitempty"`
 	// Attributes is empty, or the rest of the attribute list with a leading comma.
 	Attributes string `json:"attributes,omitempty"`
+	// BitrateRank counts the audio tracks with the same content and a higher bitrate. Each rank has its own group.
+	BitrateRank int `json:"-"`
+	// captionTags has an EXT-X-MEDIA line for each caption service in a video track.
+	captionTags string
 }
 
 // Listing is a segment of a Playlist.
@@ -52,6 +57,9 @@ type Listing struct {
 	Keys            string `json:"keys,omitempty"`
 	Tags            string `json:"tags,omitempty"`
 	IsDiscontinuity bool   `json:"discontinuity,omitempty"`
+	// NameValue and IsEstimate are for an emptyTimeline.
+	NameValue  uint64 `json:"name_value,omitempty"`
+	IsEstimate bool   `json:"estimate,omitempty"`
 }
 
 // Playlist is a media playlist.
@@ -59,6 +67,8 @@ type Playlist struct {
 	FirstSequence uint64    `json:"first_sequence"`
 	Listings      []Listing `json:"listings,omitempty"`
 	IsEnded       bool      `json:"ended,omitempty"`
+	// FollowsUploads means that an emptyTimeline has listed the segments.
+	FollowsUploads bool `json:"follows_uploads,omitempty"`
 }
 
 func (p *Playlist) getNextSequence() uint64 { return p.FirstSequence + uint64(len(p.Listings)) }
@@ -91,14 +101,19 @@ func (p *Playlist) Render() []byte {
 	return text
 }
 
-// RenderMultivariant returns the playlist of tracks. Each audio codec forms a group, with which every video track plays.
+// RenderMultivariant returns the playlist of tracks. Each audio codec and BitrateRank forms a group, with which every video track plays.
 func RenderMultivariant(tracks []Declaration) []byte {
 	text, subtitles := []byte("#EXTM3U\n"), ""
 	hasVideo := slices.ContainsFunc(tracks, func(track Declaration) bool { return track.Kind == KindVideo })
 	// groups has the highest bitrate of each, and the group with the lowest comes first.
 	var groups []Declaration
-	names := map[string]bool{}
+	names, hasDefault := map[string]bool{}, map[string]bool{}
 	for _, track := range tracks {
+		for line := range strings.Lines(track.captionTags) {
+			if !bytes.Contains(text, []byte(line)) {
+				text = append(text, line...)
+			}
+		}
 		group, mediaType := "subtitles", "SUBTITLES"
 		switch {
 		case track.Kind == KindText:
@@ -113,14 +128,17 @@ func RenderMultivariant(tracks []Declaration) []byte {
 		default:
 			continue
 		}
-		name := cmp.Or(track.Name, track.Language, track.PlaylistURI)
-		if names[group+name] {
-			name += " " + track.PlaylistURI
+		// A group has unique names, and one default (RFC 8216, section 4.3.4.1.1).
+		baseName := cmp.Or(track.Name, track.Language, track.PlaylistURI)
+		name := baseName
+		for number := 2; names[group+name]; number++ {
+			name = fmt.Sprint(baseName, " ", number)
 		}
+		track.IsDefault, hasDefault[group] = track.IsDefault && !hasDefault[group], track.IsDefault || hasDefault[group]
 		names[group+name], text = true, track.appendMediaTag(text, mediaType, group, name)
 	}
 	slices.SortStableFunc(groups, func(a, b Declaration) int {
-		return cmp.Or(cmp.Compare(a.ChannelCount, b.ChannelCount), cmp.Compare(a.Codecs, b.Codecs))
+		return cmp.Or(cmp.Compare(a.ChannelCount, b.ChannelCount), cmp.Compare(a.BitrateRank, b.BitrateRank), cmp.Compare(a.Codecs, b.Codecs))
 	})
 	for _, track := range tracks {
 		if track.Kind == KindVideo || track.Kind == KindAudio && !hasVideo {
@@ -133,7 +151,10 @@ func RenderMultivariant(tracks []Declaration) []byte {
 func (d *Declaration) formatAudioGroup() string {
 	codec, _, _ := strings.Cut(d.Codecs, ".")
 	if d.ChannelCount > 2 {
-		return fmt.Sprintf("audio-%s-%d", codec, d.ChannelCount)
+		codec += fmt.Sprint("-", d.ChannelCount)
+	}
+	if d.BitrateRank > 0 {
+		codec += fmt.Sprint("-low", d.BitrateRank)
 	}
 	return strings.TrimSuffix("audio-"+codec, "-")
 }
@@ -166,6 +187,9 @@ func (d *Declaration) appendVariants(text []byte, groups []Declaration, subtitle
 		}
 		if d.Kind == KindVideo {
 			text = append(text, d.Attributes...)
+		}
+		if d.captionTags != "" {
+			text = append(text, ",CLOSED-CAPTIONS="+quoteText(captionGroup)...)
 		}
 		text = append(text, subtitles+"\n./"+d.PlaylistURI+"\n"...)
 	}
