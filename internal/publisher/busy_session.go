@@ -28,21 +28,17 @@ func (q *channelQueue) deferSession(ctx context.Context, session uint64) error {
 }
 
 // overtakeBusySessions moves the records of other sessions to the front, and reports whether there are any.
-// Each session keeps its order, and none passes a session that it continues. An operator's end passes nothing.
+// Each session keeps its order. One that the origin has not seen yet passes nothing, because it can continue or end a busy one.
 func (q *channelQueue) overtakeBusySessions() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var overtaking, waiting []*record
-	blocked := slices.Clone(q.busySessions)
 	for index, stored := range q.records {
-		if stored.IsPinned || stored.IsOperatorEnd || q.getSequence(stored) != 0 {
+		if stored.IsPinned || q.getSequence(stored) != 0 {
 			waiting = append(waiting, q.records[index:]...)
 			break
 		}
-		if stored.ContinuedSession != 0 && slices.Contains(blocked, stored.ContinuedSession) {
-			blocked = append(blocked, stored.Session)
-		}
-		if slices.Contains(blocked, stored.Session) {
+		if stored.session.RemovedOrdinal == 0 || slices.Contains(q.busySessions, stored.Session) {
 			waiting = append(waiting, stored)
 		} else {
 			overtaking = append(overtaking, stored)

@@ -53,7 +53,7 @@ func TestSessionOnAirPassesAStandbyForWhichTheOriginHasNoRoom(t *testing.T) {
 		}))
 		defer p.Close()
 		// The session c continues b.
-		for label := range strings.FieldsSeq("b0 a0 b1 c0 a1 c1 a2") {
+		for label := range strings.FieldsSeq("a0 b0 b1 c0 a1 c1 a2") {
 			submission := newSubmission(label)
 			if submission.Session = uint64(label[0]); label == "c0" {
 				submission.ContinuedSession = 'b'
