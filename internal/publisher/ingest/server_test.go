@@ -67,8 +67,8 @@ func TestRequestsAreCheckedAndRefusalsReported(t *testing.T) {
 			t.Errorf("%s %s: got %d %q, expected %d with %q", testCase.method, testCase.path, code, text, testCase.expectedCode, testCase.expectedText)
 		}
 	}
-	if status := fetchStatus(t, url); status.Refused.ErrorCount != 9 || status.Channels["final"].ErrorCount != 2 {
-		t.Errorf("status is %+v, expected 9 refused requests and 2 channel errors", status)
+	if status := fetchStatus(t, url); status.Refused.ErrorCount != 10 || status.Channels["final"].ErrorCount != 2 {
+		t.Errorf("status is %+v, expected 10 refused requests and 2 channel errors", status)
 	}
 }
 
