@@ -342,9 +342,15 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 			t.playlist.FirstSequence = (segments[0].decodeTime + segments[0].ticks/2) / segments[0].ticks
 		}
 	}
+	t.listTimeline(segments, formatURI, timeOffset, cues)
+}
+
+// listTimeline appends the segments of one period, which begins at timeOffset.
+func (t *MPDTrack) listTimeline(segments []timedSegment, formatURI func(number, decodeTime uint64) string, timeOffset uint64, cues []cue) {
+	isFirstPeriod := len(t.playlist.Listings) == 0
 	for index, segment := range segments {
-		start := media.ConvertTicks(int64(segment.decodeTime-timeOffset), int64(timeScale))
-		listed := Listing{URI: formatURI(segment.number, segment.decodeTime), InitURI: t.InitURI, Duration: media.ConvertTicks(int64(segment.ticks), int64(timeScale))}
+		start := media.ConvertTicks(int64(segment.decodeTime-timeOffset), int64(segment.timeScale))
+		listed := Listing{URI: formatURI(segment.number, segment.decodeTime), InitURI: t.InitURI, Duration: media.ConvertTicks(int64(segment.ticks), int64(segment.timeScale))}
 		listed.IsDiscontinuity = index == 0 && !isFirstPeriod
 		for _, candidate := range cues {
 			if offset := candidate.offset + timeTolerance; t.Kind == KindVideo && offset >= start && offset < start+listed.Duration {
