@@ -55,4 +55,4 @@ Its limit for them now follows a mean over 10 s, while the room that it offers s
 ## Cost
 
 A connection that waits for its handshake is now in the process, and no longer in the supervisor's backlog, so a restart of a saturated edge loses it.
-Additional viewers behind one NAT address count as its surplus connections, which get the 10% that all had before, and 4% on a full edge.
+Additional viewers behind one NAT address count as its surplus connections, which get the 10% that all had before, and 2.5% on a full edge.

@@ -86,9 +86,10 @@ func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool)
 	s.https.handler.SetQueueDelay(s.queueDelay)
 	sample := admission.ProcessorSample{
 		Interval: interval, CoreCount: runtime.GOMAXPROCS(0), ProcessTime: processTime - s.processTime, SentBytes: float64(sentBytes - s.sentBytes),
-		FollowsPause: now < s.shared.Clock.GetListeningEndTime(now),
-		HasBacklog:   max(requests.MaxDelay, wakeDelay) > overload.MaxQueueDelay && !wasIdle,
-		HTTP:         s.https.handler.TakeRequestCounts(),
+		FollowsPause:    now < s.shared.Clock.GetListeningEndTime(now),
+		HasBacklog:      max(requests.MaxLateness, wakeDelay) > overload.MaxQueueDelay && !wasIdle,
+		HasRequestQueue: requests.WasBusy && requests.MaxLateness > overload.MaxQueueDelay,
+		HTTP:            s.https.handler.TakeRequestCounts(),
 	}
 	sample.HTTP.ConnectionCount = connections.PassedCount + s.env.ViewerGate.TakeUsage().PassedCount + s.env.SurplusGate.TakeUsage().PassedCount
 	s.processTime, s.sentBytes = processTime, sentBytes

@@ -20,8 +20,9 @@ const (
 	maxViewerHandshakeWait = 8 * time.Second
 	// unadmittedShare of a saturated node's CPU time goes to each kind of new connection.
 	unadmittedShare = 0.1
-	// edgeHandshakeShare takes the viewers of a failed edge within 2 s. With more, the requests of all viewers would wait.
-	edgeHandshakeShare = 0.25
+	// edgeHandshakeShare takes the viewers of a failed edge within about 2 s. With more, the requests of all viewers would wait.
+	// admittedHandshakeShare is lower, because a backlog makes players abandon requests and reconnect.
+	edgeHandshakeShare, admittedHandshakeShare = 0.4, 0.2
 	// shieldHandshakeShare is lower, because each further edge costs a saturated shield heartbeats from then on.
 	shieldHandshakeShare = 0.01
 )
@@ -45,7 +46,7 @@ func (g *Gates) configureGates(role pki.Role) {
 		g.NodeGate.Share = shieldHandshakeShare
 	}
 	if role == pki.RoleEdge {
-		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, edgeHandshakeShare, unadmittedShare
+		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, admittedHandshakeShare, unadmittedShare
 		g.ViewerGate.MaxWait, g.AdmittedGate.MaxWait, g.SurplusGate.MaxWait = maxViewerHandshakeWait, maxViewerHandshakeWait, maxViewerHandshakeWait
 	}
 }

@@ -34,10 +34,13 @@ const (
 	// A window can understate the capacity by the factor maxMeasurementError, as it does with a garbage collection.
 	maxMeasurementError = 1.5
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
-	// Their retries take time too, so each round lowers the expected work per core by sheddingFactor.
+	// Their retries take time too, so each round lowers the expected number by sheddingFactor.
 	maxDeficit, sheddingFactor = time.Second, 0.8
+	// A queue of requests counts as maxDeficit after maxRequestQueueDuration. HLS viewers get their
+	// media in real time until it is a second long, and then abandon requests, which halves the edge's throughput.
+	maxRequestQueueDuration = 3 * time.Second
 	// The burst of a failover ends within maxBurstDuration.
-	maxBurstDuration = 4 * time.Second
+	maxBurstDuration = 6 * time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -52,6 +55,8 @@ type ProcessorSample struct {
 	SaturatedTime time.Duration
 	// HasBacklog says that this included the media of admitted viewers.
 	HasBacklog bool
+	// HasRequestQueue says that it included their HTTP requests, throughout.
+	HasRequestQueue bool
 	// FollowsPause is set while the edge listens for its viewers after a long pause.
 	FollowsPause bool
 	// DueTime is the media time that all viewers have played, and DeliveredTime what they have received.
@@ -79,7 +84,8 @@ type ProcessorEstimator struct {
 	// measuredCapacity is the work at TargetUtilization, extrapolated from the window. workCapacity follows it, slowly when it rises.
 	measuredCapacity, workCapacity float64
 	// workPerCore is from the latest window without saturation. Shedding starts from it, because a backlog wastes CPU time.
-	workPerCore float64
+	// keptFraction of what it allows is kept.
+	workPerCore, keptFraction float64
 	// meanWork and meanUsedCores are moving averages, which a burst or a garbage collection hardly changes.
 	meanWork, meanUsedCores float64
 	// behindDuration is how long the edge has been behind, and behindCapacity the mean of measuredCapacity in that time.
@@ -89,7 +95,7 @@ type ProcessorEstimator struct {
 	meanRate, utilization float64
 	// maxViewers and offeredCount hold while the edge is behind, because joins that steering has started lower the estimate.
 	maxViewers, offeredCount float64
-	// hasSparedViewers is set once a deficit has shed nobody, until the edge has caught up.
+	// hasSparedViewers is set once a deficit has shed nobody, until the edge sheds or has caught up.
 	hasSparedViewers bool
 }
 
@@ -129,7 +135,7 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 		e.behindDuration, e.behindCapacity = 0, 0
 	}
 	if sum.SaturatedTime == 0 {
-		e.workPerCore = work / usedCores
+		e.workPerCore, e.keptFraction = max(work/usedCores, e.getMeanWorkPerCore()), 1
 	}
 	// A backlog is sent in larger batches, which cost less than the usual load.
 	if e.utilization <= TargetUtilization {
@@ -140,6 +146,10 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 		e.workCapacity = min(e.workCapacity, max(e.measuredCapacity, minWorkCapacity))
 	}
 	e.meanRate = 8 * sum.SentBytes / max(servedTime.Seconds(), 1)
+}
+
+func (e *ProcessorEstimator) getMeanWorkPerCore() float64 {
+	return e.meanWork / max(e.meanUsedCores, math.SmallestNonzeroFloat32)
 }
 
 // updateDeficit counts only TargetUtilization of what is delivered, because an edge that just keeps up never clears its backlog.
@@ -153,6 +163,9 @@ func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
 		return
 	}
 	missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
+	if sample.HasRequestQueue {
+		missedFraction = max(missedFraction, float64(maxDeficit)/float64(maxRequestQueueDuration))
+	}
 	e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
 }
 
@@ -211,7 +224,7 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	workPerViewer := fixedWork + meanFloor + meanReserve + (1-trustedSaving)*meanExcess
 	countViewers := func(work float64) float64 { return max(work-e.requests.otherWork, 0) / workPerViewer }
 	fittingCount, measuredCount := countViewers(e.workCapacity), countViewers(e.measuredCapacity)
-	meanCount := countViewers(TargetUtilization * e.availableCores * e.meanWork / max(e.meanUsedCores, math.SmallestNonzeroFloat32))
+	meanCount := countViewers(TargetUtilization * e.availableCores * e.getMeanWorkPerCore())
 	// lastingCount is what fits once a burst has ended.
 	lastingCount := max(measuredCount, min(meanCount, maxMeasurementError*measuredCount))
 	offeredCount := viewerCount
@@ -223,10 +236,10 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 		// The lasting work fits, so the backlog is that of a burst, and should end by itself.
 		e.hasSparedViewers, e.deficit = true, -maxDeficit
 	case e.deficit >= maxDeficit:
-		e.workPerCore, e.shortageDuration = sheddingFactor*e.workPerCore, maxShortageDuration
-		keptCount := countViewers(max(TargetUtilization*e.workPerCore*e.availableCores, e.measuredCapacity, e.behindCapacity))
-		// It takes time to tell the viewers that are shed.
-		e.maxViewers, e.deficit = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit
+		e.keptFraction, e.shortageDuration = sheddingFactor*e.keptFraction, maxShortageDuration
+		keptCount := max(e.keptFraction*countViewers(TargetUtilization*e.workPerCore*e.availableCores), countViewers(e.behindCapacity))
+		// It takes time to tell the viewers that are shed, and their retries are a burst.
+		e.maxViewers, e.deficit, e.hasSparedViewers = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit, false
 	case newest.FollowsPause && newest.HasBacklog && e.utilization >= minUtilization:
 		// Steering has issued tickets without a report, most of them to viewers that have a session here.
 		e.maxViewers = viewerCount

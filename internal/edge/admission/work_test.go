@@ -61,7 +61,7 @@ func (m *hlsModelEdge) runFor(duration time.Duration) {
 			ViewerCount: load.ViewerCount, HLSViewerCount: load.ViewerCount,
 		}
 		if utilization >= 1 {
-			sample.SaturatedTime, sample.HasBacklog = ObservationInterval, true
+			sample.SaturatedTime, sample.HasBacklog, sample.HasRequestQueue = ObservationInterval, true, true
 		}
 		m.estimator.Update(sample)
 		m.limits = m.estimator.LimitLoad(load, modelCapacity, modelMaxViewers)
@@ -102,6 +102,19 @@ func TestProcessorShortageShedsTheNewestAndKeepsRenditionsThatCostLittle(t *test
 	}
 	if load.TurnoverCount != 0 {
 		t.Errorf("TurnoverCount = %d, expected that shedding offers steering no slot", load.TurnoverCount)
+	}
+}
+
+func TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit(t *testing.T) {
+	for _, isBurst := range []bool{true, false} {
+		edge := newHLSModelEdge(0.6)
+		if edge.connectionRate = 0.41 / modelConnectionCost; !isBurst {
+			edge.connectionRate, edge.quota = 0, 0.59
+		}
+		edge.runFor(maxRequestQueueDuration + time.Second)
+		if shedCount := edge.ledger.GetLoad().DepartureCount; (shedCount == 0) != isBurst {
+			t.Errorf("isBurst %t: %d viewers were shed", isBurst, shedCount)
+		}
 	}
 }
 

@@ -10,15 +10,15 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 const (
-	// Later requests may overtake a deferred one for deferredSlack. No other has slack: a player
-	// opens further connections when some of its requests take longer than others.
-	deferredSlack = 1500 * time.Millisecond
-	// The requests of a viewer with over ampleBufferSegmentCount segments are deferred.
-	ampleBufferSegmentCount = 4
+	// A longer backlog than maxSegmentQueueTime collects in the playlists. A player abandons a segment after 1 s, and then needs another playlist and connection.
+	maxSegmentQueueTime = 200 * time.Millisecond
+	// Later requests may overtake those of a viewer with over ampleBufferSegmentCount segments for ampleBufferSlack.
+	ampleBufferSegmentCount, ampleBufferSlack = 4, 1500 * time.Millisecond
 	// An address counts as a viewer's for viewerAddressLifetime after its last request, which covers the longest target duration.
 	viewerAddressLifetime, maxViewerAddressCount = 15 * time.Second, 1 << 18
 )
@@ -62,20 +62,21 @@ func (h *Handler) HasViewerAt(address netip.Addr) bool {
 // SetQueueDelay sets how long a request can now wait in the edge before it reaches h. That time is no silence of its viewer.
 func (h *Handler) SetQueueDelay(delay time.Duration) { h.traffic.queueDelay.Store(int64(delay)) }
 
-// GetSlack returns how long later requests may overtake request, whose connection has observer, while they queue for the CPU. It opens
-// no ticket, which would take a tenth of the request's CPU time. isFull says that the edge has no CPU time for further viewers.
-func (h *Handler) GetSlack(request *http.Request, observer viewerhttp.PathObserver, isFull bool) time.Duration {
+// GetPriority ranks request, whose connection has observer, among those that queue for the CPU. It opens no ticket, which
+// would take a tenth of the request's CPU time. A refusal is not deferred, because a player that waits for one keeps dialing.
+func GetPriority(request *http.Request, observer viewerhttp.PathObserver) overload.Priority {
 	switch s, isBound := observer.(*session); {
-	case strings.HasSuffix(request.URL.Path, "/"+hlsformat.SteeringFileName): // It can move the viewer.
-	case isBound && s.canWait(time.Now()), !isBound && isFull && !h.HasViewerAt(viewerhttp.GetRemoteAddress(request).Addr()):
-		return deferredSlack
+	case !isBound, strings.HasSuffix(request.URL.Path, "/"+hlsformat.SteeringFileName):
+	case s.hasAmpleBuffer(time.Now()):
+		return overload.Priority{Slack: ampleBufferSlack}
+	case !strings.HasSuffix(request.URL.Path, ".m3u8") && !strings.HasSuffix(request.URL.Path, ".mpd"):
+		return overload.Priority{MaxQueueTime: maxSegmentQueueTime}
 	}
-	return 0
+	return overload.Priority{}
 }
 
-// canWait reports whether the viewer was evicted, or has an ample buffer.
-func (s *session) canWait(now time.Time) bool {
+func (s *session) hasAmpleBuffer(now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.admission.GetEviction() != 0 || s.bufferEndTime.Sub(now) > ampleBufferSegmentCount*s.idleTimeout/idleSegmentCount
+	return s.bufferEndTime.Sub(now) > ampleBufferSegmentCount*s.idleTimeout/idleSegmentCount
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -57,41 +58,36 @@ func TestEvictedPinnedPlayerIsRedirectedToAnEdgeWithRoom(t *testing.T) {
 	})
 }
 
-func TestSlackAndAddressFollowTheSession(t *testing.T) {
+func TestPriorityAndAddressFollowTheSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startTestEdge(t, newTestSource(12, media.ContainerMPEGTS), ampleCapacity)
 		var observer viewerhttp.PathObserver
-		address := viewerhttp.GetRemoteAddress(httptest.NewRequest(http.MethodGet, "/", nil)).Addr()
-		expectSlack := func(state, file string, isFull bool, expected time.Duration) {
+		expectPriority := func(state, file string, expected overload.Priority) {
 			t.Helper()
-			if slack := edge.GetSlack(httptest.NewRequest(http.MethodGet, "/hls/ticket/"+file, nil), observer, isFull); slack != expected {
-				t.Errorf("%s, %s: slack %s, expected %s", state, file, slack, expected)
+			if priority := GetPriority(httptest.NewRequest(http.MethodGet, "/hls/ticket/"+file, nil), observer); priority != expected {
+				t.Errorf("%s, %s: priority %+v, expected %+v", state, file, priority, expected)
 			}
 		}
-		expectSlack("unknown", "0/live.m3u8", false, 0)
-		expectSlack("unknown on a full edge", "0/live.m3u8", true, deferredSlack)
-		expectSlack("unknown on a full edge", "steering.json", true, 0)
-
 		ticket := edge.issueTicket()
 		fetchSegments := func(first, last int) {
 			for sequence := first; sequence <= last; sequence++ {
 				edge.expectStatus(ticket, fmt.Sprintf("0/%d.ts", sequence), http.StatusOK)
 			}
 		}
-		fetchSegments(5, 5)
-		expectSlack("new connection of a viewer", "0/6.ts", true, 0)
+		expectPriority("without a session", "0/5.ts", overload.Priority{})
+		fetchSegments(5, 7)
 		observer = *edge.pathObserver.Load()
-		fetchSegments(6, 7)
-		expectSlack("playing", "0/8.ts", true, 0)
+		expectPriority("playing", "0/8.ts", overload.Priority{MaxQueueTime: maxSegmentQueueTime})
+		expectPriority("playing", "0/live.m3u8", overload.Priority{})
 		fetchSegments(8, 10)
-		expectSlack("ample buffer", "0/11.ts", false, deferredSlack)
+		expectPriority("ample buffer", "0/11.ts", overload.Priority{Slack: ampleBufferSlack})
+		expectPriority("ample buffer", "steering.json", overload.Priority{})
+
+		address := viewerhttp.GetRemoteAddress(httptest.NewRequest(http.MethodGet, "/", nil)).Addr()
 		if counts := edge.TakeRequestCounts(); counts.RequestCount != 6 || counts.SessionRequestCount != 6 || !edge.HasViewerAt(address) {
 			t.Errorf("counts = %+v and HasViewerAt = %t, expected 6 requests of a session and true", counts, edge.HasViewerAt(address))
 		}
-
-		time.Sleep(testIdleTimeout/2 + time.Second)
-		edge.options.Ledger.Evict(1, wire.RefusalFull)
-		if expectSlack("evicted", "0/11.ts", false, deferredSlack); edge.HasViewerAt(address) {
+		if edge.options.Ledger.Evict(1, wire.RefusalFull); edge.HasViewerAt(address) {
 			t.Error("the address of an evicted session still counts as a viewer's")
 		}
 	})

@@ -41,7 +41,7 @@ const maxDebt = 500 * time.Millisecond
 const refusalsPerRound = 8
 
 // fullShare of its Share remains to a Gate with IsFull.
-const fullShare = 0.4
+const fullShare = 0.25
 
 var processStartTime = time.Now()
 
@@ -56,11 +56,13 @@ type Gate struct {
 	IsFull       atomic.Bool
 	RefusalCount atomic.Uint64
 
-	// TakeUsage resets these three. maxDelay is a time.Duration.
-	passedCount, maxDelay atomic.Int64
-	wasEmpty              atomic.Bool
+	// TakeUsage resets these four. maxDelay and maxLateness are durations.
+	passedCount, maxDelay, maxLateness atomic.Int64
+	wasEmpty                           atomic.Bool
 	// waitingCount callers are in Wait.
 	waitingCount atomic.Int64
+	// servedRank is the rank of the latest to pass, as a time since processStartTime.
+	servedRank atomic.Int64
 
 	// mutex is the queue. It passes to its waiters in order once one has waited for a millisecond.
 	mutex   sync.Mutex
@@ -92,22 +94,23 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 	} else {
 		g.yielder.WaitUntilIdle(debtEndTime)
 	}
-	g.recordPassage(arrivalTime)
+	g.recordPassage(arrivalTime, 0)
 	return true
 }
 
 // recordPassage requires the turn at g.
-func (g *Gate) recordPassage(arrivalTime time.Time) {
+func (g *Gate) recordPassage(arrivalTime time.Time, slack time.Duration) {
 	g.passedCount.Add(1)
-	if delay := int64(time.Since(arrivalTime)); delay > g.maxDelay.Load() {
-		g.maxDelay.Store(delay)
-	}
+	delay := time.Since(arrivalTime)
+	g.maxDelay.Store(max(g.maxDelay.Load(), int64(delay)))
+	g.maxLateness.Store(max(g.maxLateness.Load(), int64(delay-slack)))
 }
 
 // Usage describes the callers that have passed a Gate in an interval.
 type Usage struct {
 	PassedCount int64
-	MaxDelay    time.Duration
+	// MaxDelay is the longest wait, and MaxLateness the longest beyond its Slack.
+	MaxDelay, MaxLateness time.Duration
 	// WasBusy is set if a caller was in Wait throughout.
 	WasBusy bool
 }
@@ -115,7 +118,7 @@ type Usage struct {
 // TakeUsage describes the interval since its previous call.
 func (g *Gate) TakeUsage() Usage {
 	isEmpty := g.waitingCount.Load() == 0
-	return Usage{g.passedCount.Swap(0), time.Duration(g.maxDelay.Swap(0)), !g.wasEmpty.Swap(isEmpty) && !isEmpty}
+	return Usage{g.passedCount.Swap(0), time.Duration(g.maxDelay.Swap(0)), time.Duration(g.maxLateness.Swap(0)), !g.wasEmpty.Swap(isEmpty) && !isEmpty}
 }
 
 // Charge records work that took duration on one processor, and returns when Share has paid for it.
@@ -134,16 +137,30 @@ func (g *Gate) Charge(duration time.Duration) (debtEndTime time.Time) {
 	return g.debtEndTime
 }
 
+// Priority changes the order of the requests at a Gate, which is otherwise that of their arrival.
+type Priority struct {
+	// Slack is how long later requests may overtake this one.
+	Slack time.Duration
+	// MaxQueueTime, unless it is 0, lets the request overtake all that arrived more than that after the head of the queue.
+	MaxQueueTime time.Duration
+}
+
 // Wait is Admit for a request, which is never refused. Without it, thousands of requests would be runnable at once, and delay
-// each step of the node's own work by seconds. Requests pass in the order of their arrival plus slack. A Gate serves either Admit or Wait.
-func (g *Gate) Wait(slack time.Duration) {
+// each step of the node's own work by seconds. A Gate serves either Admit or Wait.
+func (g *Gate) Wait(priority Priority) {
 	arrivalTime := time.Now()
-	g.waitingCount.Add(1)
+	rank := arrivalTime.Sub(processStartTime) + priority.Slack
+	if g.waitingCount.Add(1) == 1 {
+		g.servedRank.Store(int64(arrivalTime.Sub(processStartTime)))
+	} else if priority.MaxQueueTime > 0 {
+		rank = min(rank, time.Duration(g.servedRank.Load())+priority.MaxQueueTime)
+	}
 	g.turnsOnce.Do(func() { g.turns.Capacity = 1 })
-	release, _ := g.turns.Acquire(context.Background(), 1, int64(arrivalTime.Sub(processStartTime)+slack)) // The context never ends.
+	release, _ := g.turns.Acquire(context.Background(), 1, int64(rank)) // The context never ends.
 	defer release()
+	g.servedRank.Store(int64(min(rank, time.Since(processStartTime))))
 	g.yielder.YieldProcessor()
-	g.recordPassage(arrivalTime)
+	g.recordPassage(arrivalTime, priority.Slack)
 	if g.waitingCount.Add(-1) == 0 {
 		g.wasEmpty.Store(true)
 	}

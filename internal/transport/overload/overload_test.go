@@ -45,7 +45,7 @@ func TestACrowdAtTheGateLeavesAdmittedWorkItsTurns(t *testing.T) {
 	var gate Gate
 	var group sync.WaitGroup
 	for range requestCount {
-		group.Go(func() { gate.Wait(0) })
+		group.Go(func() { gate.Wait(Priority{}) })
 	}
 	if group.Wait(); turnCount.Load() < requestCount/2 {
 		t.Errorf("admitted work had %d turns beside %d requests, expected about as many", turnCount.Load(), requestCount)

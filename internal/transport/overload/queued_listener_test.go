@@ -70,31 +70,34 @@ func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	}
 }
 
-func TestRequestsPassInTheOrderOfTheirDeadlines(t *testing.T) {
+func TestRequestsPassInTheOrderOfTheirPriorities(t *testing.T) {
 	var gate Gate
-	gate.Wait(0)
+	gate.Wait(Priority{})
 	release := testutil.RequireValue(gate.turns.Acquire(t.Context(), 1, 0))
 	var group sync.WaitGroup
-	slacks := []time.Duration{2 * time.Hour, 0, time.Hour}
-	var ranks []int64
-	for index, slack := range slacks {
-		group.Go(func() { gate.Wait(slack) })
+	var waiters []*waiter
+	for index, test := range []struct {
+		priority      Priority
+		expectedIndex int
+	}{{Priority{Slack: 2 * time.Hour}, 0}, {Priority{}, 0}, {Priority{Slack: time.Hour}, 1}, {Priority{MaxQueueTime: time.Hour}, 1}, {Priority{MaxQueueTime: 1}, 0}} {
+		group.Go(func() { gate.Wait(test.priority) })
+		previous := waiters
 		testutil.WaitUntil(t, "the request waits", func() bool {
 			gate.turns.mutex.Lock()
 			defer gate.turns.mutex.Unlock()
-			ranks = ranks[:0]
-			for _, waiter := range gate.turns.waiters {
-				ranks = append(ranks, waiter.rank/int64(time.Hour))
-			}
-			return len(ranks) == index+1
+			waiters = slices.Clone(gate.turns.waiters)
+			return len(waiters) == index+1
 		})
+		if slices.Contains(previous, waiters[test.expectedIndex]) {
+			t.Errorf("the request with %+v does not have index %d", test.priority, test.expectedIndex)
+		}
 	}
 	if gate.TakeUsage(); !gate.TakeUsage().WasBusy {
 		t.Error("WasBusy is false while requests wait")
 	}
 	release()
 	group.Wait()
-	if passedCount := gate.TakeUsage().PassedCount; passedCount != 3 || !slices.Equal(ranks, []int64{0, 1, 2}) {
-		t.Errorf("%d requests passed, with deadlines in the hours %v; expected 3, and 0, 1, 2", passedCount, ranks)
+	if usage := gate.TakeUsage(); usage.PassedCount != 5 || usage.WasBusy {
+		t.Errorf("usage = %+v, expected 5 requests and no WasBusy", usage)
 	}
 }
