@@ -50,7 +50,7 @@ func newServiceWithSteering(answers string) (*httpsService, *steeringTransport) 
 		deployment.Regions = append(deployment.Regions, config.Region{Name: strings.Repeat("x", index+1), Steering: []config.SteeringNode{{Address: "remote"}}})
 	}
 	transport := &steeringTransport{requestCounts: map[string]int{}}
-	service := &httpsService{env: &node.Environment{HTTPClient: &http.Client{Transport: transport}}}
+	service := &httpsService{env: &node.Environment{HTTPClient: &http.Client{Transport: transport}}, takeovers: &takeoverWatcher{}}
 	service.peers.Store(newPeerNodes(deployment, "own"))
 	return service, transport
 }
