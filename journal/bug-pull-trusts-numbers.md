@@ -21,7 +21,8 @@
   - Fetching the previous segment again for every new one would need no trust in names, but doubles the download. Names are trusted while one URL is on time, and each segment's timestamp checks them.
   - Timestamps alone cannot show a restart: ffmpeg begins at the same timestamp and number each time. Bytes alone cannot either: a backup encoder has other bytes for the same time. A restarted encoder reaches the time late, which tells the two apart.
   - Tracks cannot decide alone. Silence or a test tone has the same bytes after a restart, so the audio would stay in the old session. A stalled track follows another's restart.
+  - A first version moved each track to the backup at its first failed request, and kept the initialization section of an equal path. An independent tester's two encoders then gave damaged pictures, or audio that no longer fitted the video. Tracks now move after a stall, and together.
   - With its own numbers, the pull must state the IV of AES-128, which defaults to the origin's number.
 - **Cost.** One synced file of at most 25 KB for each segment of each track. A restart is noticed no earlier than 1.5 target durations after the last segment.
 - **Limit.** Without dates, an encoder that repeats the bytes of the last minute looks like a lagging server, unless the pull sees its first short playlists. The pull then waits until that passes its position.
-- **Tests.** `pull_content_test.go`. Nine of its twelve tests fail without the fix.
+- **Tests.** `pull_content_test.go`. The silent connection is in `pull/client_test.go`.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -25,6 +26,8 @@ type encoderRun struct {
 	segmentCount, firstSample, extraWidth int
 	// repeatsAudio gives the audio the bytes of the first run.
 	repeatsAudio bool
+	// firstTimestamp replaces 0.
+	firstTimestamp time.Duration
 }
 
 // originView is how a server answers one request.
@@ -35,6 +38,8 @@ type originView struct {
 	// firstIndex is the first segment that the server lists, and padding makes its bytes differ from another server's.
 	firstIndex, padding int
 	fails               bool
+	// encoder, unless nil, replaces the current run for segments and initialization sections.
+	encoder *encoderRun
 }
 
 // runOrigin lists the last 5 segments of 2 s of the current run. The last run ends with EXT-X-ENDLIST.
@@ -67,7 +72,7 @@ func (o *runOrigin) findRun(elapsed time.Duration) (runIndex, count int) {
 
 func (r encoderRun) encodeSegment(source cmafSource, index, padding int) []byte {
 	if source.width > 0 || !r.repeatsAudio {
-		source.firstTimestamp, index = -time.Duration(r.firstSample)*sampleDuration, index+r.firstSample/50
+		source.firstTimestamp, index = r.firstTimestamp-time.Duration(r.firstSample)*sampleDuration, index+r.firstSample/50
 	}
 	source.width += padding
 	return source.encodeFragment(50*index, 50)
@@ -102,9 +107,10 @@ func (o *runOrigin) RoundTrip(request *http.Request) (*http.Response, error) {
 	defer o.mutex.Unlock()
 	view, sources := o.getView(request, time.Since(o.startTime)), newCMAFSources(50, 0)
 	runIndex, count := o.findRun(time.Since(o.startTime))
+	run := cmp.Or(view.encoder, &o.runs[runIndex])
 	source := sources[max(0, slices.IndexFunc(sources, func(source cmafSource) bool { return source.name == path.Base(path.Dir(request.URL.Path)) }))]
 	if source.width > 0 {
-		source.width += o.runs[runIndex].extraWidth
+		source.width += run.extraWidth
 	}
 	name, status, body := path.Base(request.URL.Path), http.StatusOK, []byte(nil)
 	switch index := int(parseDigits(numberPattern.FindString(name))) % 1000; {
@@ -117,11 +123,11 @@ func (o *runOrigin) RoundTrip(request *http.Request) (*http.Response, error) {
 	case name == "init.mp4":
 		body = source.encodeHeader()
 	case name == "all.mp4":
-		status, body = http.StatusPartialContent, o.runs[runIndex].encodeSegment(source, int(parseDigits(numberPattern.FindString(request.Header.Get("Range")))>>20), 0)
+		status, body = http.StatusPartialContent, run.encodeSegment(source, int(parseDigits(numberPattern.FindString(request.Header.Get("Range")))>>20), 0)
 	case index >= count:
 		status = http.StatusNotFound
 	default:
-		body = o.runs[runIndex].encodeSegment(source, index, view.padding)
+		body = run.encodeSegment(source, index, view.padding)
 	}
 	return &http.Response{StatusCode: status, Body: io.NopCloser(bytes.NewReader(body)), Request: request}, nil
 }
@@ -343,6 +349,36 @@ func TestPullContinuesOnTheBackupOfARedundantStream(t *testing.T) {
 			t.Errorf("got %d renditions and %d tracks, expected 2 and 1", len(first.Renditions), len(first.Tracks))
 		}
 		p.expectSessionCount(1)
+	})
+}
+
+func TestPulledTracksChangeTheirEncoderTogetherAndOnlyAfterAStall(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		origin := newRunOrigin(encoderRun{segmentCount: 20})
+		origin.getMultivariant = func() string {
+			return pulledMultivariant + strings.ReplaceAll("#EXT-X-MEDIA:TYPE=AUDIO,NAME=\"Spanish\",GROUP-ID=\"a\",URI=\"URL/audio/index.m3u8\"\n"+
+				"#EXT-X-STREAM-INF:BANDWIDTH=200000,AUDIO=\"a\"\nURL/low/index.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO=\"a\"\nURL/high/index.m3u8\n", "URL", "http://backup.test/live")
+		}
+		backup := &encoderRun{firstSample: 5000, extraWidth: 16, firstTimestamp: chooseValue(random, 0, 500*time.Second)}
+		failingTrack, failureEnd := chooseValue(random, "/audio/", "/low/", "/"), chooseValue(random, 16300*time.Millisecond, time.Hour, time.Hour)
+		origin.getView = func(request *http.Request, elapsed time.Duration) originView {
+			if request.URL.Host == "backup.test" {
+				return originView{encoder: backup}
+			}
+			return originView{fails: elapsed > 15*time.Second && elapsed < failureEnd && strings.Contains(request.URL.Path, failingTrack)}
+		}
+		t.Logf("%s fails until %v; the backup is %+v", failingTrack, failureEnd, backup)
+		p := pullRuns(t, origin, 0, 0)
+		if failureEnd < time.Hour {
+			p.expectPulledSegments(pulledTracks, 0, 20)
+			return
+		}
+		for track, indexes := range p.listPulledSegments() {
+			if expected := []int{111, 112, 113, 114, 115, 116, 117, 118, 119}; len(indexes) < 18 || !slices.Equal(indexes[len(indexes)-len(expected):], expected) {
+				t.Errorf("%s has the segments %v, expected it to end with the backup's; the timeline is %s", track, indexes, p.sink.formatTimeline())
+			}
+		}
+		p.expectLastWidth(176)
 	})
 }
 

@@ -34,10 +34,7 @@ type track struct {
 	trackStatus
 
 	history
-	// resource is the playlist, whose address is kept while it works. It has been the one at addressIndex since addressTime.
-	resource
-	addressIndex int
-	addressTime  time.Time
+	serverChoice
 	// isTrusted means that address has continued the history, and that nothing has put its names in doubt since.
 	isTrusted      bool
 	targetDuration time.Duration
@@ -61,6 +58,7 @@ func (t *track) followPlaylist(ctx context.Context) {
 	t.selectAddress(0)
 	for pollTime := time.Now(); wait.Sleep(ctx, time.Until(pollTime)) == nil; {
 		pollTime = time.Now()
+		t.followOtherTracks()
 		interval, err := t.pollPlaylist(ctx)
 		t.updateStatus(func() { t.backlog, t.stallTime = 0, t.getStallTime() })
 		isStalled := !t.IsEnded && time.Now().After(t.getStallTime())
@@ -69,26 +67,18 @@ func (t *track) followPlaylist(ctx context.Context) {
 			t.isTrusted, interval = false, 0
 		case err != nil:
 			// The URL can have had a token that has expired, which is no error if the multivariant playlist has another.
-			if index := t.addressIndex; !t.selectAddress(index+1) || t.addressIndex != index || isStalled {
+			if !t.selectAddress(t.addressIndex) || isStalled {
 				t.origin.reportError(ctx, err)
 			}
-		case isStalled && time.Since(t.addressTime) > t.targetDuration*3/2:
-			t.selectAddress(t.addressIndex + 1)
+		}
+		if isStalled {
+			t.leaveStalledServer(err != nil)
 		}
 		if err == nil && isStalled {
 			t.reportStall(ctx)
 		}
 		pollTime = pollTime.Add(interval)
 	}
-}
-
-// selectAddress takes the newest URL of the server at index, and reports whether that differs from the current one.
-func (t *track) selectAddress(index int) (isChanged bool) {
-	previous := t.address
-	t.updateStatus(func() { t.addressIndex, t.resource = index%len(t.addresses), t.addresses[index%len(t.addresses)] })
-	isChanged = previous == nil || previous.String() != t.address.String()
-	t.addressTime, t.isTrusted = time.Now(), t.isTrusted && !isChanged
-	return isChanged
 }
 
 func (t *track) reportStall(ctx context.Context) {
@@ -165,7 +155,9 @@ func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, po
 			return nil, err
 		}
 	}
-	if t.decideRestart(ctx, l, found, next.isVerified) {
+	if isRestart := t.decideRestart(ctx, l, found, next.isVerified); t.followOtherTracks() {
+		return nil, nil
+	} else if isRestart {
 		next.index, next.isRestart = l.findStartIndex(), true
 		next.number = playlist.segments[next.index].sequence
 		return next, nil
@@ -200,19 +192,18 @@ func (t *track) decideRestart(ctx context.Context, l *locator, found location, i
 		t.sightings[t.addressIndex] = first
 	}
 	isStalled := time.Now().After(t.getStallTime())
-	isRestart := isStalled && isVerified && found.verdict != verdictContinues && l.confirmsRestart(found, first)
+	isRestart := isVerified && (isStalled && found.verdict != verdictContinues && l.confirmsRestart(found, first) || t.followsRestart && found.verdict >= verdictUnknown)
 	t.updateStatus(func() {
-		if t.decisionTime = time.Now(); isRestart && t.getLast().Container != media.ContainerWebVTT && !t.origin.restartTime.After(t.ProgressTime) {
-			t.origin.restartTime = time.Now()
+		if t.decisionTime = time.Now(); isRestart && !t.isFollowing && t.getLast().Container != media.ContainerWebVTT && !t.origin.restartTime.After(t.ProgressTime) {
+			t.origin.restartTime = t.announceServer()
 		}
 	})
-	if isRestart || !isStalled || !isVerified || found.nextIndex == len(l.playlist.segments) {
-		return isRestart
+	if !isRestart && isStalled && isVerified && found.nextIndex < len(l.playlist.segments) {
+		if found.verdict == verdictContinues {
+			t.origin.waitForTracks(ctx, retryInterval, func(other *trackStatus) bool { return other.isUndecided(l.now) })
+		}
+		t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) })
 	}
-	if found.verdict == verdictContinues {
-		t.origin.waitForTracks(ctx, retryInterval, func(other *trackStatus) bool { return other.isUndecided(l.now) })
-	}
-	t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) })
 	return isRestart
 }
 
@@ -266,6 +257,7 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	t.IsEnded = playlist.isEnded && next.index == len(playlist.segments)-1
 	if err == nil {
 		t.ProgressTime, t.isTrusted = time.Now(), true
+		t.recordServerProgress()
 		clear(t.contents)
 		clear(t.sightings)
 	}
