@@ -191,8 +191,6 @@ type FrameHole struct {
 	Offset, Duration time.Duration
 	// IsSingleFrame means that one frame is absent. IsInsideGOP means that the next one refers to those before the hole.
 	IsSingleFrame, IsInsideGOP bool
-	// FollowsFirstFrame means that only the Clip's first frame precedes the hole.
-	FollowsFirstFrame bool
 }
 
 // ListFrameHoles returns where frames are absent from video that otherwise has a constant frame rate. It is empty for any other Clip.
@@ -209,7 +207,7 @@ func (c *Clip) ListFrameHoles() (holes []FrameHole) {
 		if frame.duration > limit {
 			holes = append(holes, FrameHole{
 				Offset: convertTicks(frame.decodeTime+durations[0]-video.samples[0].decodeTime, video.timeScale), Duration: convertTicks(frame.duration-durations[0], video.timeScale),
-				IsSingleFrame: frame.duration < limit+durations[0], IsInsideGOP: index+1 < len(video.samples) && !video.samples[index+1].isSync, FollowsFirstFrame: index == 0,
+				IsSingleFrame: frame.duration < limit+durations[0], IsInsideGOP: index+1 < len(video.samples) && !video.samples[index+1].isSync,
 			})
 		}
 	}

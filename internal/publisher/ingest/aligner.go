@@ -53,8 +53,8 @@ type trackPart struct {
 	isPostponed bool
 	// isSplit means that its upload has further parts.
 	isSplit bool
-	// isTruncated means that its last frame is shown beyond its duration.
-	isTruncated bool
+	// omittedDuration is how long its last frame is shown beyond its duration.
+	omittedDuration time.Duration
 	// isIndivisible means that its video has a dropout at which it must not be split.
 	isIndivisible bool
 	segmentTags
@@ -87,6 +87,9 @@ func (p trackPart) splitParts(partDuration time.Duration) (parts []trackPart) {
 		next := p.withClip(clip)
 		next.start += p.start - p.clip.GetStart()
 		next.duration, next.isLast = max(next.duration, time.Millisecond), p.isLast && next.getEnd() > p.getEnd()-minAudioSpan
+		if index < len(clips)-1 {
+			next.omittedDuration = 0
+		}
 		if index > 0 {
 			next.source, next.skipped = nil, nil
 			next.tags, next.isDiscontinuity, next.isSplice, next.programTime = nil, false, false, advanceTime(p.programTime, next.start-p.start)
@@ -129,8 +132,8 @@ type slot struct {
 	isOpaque, isShort bool
 	// mayPrecedeSplice is like isShort for any cut that is a few frames early.
 	mayPrecedeSplice bool
-	// isTruncated is that of the part which has set its times.
-	isTruncated bool
+	// omittedDuration is that of the part which has set its times.
+	omittedDuration time.Duration
 	// isLast means that no later slot will carry audio that this one leaves without.
 	isLast bool
 	// hasEndList means that isLast has been handled. isAbandoned means that the encoder has stopped after the slot without that.
@@ -198,7 +201,7 @@ func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	target.parts[next.track], target.isLast = next, target.isLast || next.isLast
 	if next.hasVideo() && !target.hasVideoTime && target.submission == nil {
 		target.start, target.duration, target.hasVideoTime = next.start, next.duration, true
-		target.isTruncated = next.isTruncated
+		target.omittedDuration = next.omittedDuration
 		usual := cmp.Or(next.usualDuration, a.targetDuration)
 		target.isShort = next.duration < usual-usual/audioToleranceDivisor
 		target.mayPrecedeSplice = next.duration < usual-audioEndTolerance
@@ -280,7 +283,7 @@ func (a *aligner) bridgeJump(now time.Time, next trackPart) {
 	if len(a.slots) == 0 {
 		return
 	}
-	isTruncatedRest := a.slots[len(a.slots)-1].isTruncated && !next.isSplice && jump > getMaxDuration(a.targetDuration)-a.targetDuration
+	isTruncatedRest := a.slots[len(a.slots)-1].omittedDuration > 0 && !next.isSplice && jump > getMaxDuration(a.targetDuration)-a.targetDuration
 	if jump < a.targetDuration/2 && !isTruncatedRest {
 		return
 	}
@@ -301,7 +304,7 @@ func (a *aligner) appendGaps(now time.Time, total time.Duration) {
 // getMaxJump returns the longest jump after the last slot that an outage explains.
 func (a *aligner) getMaxJump(now time.Time) time.Duration {
 	last := a.slots[len(a.slots)-1]
-	return min(now.Sub(last.creationTime)+last.restoredAge+outageToleranceSegments*a.targetDuration, maxOutage)
+	return min(now.Sub(last.creationTime)+last.restoredAge+last.omittedDuration+outageToleranceSegments*a.targetDuration, maxOutage)
 }
 
 // splitIntoGaps returns equal durations that add up to total, which is more than an entry may exceed the target duration by.

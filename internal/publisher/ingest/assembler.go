@@ -142,7 +142,10 @@ func (a *assembler) addParts(now time.Time, whole trackPart) (err error) {
 	a.aligner.reserveSlots(now, &whole)
 	whole.isIndivisible = whole.isIndivisible || !isDamaged && hasDropoutInsideGOP(holes) && whole.fitsOneEntry()
 	parts := a.splitToFit(whole)
-	if isDamaged {
+	if !isDamaged && whole.hasVideo() && whole.fitsOneEntry() && a.aligner.separatesGOP(parts) {
+		whole.isIndivisible = true
+		parts = []trackPart{whole}
+	} else if isDamaged {
 		moveCutsToMissingFrames(parts, whole, missingFrames)
 	}
 	if isDamaged && whole.isEncrypted() && a.aligner.spansOutage(whole) {
@@ -162,7 +165,7 @@ func (a *assembler) alignParts(now time.Time, whole trackPart, parts []trackPart
 	for index, next := range parts {
 		// The frame before a pause is shown for longer than an entry lasts. Gaps then cover the rest.
 		if next.duration > getMaxDuration(a.aligner.targetDuration) && !next.isEncrypted() && !next.isIndivisible {
-			next.duration, next.isTruncated = a.aligner.targetDuration, true
+			next.duration, next.omittedDuration = a.aligner.targetDuration, next.omittedDuration+next.duration-a.aligner.targetDuration
 		}
 		switch needsReferences := index > 0 && next.clip != nil && !next.clip.BeginsWithSync(); {
 		case needsReferences && isDamaged:
@@ -174,7 +177,7 @@ func (a *assembler) alignParts(now time.Time, whole trackPart, parts []trackPart
 			err = cmp.Or(err, fmt.Errorf("segment of %v is too long for one entry, and has no keyframe after its dropout, so the frames from %v to the next keyframe are a gap", whole.duration, next.start-whole.start))
 		}
 		target, alignErr := a.aligner.addToSlot(now, next)
-		followsGap = next.isTruncated || next.clip == nil || alignErr != nil
+		followsGap = next.omittedDuration > 0 || next.clip == nil || alignErr != nil
 		if target != nil && target.submission != nil {
 			a.submitLate(target)
 		}

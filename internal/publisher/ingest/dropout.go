@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
 )
 
@@ -32,15 +33,52 @@ func hasDropoutInsideGOP(holes []remux.FrameHole) bool {
 	return slices.ContainsFunc(holes, func(hole remux.FrameHole) bool { return hole.IsInsideGOP && hole.Duration >= minDropoutDuration })
 }
 
-// skipHeldFrame begins segment at the end of its predecessor if only its first frame overlaps that.
-// ffmpeg lists a dropout as part of the earlier fMP4 segment, but gives its time to the keyframe of the later one.
-func (s *sequencer) skipHeldFrame(segment *parsedSegment) {
+// withoutGuessedHole shortens the last frame of MPEG-TS, which has been given the duration of its predecessor, if a dropout has followed that.
+func withoutGuessedHole(clip *remux.Clip) *remux.Clip {
+	holes := clip.ListFrameHoles()
+	if count := len(holes); clip.Container == media.ContainerMPEGTS && count > 1 && (holes[count-1].Offset+holes[count-1].Duration-clip.GetDuration()).Abs() < time.Millisecond {
+		return clip.WithDuration(holes[count-1].Offset)
+	}
+	return clip
+}
+
+// isSparse reports whether clip is video with only a few frames.
+func isSparse(clip *remux.Clip) bool {
+	return clip.HasVideo() && (clip.GetDuration() < minDropoutDuration || clip.GetFrameRate()*minDropoutDuration.Seconds() < 1)
+}
+
+// skipListedDropout gives segment the times of its playlist if a dropout explains why its timestamps are behind those. ffmpeg lists a dropout as
+// part of the earlier fMP4 segment, but continues the timestamps. They catch up within or after the first later segment that is not sparse.
+func (s *sequencer) skipListedDropout(segment *parsedSegment) {
 	part, last := &segment.part, s.passed[segment.track]
-	overlap := last.end - part.start
-	if last.clock != segment.clock || part.sequence != last.sequence+1 || part.isDiscontinuity || part.isOpaque || overlap <= keyframeTolerance || !part.fitsOneEntry() {
+	lag := last.end + last.omittedDuration - part.start
+	if last.clock != segment.clock || part.sequence != last.sequence+1 || part.isDiscontinuity || part.isOpaque || !part.hasVideo() ||
+		part.clip.Container != media.ContainerFMP4 || lag <= keyframeTolerance || part.start <= last.firstTimestamp {
 		return
 	}
-	if holes := part.clip.ListFrameHoles(); len(holes) > 0 && holes[0].FollowsFirstFrame && overlap <= holes[0].Duration+audioEndTolerance && overlap < part.duration {
-		part.start, part.duration, part.isIndivisible = last.end, part.duration-overlap, true
+	var holeDuration time.Duration
+	for _, hole := range part.clip.ListFrameHoles() {
+		holeDuration += hole.Duration
 	}
+	if !last.isSparse && !segment.isSparse && lag > holeDuration+audioEndTolerance {
+		return
+	}
+	moved := *part
+	moved.start, moved.duration, moved.isIndivisible, moved.omittedDuration = last.end, part.getEnd()-last.end, true, 0
+	if isListedDurationBetter(segment.listing.duration, moved.duration-last.omittedDuration) {
+		moved.duration = last.omittedDuration + segment.listing.duration
+	}
+	if moved.duration > 0 && moved.fitsOneEntry() {
+		*part = moved
+	}
+}
+
+// separatesGOP reports whether gaps would precede one of parts that refers to the frames of the one before it.
+func (a *aligner) separatesGOP(parts []trackPart) bool {
+	for index, next := range parts[1:] {
+		if previous := parts[index]; !next.clip.BeginsWithSync() && (previous.duration > getMaxDuration(a.targetDuration) || next.start-previous.getEnd() >= a.targetDuration/2) {
+			return true
+		}
+	}
+	return false
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,33 +79,67 @@ func TestFramesAfterAPauseThatExceedsAnEntryAreUnplaced(t *testing.T) {
 	})
 }
 
-// ffmpeg lists dropped frames as part of their own fMP4 segment, but the next keyframe has their timestamps.
+// listedFragment is an fMP4 segment of one GOP. Its frame at heldIndex lasts heldCount further intervals. The playlist gives it listedCount intervals.
+type listedFragment struct{ frameCount, heldIndex, heldCount, listedCount int }
+
+// ffmpeg lists dropped frames as part of their own fMP4 segment, but a later one has their timestamps.
 func TestKeyframeAfterDroppedFramesIsCarried(t *testing.T) {
-	for _, droppedCount := range []int{5, 20, 38, 46, 138} {
-		runScheduled(t, droppedCount, func(t *testing.T, source *encoder) {
+	whole, still, single := listedFragment{50, 0, 0, 50}, listedFragment{1, 0, 0, 50}, listedFragment{1, 0, 0, 1}
+	for name, dropout := range map[string][]listedFragment{
+		"5 frames":          {{45, 0, 0, 50}, {50, 0, 5, 50}},
+		"38 frames":         {{12, 0, 0, 50}, {50, 0, 38, 50}},
+		"46 frames":         {{4, 0, 0, 50}, {50, 0, 46, 50}},
+		"reordered frames":  {{12, 0, 0, 50}, {50, 1, 38, 50}},
+		"two whole GOPs":    {{12, 0, 0, 150}, {50, 0, 138, 50}},
+		"still picture":     {still, still, still, still, {50, 0, 196, 50}},
+		"overdue keyframes": {{25, 0, 0, 476}, single, single, {22, 0, 451, 22}},
+	} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
 			var bodies [][]byte
 			var durations []time.Duration
-			decodeTime, omittedGOPCount := 0, droppedCount/50
-			for index := range 6 {
+			decodeTime := 0
+			for index, fragment := range slices.Concat([]listedFragment{whole, whole}, dropout, []listedFragment{whole, whole}) {
 				track := &fmp4.PartTrack{ID: 1, BaseTime: uint64(decodeTime)}
-				durations = append(durations, 2*time.Second)
-				for frame := range 50 {
-					sample := &fmp4.Sample{Duration: 40, IsNonSyncSample: frame > 0, Payload: fmt.Append(nil, index, frame)}
-					if index == 2 && frame == 50-droppedCount%50 {
-						durations[index] *= time.Duration(1 + omittedGOPCount)
-						break
-					} else if index == 3 && frame == 0 {
-						sample.Duration *= uint32(1 + droppedCount)
-					}
-					track.Samples, decodeTime = append(track.Samples, sample), decodeTime+int(sample.Duration)
+				for frame := range fragment.frameCount {
+					track.Samples = append(track.Samples, &fmp4.Sample{Duration: 40, IsNonSyncSample: frame > 0, Payload: fmt.Append(nil, index, frame)})
 				}
+				track.Samples[fragment.heldIndex].Duration *= uint32(1 + fragment.heldCount)
+				decodeTime += 40 * (fragment.frameCount + fragment.heldCount)
 				var buffer seekablebuffer.Buffer
 				testutil.RequireSuccess(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{track}}).Marshal(&buffer))
-				bodies = append(bodies, buffer.Bytes())
+				bodies, durations = append(bodies, buffer.Bytes()), append(durations, time.Duration(fragment.listedCount)*sampleDuration)
 			}
 			source.putFile("v/init.mp4", encodeInitSection(t, 160))
 			source.pushListedSegments("#EXT-X-MAP:URI=\"init.mp4\"\n", bodies, durations)
 			source.expectUnchangedSegments(bodies, time.Duration(decodeTime)*time.Millisecond)
+		})
+	}
+}
+
+func TestMPEGTSWithADropoutKeepsItsDuration(t *testing.T) {
+	var unevenFrames []int
+	for frame := 1; frame < 190; frame++ {
+		if frame%3 == 0 || frame > 20 && frame < 160 {
+			unevenFrames = append(unevenFrames, frame)
+		}
+	}
+	for name, testCase := range map[string]struct {
+		frameCount, listedCount int
+		missingFrames           []int
+		expected                string
+	}{
+		"before the last frame": {50, 50, []int{37, 38, 39, 40, 41, 42, 43, 44, 45, 46, 47, 48}, "|2x 2x 2x"},
+		"18 s after a GOP":      {25, 500, nil, "|2x 2x" + strings.Repeat(" 2-", 9) + " 2x"},
+		"variable frame rate":   {200, 200, unevenFrames, "|2x 8x 2x"},
+	} {
+		runScheduled(t, name, func(t *testing.T, source *encoder) {
+			source.pushListedSegments("", [][]byte{
+				encodeFrames(t, 0, 50, sampleDuration, 50), encodeFrames(t, 50, testCase.frameCount, sampleDuration, 500, testCase.missingFrames...),
+				encodeFrames(t, 50+testCase.listedCount, 50, sampleDuration, 50),
+			}, []time.Duration{2 * time.Second, time.Duration(testCase.listedCount) * sampleDuration, 0})
+			if timeline := source.sink.formatTimeline(); timeline != testCase.expected {
+				t.Errorf("the timeline is %q, expected %q", timeline, testCase.expected)
+			}
 		})
 	}
 }

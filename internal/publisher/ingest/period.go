@@ -13,6 +13,9 @@ type passedTrack struct {
 	period, spliceCount int
 	end, duration       time.Duration
 	arrivalTime         time.Time
+	// firstTimestamp is that of its media. omittedDuration is that of its part, and isSparse that of its parsedSegment.
+	firstTimestamp, omittedDuration time.Duration
+	isSparse                        bool
 	// spliceStart and spliceTime are the timestamp and the time of the last listed discontinuity. endTime is that of end.
 	spliceStart         time.Duration
 	spliceTime, endTime time.Time
@@ -277,6 +280,7 @@ func (s *sequencer) recordPassed(now time.Time, segment *parsedSegment) {
 	if !segment.isLate {
 		last.clock, last.counters = segment.clock, remux.Counters{}
 		last.counters.Advance(segment.body)
+		last.firstTimestamp, last.omittedDuration, last.isSparse = part.clip.GetStart(), part.omittedDuration, segment.isSparse
 		last.sequence, last.period, last.spliceCount, last.end, last.duration = segment.listing.sequence, part.period, part.spliceCount, part.getEnd(), part.duration
 		if last.endTime = segment.clock.originTime.Add(segment.listing.start + part.duration); segment.listing.hasSplice {
 			last.spliceStart, last.spliceTime = segment.locateSplice()

@@ -17,6 +17,8 @@ type parsedSegment struct {
 	text *remux.Text
 	// isLate means that later segments of its track have passed it.
 	isLate bool
+	// isSparse is the result of that function for the encoder's media.
+	isSparse bool
 }
 
 // parseSegment reads segment. Timestamps that wrap get the value nearest to expectedStart.
@@ -50,10 +52,14 @@ func parseSegment(segment trackSegment, expectedStart time.Duration) (*parsedSeg
 	if err != nil || clip == nil {
 		return parsed, err
 	}
+	clip = withoutGuessedHole(clip)
+	parsed.isSparse = isSparse(clip)
 	// Gaps would cover the rest of a longer duration, for which the next fMP4 segment can have the timestamps.
 	isOverlong := clip.Container == media.ContainerFMP4 && clip.HasVideo() && clip.GetDuration() > 0 && segment.listing.usualDuration > 0 &&
 		segment.listing.duration > getMaxDuration(max(segment.listing.usualDuration, clip.GetDuration()))
-	if parsed.part.isTruncated = isOverlong; !isOverlong && isListedDurationBetter(segment.listing.duration, clip.GetDuration()) {
+	if isOverlong {
+		parsed.part.omittedDuration = min(segment.listing.duration-clip.GetDuration(), maxOutage)
+	} else if isListedDurationBetter(segment.listing.duration, clip.GetDuration()) {
 		clip = clip.WithDuration(segment.listing.duration)
 	}
 	if duration := clip.GetDuration(); duration <= 0 || duration > maxOutage {

@@ -75,7 +75,7 @@ func (s *sequencer) passSegment(now time.Time, segment *parsedSegment) {
 	} else {
 		s.chooseTimeSource(segment)
 	}
-	s.skipHeldFrame(segment)
+	s.skipListedDropout(segment)
 	s.assignPeriod(now, segment)
 	s.recordPassed(now, segment)
 	if isLead {
