@@ -8,4 +8,5 @@
 - **Failed attempt.** Reusing the stored section when the declared variants and the options in x264's SEI message are unchanged carried an unchanged ffmpeg.
   It also saved the old section, without an error, after a restart with `-ar 44100`, `-ac 2`, `-aspect 4:3` or `-color_primaries bt2020 -color_trc smpte2084`.
 - **Why no reuse is safe.** Two runs of ffmpeg that differ in that color description write byte-identical segments and playlists. Only the lost section tells them apart.
-- **Limit.** The [guide](../docs/guides/ingest.md) names the remedy.
+- **Limit.** The [guide](../docs/guides/ingest.md) names the remedy. On a channel's first start there is no earlier section, and the segments lack the parameter sets.
+- **Test.** `TestCrashDuringTheOnlyUploadOfAnInitSection` is an expected failure.

@@ -146,3 +146,14 @@ func TestOperatorEndsAStreamWhoseSegmentsStillWait(t *testing.T) {
 		source.checkLabels("|p0 p1 p2 p3", "v")
 	})
 }
+
+func TestOperatorEndsAStreamOnASparePublisher(t *testing.T) {
+	runScheduled(t, "separate audio and subtitles", func(t *testing.T, source *encoder) {
+		source.channel.options.Sink = source.sink.origin.publisher
+		source.putFile("master.m3u8", formatMultivariant(testTrack{name: "a"}, testTrack{name: "s"}, testTrack{name: "v"}))
+		source.putFile("v/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n"))
+		if time.Sleep(2 * DefaultEndDelay); !source.getStatus().IsEnded || source.getStatus().ErrorCount > 0 {
+			t.Errorf("the status is %+v, expected the end and no error", source.getStatus())
+		}
+	})
+}

@@ -163,6 +163,11 @@ func newLadderHeader(channel string, targetDuration time.Duration, tracks ladder
 		header.Renditions = append(header.Renditions, media.Rendition{Bitrate: listed.Bitrate, Codecs: listed.Codecs, AudioGroup: listed.AudioGroup, Attributes: listed.Attributes})
 	}
 	for _, listed := range tracks.Alternates {
+		// A playlist gives a track no bitrate, which an entry requires.
+		listed.Bitrate, listed.Container = 1, header.Container
+		if listed.Kind == media.TrackSubtitles {
+			listed.Container = media.ContainerWebVTT
+		}
 		header.Tracks = append(header.Tracks, listed.Track)
 	}
 	return header

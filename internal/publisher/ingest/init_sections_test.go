@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // checkWidths requires that each entry has the initialization section of the encoder whose prefix its label has.
@@ -71,4 +73,20 @@ func TestCrashDuringAFirstSegmentReportsTheMissedInitSection(t *testing.T) {
 			}
 		})
 	}
+}
+
+// ffmpeg opens the only upload of its initialization section at its start, and completes it with the first segment.
+func TestCrashDuringTheOnlyUploadOfAnInitSection(t *testing.T) {
+	runScheduled(t, "without -hls_fmp4_init_resend", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 4*segmentTicks)
+		uploads := dropUploads(scheduleBroadcast(t, segments, testTrack{name: "v", width: 160}), "v/init.mp4", 0)
+		source.pushUploads(uploads, []timedUpload{{offset: tick, path: "crash"}})
+		time.Sleep(pendingTimeout)
+		testutil.ExpectFailure(t, "a lost initialization section stops fMP4", `^4 segments are unplaced: .*initialization section is missing`, func() error {
+			if source.formatLabels("v") == joinNames(segments) {
+				return nil
+			}
+			return fmt.Errorf("%d segments are unplaced: %s", source.getStatus().UnplacedCount, source.getStatus().LastError)
+		})
+	})
 }
