@@ -50,7 +50,8 @@ func (c *channel) routePlaylist(version *playlistVersion) error {
 		// Encoders that start together have had one session until this playlist.
 		c.regroupSessions(version.path, func(s *encoderSession) bool {
 			position := s.tracks[version.path]
-			return s.id == version.id && position != nil && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
+			hasEndedBefore := position != nil && position.IsEnded && version.arrivalTime.Sub(s.updateTime) > reorderWindow
+			return s.id == version.id && position != nil && !hasEndedBefore && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
 		}, 2)
 	}
 	return nil

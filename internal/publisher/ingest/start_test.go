@@ -156,3 +156,23 @@ func TestFirstEncryptedEntryAfterARestartSaysWhetherItFollowsTheLast(t *testing.
 		})
 	}
 }
+
+func TestShortRunsThatEndInTurnKeepTheirOwnSegments(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
+		runScheduled(t, delay, func(t *testing.T, source *encoder) {
+			var uploads []timedUpload
+			for index, prefix := range []string{"p", "q"} {
+				run := scheduleBroadcast(t, cutPeriod(prefix, 0, 2*segmentTicks), testTrack{name: "low", isEnded: true}, testTrack{name: "high", isEnded: true})
+				// A copy of finished files has only the last version of each playlist.
+				for _, next := range run {
+					if next.offset != roundDuration || strings.HasSuffix(next.path, ".seg") {
+						uploads = append(uploads, timedUpload{time.Duration(index) * delay, next.path, next.body})
+					}
+				}
+			}
+			source.pushUploads(uploads)
+			time.Sleep(maxLateness)
+			source.checkLabels("|p0 p1 |q0 q1", "low", "high")
+		})
+	}
+}
