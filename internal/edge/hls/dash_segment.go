@@ -93,12 +93,17 @@ func (s *store) listExpired(channel string) []*media.Entry {
 	return h.expired
 }
 
+// mayHaveUsedOtherEdge is false for a viewer that has just joined this edge.
+func (s *session) mayHaveUsedOtherEdge() bool {
+	return s.ticket.Candidates[0] != s.options.ID || time.Since(s.ticket.IssuedAt) > maxJoinTicketAge
+}
+
 // chooseDASHRendition renews the grant, and returns the rendition that the viewer gets for renditionIndex in entry. An MPD cannot list
 // a substitute, so that comes with its initialization section. So does every later segment, also on the next edge, since the player keeps the last one.
 func (s *session) chooseDASHRendition(entry *media.Entry, renditionIndex int, canSubstitute bool) (chosenIndex int, repeatsInit bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isMove := s.requestedSequence == 0 && (s.ticket.Candidates[0] != s.options.ID || time.Since(s.ticket.IssuedAt) > maxJoinTicketAge)
+	isMove := s.requestedSequence == 0 && s.mayHaveUsedOtherEdge()
 	s.playlistIndex, s.segmentIndex, s.canSubstitute = renditionIndex, renditionIndex, canSubstitute
 	shareIndex, isLimited := s.renewGrant(entry, renditionIndex)
 	if chosenIndex = renditionIndex; isLimited && canSubstitute {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -24,6 +25,8 @@ type reloadHistory struct {
 	releaseTime     time.Time
 	// listedBacklog is that of a built-in player's latest live playlist, of any track.
 	listedBacklog presentation.Backlog
+	// longListingTimes holds when this edge last got a request for each track's replay or rewind playlist.
+	longListingTimes map[presentation.Track]time.Time
 }
 
 type reloadState struct {
@@ -67,6 +70,19 @@ func (h *reloadHistory) keepListedEntries(playlist *hlsformat.MediaPlaylist) {
 	if playlist.KeepDecisions(h.listedBacklog) {
 		h.listedBacklog = playlist.Backlog
 	}
+}
+
+// swapLongListingTime records a request for the replay or rewind playlist of track at now, and returns the time of the previous one, or zero.
+func (h *reloadHistory) swapLongListingTime(track presentation.Track, now time.Time) time.Time {
+	const maxTrackCount = media.MaxRenditionCount + media.MaxTrackCount
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous := h.longListingTimes[track]
+	if h.longListingTimes == nil || len(h.longListingTimes) > maxTrackCount {
+		h.longListingTimes = map[presentation.Track]time.Time{}
+	}
+	h.longListingTimes[track] = now
+	return previous
 }
 
 // hasListedBacklog reports whether the next playlist of track is the second one, which needs no new entry.

@@ -55,11 +55,14 @@ func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *
 // entries that this edge had when the player can have loaded its previous playlist.
 func (h *Handler) buildReload(r *mediaRequest, isBlocking bool) hlsplaylist.Reload {
 	reload, newest := hlsformat.NewReload(r.URL.Query(), isBlocking), r.getNewestEntry()
+	baseTime := time.Now().Add(-hlsplaylist.MaxDeltaBaseTargetCount * newest.TargetDuration)
+	if r.session != nil && r.session.reloads.swapLongListingTime(r.file.Track, time.Now()).Before(baseTime) && r.session.mayHaveUsedOtherEdge() {
+		reload.IsDelta = false // The previous playlist is from another edge, which may have been behind.
+	}
 	if !reload.IsDelta {
 		return reload
 	}
 	newDuration := time.Duration(math.MaxInt64)
-	baseTime := time.Now().Add(-hlsplaylist.MaxDeltaBaseTargetCount * newest.TargetDuration)
 	if known := h.options.Timeline.GetWindow().FindNewestAt(newest.Channel, baseTime); known != nil {
 		newDuration = newest.GetEnd() - known.GetEnd()
 	}

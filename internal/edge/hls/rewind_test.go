@@ -363,3 +363,18 @@ func TestInventedClipsOnTheCDNAreRefusedBeforeTheirRendering(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstPlaylistOfATrackOnAnEdgeIsNoDeltaUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newLongSource(time.Minute), ampleCapacity)
+		ticket := edge.issueTicket()
+		time.Sleep(30 * time.Second)
+		for _, target := range []string{"0/dvr-5.m3u8?_HLS_skip=YES", "1/replay.m3u8?replay=30s&_HLS_skip=YES"} {
+			for _, expectsSkip := range []bool{false, true} {
+				if text := edge.getText(ticket, target); skipPattern.MatchString(text) != expectsSkip {
+					t.Errorf("%s: expected EXT-X-SKIP only after a playlist of this edge, got\n%s", target, text)
+				}
+			}
+		}
+	})
+}
