@@ -10,6 +10,7 @@
 | GStreamer could not read the clock. | `UTCTiming` was relative. | One absolute URL for each pathway. The CDN's shared MPD cannot have one. | The same |
 | 300 viewers caused 300 pulls of one filler segment, one at a time. | `no-store`, because late media has the same URL. | `max-age=1` for the CDN. | `TestCDNMayBrieflyCacheDASHFiller` |
 | With times since 1970 at 10 MHz, both browser players got 404 for video. | JavaScript rounded `$Time$`. | A period that begins at 2^52 ticks or later is listed in microseconds. | `TestMPDHasOnlyTimesThatJavaScriptHoldsExactly` |
+| With WebVTT files of 6 s, a dash.js replay showed 8 of 24 cues. | A late cue is stored in a later entry, and dash.js loads text only one segment ahead. | For a browser, the edge appends the later fragments that have cues of the segment's time. They are the same bytes as later, so the players drop the repetition. The CDN's shared segments stay as they are, because Media3 was not tested with repeated cues. | `TestSubtitleSegmentHasTheLateCuesOfItsTime` |
 | An HLS client that sends `HEAD` before each `GET` fell 6 segments behind in 100 s. | `HEAD` was charged as a download. | It is charged like a playlist, and for the upstream fetch in a replay. | `TestHEADDoesNotCountAsADownload` |
 
 Options that were not built:

@@ -39,6 +39,8 @@ type dashEncoder struct {
 	defersAudio  bool
 	gapIndexes   []int
 	hasSubtitles bool
+	// cueDelay is how far the cue of the next entry precedes its time.
+	cueDelay time.Duration
 }
 
 func encodeAudioInit() []byte {
@@ -107,7 +109,7 @@ func (e *dashEncoder) appendEntry() *media.Entry {
 	entry.Tracks, segments = append(entry.Tracks, audio), append(segments, audioSegment)
 	if e.hasSubtitles {
 		entry.Tracks = append(entry.Tracks, media.Track{Kind: media.TrackSubtitles, Group: "s", Name: "Spanish" + e.nameSuffix, Language: "es", Container: media.ContainerWebVTT})
-		segments = append(segments, fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:%d\n\n00:00.500 --> 00:01.000 line:0\nGol\n", media.ConvertToTicks(e.timestamp, videoTimeScale)))
+		segments = append(segments, fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=LOCAL:00:00:00.000,MPEGTS:%d\n\n00:00.500 --> 00:01.000 line:0\nGol\n", media.ConvertToTicks(e.timestamp-e.cueDelay, videoTimeScale)))
 	}
 	e.timestamp, e.audioOffset = e.timestamp+duration, e.audioOffset+int64(len(audio.Files))-1
 	return e.source.Append(entry, segments...)

@@ -122,3 +122,26 @@ func TestHEADDoesNotCountAsADownload(t *testing.T) {
 		}
 	})
 }
+
+func TestSubtitleSegmentHasTheLateCuesOfItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encoder := newDASHEncoder(3)
+		encoder.cueDelay = 4 * time.Second
+		encoder.appendEntries(1)
+		encoder.cueDelay = 0
+		encoder.appendEntries(4)
+		edge := startDASHEdge(t, encoder, ampleCapacity)
+		ticket := edge.issueTicket()
+		segments := parseMPD(edge.getText(ticket, edge.formatMPDName(dashformat.Replay, time.Millisecond, 0))).listSegments("subtitles")
+		late := edge.getText(ticket, segments[3].uri)
+		for index, expectsLateCue := range []bool{false, true, false} {
+			response := edge.expectStatus(ticket, segments[index].uri, http.StatusOK)
+			if strings.HasSuffix(response.Body.String(), late) != expectsLateCue {
+				t.Errorf("segment %d: expected the fragment with the late cue only in segment 1", index)
+			}
+			if isFinal := response.Header().Get("Cache-Control") != "no-store"; isFinal != (index < 2) {
+				t.Errorf("segment %d may be cached: %t, expected that only after %d later entries", index, isFinal, maxCueDelayCount)
+			}
+		}
+	})
+}

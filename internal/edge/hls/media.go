@@ -264,7 +264,11 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		r.writer.Header().Set("Cache-Control", "max-age=1")
 	}
 	if converted := r.adaptDASHResponse(entry, &location, segment); converted != nil {
-		h.sendBody(writer, converted)
+		body, isFinal := h.appendLateCues(ctx, r, converted, entry, priority)
+		if !isFinal {
+			r.writer.Header().Set("Cache-Control", "no-store")
+		}
+		h.sendBody(writer, body)
 		return nil
 	}
 	source := feed.NewSegmentRequest(entry, location.SegmentIndex, priority)
