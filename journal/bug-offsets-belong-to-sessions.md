@@ -14,4 +14,5 @@
 - **What the randomized test then found.** With sources that pause, jump and change, and encoders that restart, stall and lose their uplinks, the old rules failed 414 of 1,000 seeds.
   The first version of the new ones failed 44 of 10,000, without discarding a frame. An input that had ended long ago could fit best, a restart forgot all offsets, and a backlog was compared with the present drift.
   Of the remaining 9, each had a new input placed over the old one's end without an alarm. None of 10,000 fails now.
+- **A restart at a jump.** A model that tested the fix restarted the delayed encoder exactly at a jump. Its first timestamp counted as the start of another input with the same timestamps. Only an input that has begun with a session can now be rewound.
 - **Tests.** `TestRandomChangesOfTheSource`, `TestRestartedLockedStandbyKeepsTheOffsetOfItsInput` and the four tests after it in `internal/origin/timeline/proof_test.go`.

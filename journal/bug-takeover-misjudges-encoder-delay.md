@@ -10,7 +10,7 @@
   An attempt counted every interval of an encoder that had caught up by half a target duration as a burst. That halved the repeats, but the twin then lost two segments without a gap, so it was reverted. `TestStandbyWhoseEncoderCatchesUpSlowly` runs both, and expects the first to fail.
 - **Other twins.** An encoder whose input drops out briefly, and which closes the hole in its timestamps, sends the same files at the same times as one that falls behind. One that falls behind right after a discontinuity sends the same as one whose source has skipped that time there.
 - **Nothing is lost any longer.** What a wrong estimate leaves out of the channel is [kept as a copy](bug-estimates-discard-media.md). That made the other choice possible for stalls of the source:
-  a new session inherits the lag of the running ones if that is constant and no session has lacked it, because an overloaded encoder falls further behind or catches up. The four repeats fell to one.
-  The twin, a primary that stays exactly that far behind, now skips those segments on air. `TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource` shows the fix.
+  a new session inherits the lag of the running ones if that arose while they were idle, is constant, and no session has lacked it. An overloaded encoder falls behind gradually, and then further or catches up. The four repeats fell to one.
+  The twin, a primary that stalls by itself and stays exactly that far behind, now skips those segments on air. The first version did so after a gradual overload too, and unmarked, which a model that tested the fix found. They are now missed media with a tag and the alarm, which is therefore false after stalls of the source. `TestTakeoverByAStandbyThatStartedAfterStallsOfTheSource` shows the fix.
 - **Open.** The channel still skips or repeats in the other cases. With shared timestamps, every one of these takeovers is exact. Without them, the status says that the alignment is estimated.
 - **Test.** `requireSharedTimestamps` in `internal/publisher/limits_test.go` runs each case both ways. Without shared timestamps it expects the failure, and requires every segment in the channel or its missed media.

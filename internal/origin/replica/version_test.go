@@ -15,7 +15,10 @@ func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 	for index, expected := range []int{timeline.CandidateCommandVersion, timeline.CommandVersion} {
 		var version, commonVersion int
 		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			message.Report.CommandVersion = expected
+			// One replica is older, and that one proposes by the version that it hears.
+			if older := s.machines[2]; message.From == older.id || message.To == older.id {
+				message.Report.CommandVersion = expected
+			}
 			for _, entry := range message.Raft.GetEntries() {
 				var command timeline.Command
 				if json.Unmarshal(entry.GetData(), &command) == nil {

@@ -39,5 +39,6 @@
 //   - Delay that it gains from a discontinuity or its publisher's restart until its next real-time interval.
 //   - A backlog that it sends at under 1.25 times real time, or right after its source has skipped time.
 //   - Short dropouts of its input without a discontinuity.
-//   - Lag that it had before the other encoder started. If that is constant, it counts as stalls of their source.
+//   - Lag that it had before the other encoder started. If that arose in silences and is constant, it counts as stalls of their source, and the
+//     segments that a takeover then leaves out are missed media with an alarm.
 package selection

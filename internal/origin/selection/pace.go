@@ -2,17 +2,28 @@ package selection
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
-// updateDelay adds the time by which next has followed s.Last later than its duration.
-func (s *EncoderSession) updateDelay(next *Candidate) {
-	if s.Last.Index > 0 {
-		s.Delay = max(0, s.Delay+next.SaveClock-s.Last.SaveClock-next.Duration)
+// updateDelay adds the time by which next has followed the last candidate of session later than its duration.
+// One interval adds at most half a target duration, because the encoder may catch up after a single pause.
+func (s *Selector) updateDelay(session *EncoderSession, next *Candidate) {
+	if session.Last.Index == 0 {
+		s.resetDelays()
+		return
+	}
+	session.Delay = max(0, session.Delay+min(next.SaveClock-session.Last.SaveClock-next.Duration, next.TargetDuration/2))
+}
+
+// resetDelays makes the Delay of all sessions cover the same time.
+func (s *Selector) resetDelays() {
+	for _, session := range s.Sessions {
+		session.Delay = 0
 	}
 }
 
-// isOutpacedBy reports whether s, which is on air, has fallen behind other by 1.5 target durations since the last change of session.
+// isOutpacedBy reports whether s, which is on air, has fallen behind other by 1.5 target durations since a session last began or went on air.
 // Its viewers stall, although other holds the media that follows. A constant delay does not count.
 func (s *EncoderSession) isOutpacedBy(other *EncoderSession) bool {
 	next := &s.Held[0]
@@ -24,13 +35,14 @@ func (s *EncoderSession) isOutpacedBy(other *EncoderSession) bool {
 func (s *EncoderSession) getTotalLag() time.Duration { return s.Last.Lag + s.InheritedLag }
 
 // inheritLag moves next back by the stalls of the common source before its session began, which the older sessions count as lag.
-// An overloaded encoder falls further behind or catches up, so a lag counts as such stalls if it is constant, and no other session has lacked it.
+// An overloaded encoder falls behind gradually, and then further or catches up. So a lag counts as such stalls if it has grown while
+// the encoder was idle, is constant, and no other session has lacked it.
 func (s *Selector) inheritLag(session *EncoderSession, next *Candidate, clock time.Duration) {
 	minLag, commonLag := time.Duration(math.MaxInt64), time.Duration(math.MaxInt64)
 	for _, other := range s.Sessions {
 		if other != session && other.IsLive(clock) {
 			if minLag = min(minLag, other.getTotalLag()); other.HasConstantLag {
-				commonLag = min(commonLag, other.getTotalLag()-other.OwnLag)
+				commonLag = min(commonLag, other.getTotalLag()-other.OwnLag, other.StallLag+other.InheritedLag)
 			} else {
 				commonLag = 0
 			}
@@ -46,9 +58,21 @@ func (s *Selector) inheritLag(session *EncoderSession, next *Candidate, clock ti
 		session.OwnLag = max(0, next.Lag+session.InheritedLag-minLag)
 	}
 	if next.hasPictures() {
-		session.HasConstantLag = (next.Lag - session.Last.Lag).Abs() <= tolerance
+		step := next.Lag - session.Last.Lag
+		if session.HasConstantLag = step.Abs() <= tolerance; step > tolerance && next.FollowsIdle {
+			session.StallLag += step
+		}
+		session.StallLag = min(session.StallLag, next.Lag)
 	}
 	next.MinEnd, next.MaxEnd = next.MinEnd-session.InheritedLag, next.MaxEnd-session.InheritedLag
+}
+
+// findGuessedSpan returns the index of a Span that covers candidate only because of inheritLag, or -1. That is a guess, so the possible skip is marked.
+func (s *Selector) findGuessedSpan(candidate *Candidate) int {
+	session := s.FindSession(candidate.Session)
+	return slices.IndexFunc(s.Spans, func(span Span) bool {
+		return session != nil && candidate.MinEnd <= span.End && candidate.MinEnd+session.InheritedLag > span.End+tolerance
+	})
 }
 
 // correctRestoredAges moves next later if its publisher's clock was set forward during a restart.

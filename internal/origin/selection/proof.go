@@ -23,7 +23,9 @@ type Span struct {
 	// TimestampOffset and AudioCount are those of its candidates. Drift is that of the first, from which the others differ by at most maxSpanDrift.
 	TimestampOffset, Drift time.Duration
 	AudioCount             int
-	BeginsStream           bool
+	// Last is its newest candidate.
+	Last         upload.CandidateKey
+	BeginsStream bool
 }
 
 // proofState says whether the timeline has the frames of a candidate.
@@ -41,7 +43,7 @@ func (s *Selector) extendSpans(next *Candidate, hasSkip bool) {
 		s.IsSpanOpen = s.IsSpanOpen && next.Kind == upload.KindMedia
 		return
 	}
-	added := Span{next.getStart(), next.MinEnd, next.TimestampOffset, next.Drift, next.Tracks.AudioCount, !s.IsOpen}
+	added := Span{next.getStart(), next.MinEnd, next.TimestampOffset, next.Drift, next.Tracks.AudioCount, next.CandidateKey, !s.IsOpen}
 	if index := len(s.Spans) - 1; s.IsSpanOpen {
 		last := &s.Spans[index]
 		isConsecutive := (added.Start - last.End).Abs() <= maxTimestampError
@@ -49,7 +51,7 @@ func (s *Selector) extendSpans(next *Candidate, hasSkip bool) {
 			isConsecutive = next.Session == s.Newest.Session && !hasSkip && !next.FollowsIdle
 		}
 		if isConsecutive && added.TimestampOffset == last.TimestampOffset && added.AudioCount == last.AudioCount && (added.Drift-last.Drift).Abs() <= maxSpanDrift {
-			last.End = max(last.End, added.End)
+			last.End, last.Last = max(last.End, added.End), added.Last
 			return
 		}
 	}
@@ -85,6 +87,9 @@ func (s *Selector) isDisplaced(candidate *Candidate) bool {
 func (s *Selector) evaluateProof(candidate *Candidate, clock time.Duration) proofState {
 	active := s.FindSession(s.Newest.Session)
 	isExtending := s.IsSpanOpen && active != nil && active.IsLive(clock)
+	if isExtending && s.findGuessedSpan(candidate) == len(s.Spans)-1 {
+		return proofPending
+	}
 	if s.hasTimestamps(candidate, candidate.Tracks.AudioCount) {
 		switch session := s.FindSession(candidate.Session); {
 		case session != nil && session.IsVerified:
@@ -135,6 +140,9 @@ func (s *Selector) resolveReserve(decisions []Decision, clock time.Duration) (re
 				continue
 			}
 			decision.NeedsCopy = state != proofFound
+			if index := s.findGuessedSpan(&decision.Candidate); decision.NeedsCopy && index >= 0 {
+				decision = dropCandidate(decision.Candidate, true, s.Spans[index].Last)
+			}
 		}
 		resolved = append(resolved, decision)
 	}

@@ -10,7 +10,7 @@ import (
 
 // isRewind reports whether first, which begins a session, has those timestamps more than its duration after the timeline has had them.
 func (s *Selector) isRewind(first *Candidate) bool {
-	return first.isAlignedWith(&s.NewestPictures) && first.getStart() < s.InputStart+first.Duration/2 && s.Drift-first.Drift > first.Duration
+	return !s.InputFollowsJump && first.isAlignedWith(&s.NewestPictures) && first.getStart() < s.InputStart+first.Duration/2 && s.Drift-first.Drift > first.Duration
 }
 
 // recordRewind updates Session.IsRewound for the next candidate of session.

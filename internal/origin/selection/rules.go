@@ -193,9 +193,7 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	}
 	if isChange {
 		s.ChangeClock = clock
-		for _, session := range s.Sessions {
-			session.Delay = 0
-		}
+		s.resetDelays()
 	}
 	if candidate.SaveClock < s.ChangeClock {
 		s.DueClock, decision.HoldDuration = s.DueClock+candidate.Duration, min(clock-s.ChangeClock, candidate.TargetDuration)
@@ -207,7 +205,7 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 	}
 	if s.Newest, s.IsOpen = candidate, candidate.Kind != upload.KindEnd; candidate.hasPictures() {
 		if candidate.TimestampOffset != s.NewestPictures.TimestampOffset {
-			s.InputStart, s.InputDrift = candidate.getStart(), candidate.Drift
+			s.InputStart, s.InputDrift, s.InputFollowsJump = candidate.getStart(), candidate.Drift, s.IsVersion7 && !candidate.beginsSession()
 		}
 		s.NewestPictures = candidate
 	}

@@ -35,6 +35,8 @@ type Selector struct {
 	Drift time.Duration
 	// InputStart is the start of the first appended pictures with the TimestampOffset of NewestPictures, and InputDrift their Drift.
 	InputStart, InputDrift time.Duration
+	// InputFollowsJump means that those pictures were not the first of their session.
+	InputFollowsJump bool
 	// IsVersion7 is set by EnableVersion7.
 	IsVersion7 bool
 	// Spans describes the appended pictures, oldest first. IsSpanOpen means that no gap or end has followed the last.
@@ -132,7 +134,7 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 	if s.IsVersion7 {
 		s.correctRestoredAges(session, &candidate)
 		s.inheritLag(session, &candidate, clock)
-		session.updateDelay(&candidate)
+		s.updateDelay(session, &candidate)
 	}
 	if candidate.IsOperatorEnd {
 		// The error of the ages must not make a segment that follows the request precede it.
@@ -191,18 +193,24 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 // ForgetSessions follows a loss of entries, after which no session continues the timeline and any upload may be repeated.
 // Held media becomes missed, because the lost entries may have had its time. So does earlier media, which they may have covered.
 func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
-	decisions = s.DropHeld()
+	decisions = s.DropHeld(false)
 	s.Sessions, s.Newest, s.NewestPictures, s.IsOpen = nil, Candidate{}, Candidate{}, isOpen
 	s.Skips = []Skip{{End: s.VideoEnd}}
 	return decisions
 }
 
-// DropHeld makes all held media missed, and all reserved media copies.
-func (s *Selector) DropHeld() []Decision {
+// ExpectsUpload reports whether the active session is running, so that a later state of the log would have numbered its next candidates.
+func (s *Selector) ExpectsUpload() bool {
+	active := s.FindSession(s.Newest.Session)
+	return active != nil && active.isRunning() && !active.Last.HasEndList
+}
+
+// DropHeld makes all held media missed, and all reserved media copies. With keepsEnds, a session's final end stays held.
+func (s *Selector) DropHeld(keepsEnds bool) []Decision {
 	s.Spans, s.IsSpanOpen = nil, false
 	decisions := s.resolveReserve(nil, 0)
 	for _, session := range s.Sessions {
-		for len(session.Held) > 0 {
+		for len(session.Held) > 1 || len(session.Held) == 1 && (!keepsEnds || session.Held[0].Kind != upload.KindEnd) {
 			decisions = append(decisions, dropCandidate(session.takeOldest(), true, upload.CandidateKey{}))
 		}
 		session.IsRewound = false

@@ -39,10 +39,12 @@ type EncoderSession struct {
 	PreviousOffset time.Duration
 	// IsVerified means that it has been on air, or has had the input of a session while that was on air.
 	IsVerified bool
-	// Delay is how far its uploads have fallen behind real time since the last change of session.
+	// Delay is how far its uploads have fallen behind real time since resetDelays.
 	Delay time.Duration
 	// InheritedLag is what inheritLag subtracts from its estimates. OwnLag is the part of its lag that another session has lacked.
 	InheritedLag, OwnLag time.Duration
+	// StallLag is the part of Last.Lag that it has gained while it was idle.
+	StallLag time.Duration
 	// HasConstantLag means that the Lag of its last two candidates with pictures is equal.
 	HasConstantLag bool
 	// SpoolTime is the origin's time at which Last was spooled, and AgeCorrection what correctRestoredAges has added to it.

@@ -258,7 +258,7 @@ func (s *State) advanceSelections(command *Command, change *Change) {
 		}
 		if selected.UploadDeadline != 0 {
 			selected.UploadDeadline = 0
-			s.applyDecisions(name, selected.DropHeld(), command, change)
+			s.applyDecisions(name, selected.DropHeld(true), command, change)
 		}
 		if s.advanceSelection(name, command, change); selected.MissedEndClock != 0 && s.Clock >= selected.MissedEndClock {
 			s.endMissedStream(name, command, change)
@@ -270,7 +270,7 @@ func (s *State) advanceSelections(command *Command, change *Change) {
 func (s *State) awaitUploads() {
 	const uploadTimeout = time.Minute
 	for _, selected := range s.Selections {
-		if selected.IsVersion7 && len(selected.Held) > 0 {
+		if selected.IsVersion7 && len(selected.Held) > 0 && selected.ExpectsUpload() {
 			selected.UploadDeadline = s.Clock + uploadTimeout
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -225,13 +226,7 @@ func TestRestoredLogNumbersNoHeldCandidateBeforeAnUpload(t *testing.T) {
 
 func TestOverloadedEncoderYieldsToALiveOne(t *testing.T) {
 	l := newTestLog(t)
-	slow := l.scheduleRun("a", 1, 14, 0)
-	for index := range slow {
-		lag := time.Duration(index) * 700 * millisecond
-		withAge(lag)(&slow[index].entry)
-		slow[index].time, slow[index].entry.Candidate.Lag = slow[index].time+lag, lag
-	}
-	l.uploadRuns(slow, l.scheduleRun("b", 1, 20, millisecond))
+	l.uploadRuns(addLag(l.scheduleRun("a", 1, 14, 0), 700*millisecond, 14), l.scheduleRun("b", 1, 20, millisecond))
 	l.requireLabels("match", formatRun("a", 1, 5)+" | "+formatRun("b", 5, 20))
 }
 
@@ -274,4 +269,63 @@ func TestLateMediaOfACoveredGapNeedsAProof(t *testing.T) {
 		l.uploadAt(l.now, l.newCandidate("b3", makeLate, withAge(6*second), getChange(3)))
 		l.requireCopies(expected)
 	}
+}
+
+// addLag delays each upload of run by step more than the one before, up to the index lastIndex of run.
+func addLag(run []scheduledUpload, step time.Duration, lastIndex int) []scheduledUpload {
+	for index := range run {
+		lag := time.Duration(min(index, lastIndex)) * step
+		withAge(lag)(&run[index].entry)
+		run[index].time, run[index].entry.Candidate.Lag = run[index].time+lag, lag
+	}
+	return run
+}
+
+func TestNewStandbyDoesNotReplaceAnEncoderOnASlowSource(t *testing.T) {
+	const step = 500 * millisecond
+	l := newTestLog(t)
+	l.uploadRuns(addLag(l.scheduleRun("a", 1, 20, 0), step, 20), addLag(l.scheduleRun("b", 11, 20, 10*step+millisecond), step, 20))
+	l.requireLabels("match", formatRun("a", 1, 20))
+}
+
+func TestSegmentsThatAnInheritedLagLeavesOutAreMarked(t *testing.T) {
+	l := newTestLog(t)
+	// a is 6 s behind the source, which b cannot tell from stalls of that source.
+	stalling := addLag(l.scheduleRun("a", 1, 15, 0), 1500*millisecond, 4)
+	for index, previous := range stalling[:4] {
+		stalling = append(stalling, scheduledUpload{previous.time + 3*second, l.newCandidate(fmt.Sprint("a", index+1), makeIdle)})
+	}
+	l.uploadRuns(stalling, l.scheduleRun("b", 14, 24, 300*millisecond))
+	l.requireLabels("match", formatRun("a", 1, 15)+" | "+formatRun("b", 18, 24))
+	l.requireLabels(missedName, "b15 b16 b17")
+	if !slices.ContainsFunc(l.Channels["match"].Entries[14:16], func(entry *media.Entry) bool { return strings.Contains(entry.Tags, media.MissedTag) }) {
+		t.Error("expected a tag at the takeover")
+	}
+}
+
+func TestNewStandbyInheritsNoLagOfAGradualOverload(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(addLag(l.scheduleRun("a", 1, 15, 0), 900*millisecond, 8), l.scheduleRun("b", 15, 24, 300*millisecond))
+	l.requireLabels("match", formatRun("a", 1, 15)+" | "+formatRun("b", 15, 24))
+}
+
+func TestHeldEndOutlastsARestartOfAllNodes(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 3, 0), l.scheduleRun("b", 1, 1, millisecond))
+	l.uploadAt(18*second, l.newCandidate("a4", makeEnd))
+	l.applyCommand(Command{ID: 1, Version: CommandVersion, HasNoWitness: true})
+	l.advanceTo(65 * second)
+	l.requireLabels("match", "a1 a2 a3 end")
+}
+
+func TestLockedEncoderThatRestartsAtAJumpKeepsItsInput(t *testing.T) {
+	l, before, after := newTestLog(t), lockTo(0), lockTo(80*second)
+	ending := l.scheduleRun("a", 11, 12, 0, after)
+	ending[1].entry.Candidate.HasEndList = true
+	l.uploadRuns(
+		l.scheduleRun("a", 1, 10, 0, before), ending,
+		l.scheduleRun("b", 2, 9, 6*second, before), l.scheduleRun("c", 11, 16, 6*second, after, usePublisher('b')),
+	)
+	l.advanceTo(l.now + 10*second)
+	l.requireLabels("match", formatRun("a", 1, 12)+" | "+formatRun("c", 13, 16))
 }
