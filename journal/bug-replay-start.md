@@ -7,5 +7,6 @@
   Only skips for lag and suspension were recorded as missing tags.
 - **Fix.** All three are in the viewer, so `watch`, the gateway and the `client` package share them. It discards segments that end before its date, and a gap takes no time before the first picture.
   Every skip of entries that exist has its tags delivered.
+- **Caused by the fix**, and found by a model that tested it: the wait for a date counted as a late stream, and a clip whose stream ended first was an empty success. Both are fixed (`TestClipAfterTheEndOfItsStreamIsAnError`).
 - **Not changed.** A gap in a replay that is playing still takes its duration.
 - **Tests.** `TestReplayFromAFutureDateWaitsForIt`, `TestReplayThatBeginsInAGapStartsAtOnce`, `TestReturnToLiveDeliversTheSkippedTags`.

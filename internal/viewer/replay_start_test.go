@@ -20,10 +20,13 @@ func TestReplayFromAFutureDateWaitsForIt(t *testing.T) {
 				t.Errorf("expected the segment %d first, got%s", expectedSequence, formatEvents(events))
 			}
 		}
+		s.expectCounts(map[EventKind]int{EventStreamLate: 0})
 		if len(s.listEvents(EventSegment)) < 4 || s.getTotalStall() > 0 {
 			t.Errorf("expected smooth playback, got%s", formatEvents(s.events))
 		}
-		s.finish()
+		if s.viewer.Stop(s.now); s.bufferCount != 0 {
+			t.Errorf("%d buffers were not released", s.bufferCount)
+		}
 	})
 }
 

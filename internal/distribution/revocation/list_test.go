@@ -183,8 +183,8 @@ func TestSubjectFilesParseAsPeopleSaveThem(t *testing.T) {
 func TestTextThatWouldRevokeNobodyIsRefused(t *testing.T) {
 	cdnURL := (&overflow.CDN{Address: "cdn.test"}).SignBaseURL("final", time.Now()) + "0/live.m3u8"
 	for _, line := range []string{cdnURL, "thief # from a forum", "# thieves", "thief,", "thief;"} {
-		if subjects, err := ReadSubjects(strings.NewReader(line)); err == nil {
-			t.Errorf("%q is read as %q, expected an error", line, subjects)
+		if subject, err := ParseSubject(line); err == nil {
+			t.Errorf("%q is read as %q, expected an error", line, subject)
 		}
 	}
 	for _, subject := range []string{"thief # 2", "#1", "thief,", "thief#2"} {

@@ -38,9 +38,6 @@ func ReadSubjects(input io.Reader) (subjects []string, err error) {
 			continue
 		}
 		subject, err := ParseSubject(line)
-		if err == nil && subject == auth.ShortenSubject(line) && annotationPattern.MatchString(line) {
-			err = fmt.Errorf("a line must have only a subject, without a comment or a final separator; if that is part of the subject, write %.100q with the quotation marks", line)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
@@ -61,6 +58,8 @@ func ParseSubject(text string) (string, error) {
 		text = unquoted
 	} else if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return "", fmt.Errorf("subject must be printable UTF-8, or a quoted string with escapes, got %.100q", text)
+	} else if annotationPattern.MatchString(text) && !tokenPattern.MatchString(text) {
+		return "", fmt.Errorf("subject must not have a comment or a final separator; if that is part of it, write %.100q with the quotation marks", text)
 	}
 	if text == "" {
 		return "", errors.New("subject must not be empty")

@@ -100,7 +100,7 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			err = recorder.writeRemainder(event.Remainder)
 		case client.End:
 			if settings.stopsAt(event) {
-				return nil
+				return settings.checkEnd(segmentCount)
 			}
 		}
 		if err != nil {
@@ -124,6 +124,14 @@ func convertReadError(ctx context.Context, err error, segmentCount int) error {
 // stopsAt reports whether end ends the playback. A clip, and a replay that is to return to live, pass the end of an earlier stream.
 func (s *Settings) stopsAt(end client.End) bool {
 	return !s.IgnoresEnd && (s.ReplayDuration == 0 && s.ClipDuration == 0 && s.EndTime.IsZero() || !end.HasRestarted)
+}
+
+// checkEnd returns the result of a playback that the end of its stream has stopped after segmentCount segments.
+func (s *Settings) checkEnd(segmentCount int) error {
+	if s.ClipDuration == 0 && s.EndTime.IsZero() {
+		return nil
+	}
+	return checkClip(segmentCount)
 }
 
 // PrintEvent writes the lines of an event to s.Events.

@@ -114,6 +114,13 @@ func TestClipContinuesInTheNextStream(t *testing.T) {
 	}
 }
 
+func TestClipAfterTheEndOfItsStreamIsAnError(t *testing.T) {
+	stream := &fakeStream{events: []client.Event{client.End{Sequence: 3}}}
+	if err := Run(t.Context(), stream, Settings{Events: io.Discard, EndTime: time.Unix(1e9, 0)}); !errors.Is(err, errEmptyClip) {
+		t.Errorf("got error %v, expected %v", err, errEmptyClip)
+	}
+}
+
 func TestClipWithinAGapIsAnError(t *testing.T) {
 	later := createSegment(3, "a")
 	later.ProgramTime = time.Unix(1e9, 0)
