@@ -20,6 +20,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [A standby replaces an encoder that has lost a track](stopped-tracks.md)
 - [A new input that reuses shared timestamps](shared-timestamp-rewind.md)
 - [A broadcaster's ladder](broadcaster-ladder.md)
+- [Every accepted sample and cue is saved or named](ingest-account.md)
 
 ### Origin and publisher
 
@@ -221,20 +222,28 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 
 ### Bugs: ingest
 
+- [AAC with a program_config_element had no filler and no channel count](bug-aac-program-config-element.md)
+- [With AES-128, a clean restart of the publisher was a discontinuity](bug-aes-128-publisher-restart-discontinuity.md)
+- [After a gap, punctual audio came one entry late](bug-audio-after-gap-is-one-entry-late.md)
 - [The last audio file before a splice or the end was lost](bug-audio-before-splice.md)
 - [A restart near a splice lost audio](bug-audio-lost-after-restart-near-splice.md)
 - [A publisher that started at a splice discarded the audio after it](bug-audio-lost-after-start-at-splice.md)
 - [A backup's first audio silenced the stream](bug-backup-audio-at-start-silences-stream.md)
 - [A backup displaced a healthy encoder without a multivariant playlist](bug-backup-displaces-encoder.md)
 - [A burst lost the segments that later uploads had overtaken](bug-burst-loses-overtaken-segments.md)
+- [Filler for `cbcs` audio without a `senc` box was decrypted](bug-cbcs-filler-without-senc.md)
 - [Clear tracks were late or absent beside AES-128 video](bug-clear-tracks-beside-aes.md)
+- [CMAF ingest dropped audio that had its own fragments](bug-cmaf-audio-in-own-fragments.md)
 - [A jump of a continuity counter lost two segments](bug-continuity-counter-jump.md)
+- [A crash after an initial burst stranded accepted segments](bug-crash-after-initial-burst.md)
 - [A crash in a restarted encoder's first segment stops fMP4 (a limit)](bug-crash-in-first-fmp4-segment.md)
 - [A cue that a splice had overtaken was lost](bug-cue-overtaken-by-splice.md)
 - [A cue was two entries late after a crash](bug-cue-two-entries-late-after-crash.md)
+- [DASH push and CMAF ingest misread valid encoders](bug-dash-and-cmaf-declarations.md)
 - [Dates lead after a stall of both encoders](bug-dates-lead-after-encoder-stall.md)
 - [Ingest declared HE-AAC as AAC-LC](bug-declared-he-aac-replaced.md)
 - [Segments that were skipped during downtime left no gaps](bug-downtime-without-gaps.md)
+- [A source's dropout damaged or discarded intact pictures](bug-dropout-inside-gop.md)
 - [A source that dropped frames lost two thirds of its video](bug-dropped-frames-taken-for-outage.md)
 - [An encoder that started in a downtime got its predecessor's initialization section](bug-earlier-init-section-after-downtime.md)
 - [Early audio without timestamps became gaps](bug-early-audio-without-timestamps.md)
@@ -247,6 +256,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The Go client repeated an `End` after a track change](bug-end-repeats-after-track-change.md)
 - [ffmpeg with fMP4 exits if it starts while the publisher is down (a limit)](bug-ffmpeg-exits-if-fmp4-starts-without-publisher.md)
 - [A filled audio gap changed its listed duration](bug-filled-audio-gap-changes-duration.md)
+- [Filler for AV1 in short fragments repeated an inter frame](bug-filler-of-short-fragments.md)
+- [The first entry had other track names than the rest](bug-first-entry-has-other-track-names.md)
 - [A rendition's first upload after a downtime overtakes segments that stay gaps](bug-first-upload-overtakes-two-segments.md)
 - [An fMP4 stream with a track title never started](bug-fmp4-unknown-boxes.md)
 - [A backup's hung upload stopped the encoder on air](bug-hung-init-upload.md)
@@ -258,6 +269,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A killed encoder's last audio was missing without a gap](bug-killed-encoder-leaves-no-audio-gap.md)
 - [A takeover ignored the lag that an encoder gained after a discontinuity](bug-lag-forgotten-after-discontinuity.md)
 - [A lagging rendition makes the publisher drop a restarted encoder's first segment](bug-lagging-rendition-drops-restarted-encoder-segment.md)
+- [The last audio file was lost if it outlasted its video](bug-last-audio-outlasts-video.md)
 - [A restart turned late and repeated files into new entries](bug-late-and-repeated-files-after-restart.md)
 - [Late audio and cues were lost before a splice or the end](bug-late-audio-before-splice.md)
 - [Late audio was listed as a gap and again as a file](bug-late-audio-listed-twice.md)
@@ -271,6 +283,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Long encrypted audio files followed gaps for their own time](bug-long-encrypted-audio-follows-its-gaps.md)
 - [The backlog of a long pause loses overtaken files](bug-long-pause-loses-overtaken-files.md)
 - [Encrypted segments became gaps when the encoder made them longer](bug-longer-encrypted-segments.md)
+- [One lost upload after an encoder's restart moved the dates back](bug-lost-upload-returns-to-crashed-session.md)
 - [Each low-latency part counted as an error](bug-low-latency-parts-counted-as-errors.md)
 - [A new encoder inherited the lag of its predecessor](bug-new-encoder-inherits-lag.md)
 - [A late rendition's old segments are saved after those of the restarted encoder](bug-old-segments-follow-restarted-encoder.md)
@@ -283,21 +296,29 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A long pause discarded segments that were only waiting](bug-pause-expires-waiting-segments.md)
 - [Playlists with a base URL matched no upload](bug-playlist-base-url.md)
 - [A playlist with CR line endings is ignored](bug-playlist-with-cr-is-ignored.md)
+- [A pull trusted the origin's sequence numbers](bug-pull-trusts-numbers.md)
 - [A replica was ready without a saved segment](bug-ready-without-a-segment.md)
 - [Renamed audio tracks changed a live playlist's numbers](bug-renamed-audio-changes-numbers.md)
 - [A restart with continued numbers lost audio or its discontinuity](bug-restart-with-continued-numbers.md)
+- [A restarted encoder was withheld for 6 s](bug-restarted-encoder-withheld.md)
 - [A restarted encoder's AES-128 segment fills a gap of an earlier downtime](bug-restarted-encrypted-encoder-fills-old-gap.md)
 - [A retried upload went on air again](bug-retried-upload-aired-again.md)
 - [A retry after EXT-X-ENDLIST was broadcast again](bug-retry-after-endlist.md)
 - [A restarted publisher put a new encoder's files into the previous one's gaps](bug-saved-gaps-take-files-of-next-encoder.md)
 - [A second multivariant playlist dropped renditions](bug-second-multivariant-playlist.md)
+- [A second SCTE-35 section in a packet kept its old time](bug-second-splice-in-a-packet.md)
 - [Segments that were listed over 10 s earlier were dropped](bug-segments-listed-early.md)
 - [Encrypted segments that differed only in their query got false gaps](bug-segments-named-by-query.md)
 - [Segments with their own initialization section vanished](bug-self-initializing-segments.md)
 - [The second group that named a playlist was empty](bug-shared-track-playlist.md)
 - [A short video dropout shortened the timeline](bug-short-dropout-shortens-timeline.md)
 - [A standby repeated the last two segments of a stream](bug-short-last-segment-repeated.md)
+- [Two short runs in turn were taken for simultaneous encoders](bug-short-runs-are-regrouped.md)
+- [One subtitle file hung its channel](bug-simultaneous-cues-hang-channel.md)
 - [One long AES-128 segment becomes gaps (a limit)](bug-single-long-encrypted-segment.md)
+- [One slow or overtaken upload at the start silenced a stream](bug-slow-first-upload-silences-stream.md)
+- [A spare publisher could not end a stream with separate audio](bug-spare-publisher-cannot-end-stream.md)
+- [A split MPEG-TS segment got other packet IDs](bug-split-packet-ids.md)
 - [The browser player showed an advertisement 2 s early](bug-stale-playlist-misplaces-splice.md)
 - [A stall of both encoders lost segments](bug-stall-of-both-encoders-loses-segments.md)
 - [Subtitles of a standby or an earlier encoder went on air](bug-subtitles-of-another-encoder.md)
@@ -312,6 +333,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A publisher's restart lost uploads that it had answered](bug-waiting-uploads-lost.md)
 - [WebVTT cues become the header](bug-webvtt-cues-become-header.md)
 - [Cues were sent under another file's timestamp map](bug-webvtt-timestamp-map.md)
+- [A wrong ingest token got status 401](bug-wrong-ingest-token-status.md)
 - [Segments were saved with another process's initialization section](bug-wrong-init-section.md)
 
 ### Bugs: origin and publisher
@@ -321,6 +343,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [An encoder's backlog after an outage was misplaced](bug-backlog-after-outage-is-misplaced.md)
 - [A backlog was dated by its arrival](bug-backlog-is-dated-by-its-arrival.md)
 - [An end or gaps in a backlog replaced a standby's segments](bug-backlog-keeps-standby-off-air.md)
+- [A backlog was never saved on a narrow uplink](bug-backlog-on-narrow-uplink.md)
 - [A blocked reader of the events stopped the broadcast](bug-blocked-event-reader.md)
 - [A segment with a corrupt inode was never replaced](bug-corrupt-inode-never-replaced.md)
 - [A corrupt inode kept a replica or a publisher from starting](bug-corrupt-inode-prevents-start.md)
@@ -339,10 +362,13 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A stream ended before a standby publisher could take over](bug-end-before-publisher-takeover.md)
 - [The operator's end was ignored after a takeover](bug-end-ignored-after-takeover.md)
 - [An entry was published without its file](bug-entry-committed-without-its-file.md)
+- [The origin discarded media on an estimate](bug-estimates-discard-media.md)
 - [A publisher with a full disk broadcast gaps instead of its standby's segments](bug-full-disk-blocks-standby.md)
 - [With full origin disks, the alarm blamed the publisher](bug-full-disks-blame-publisher.md)
 - [Two full disks stopped expiry](bug-full-disks-stop-expiry.md)
+- [A standby that was far ahead stopped the primary on its publisher](bug-full-standby-blocks-primary.md)
 - [The primary's gaps replaced segments that the standby had](bug-gaps-replace-standby-segments.md)
+- [Two healthy encoders alternated after a restore](bug-hold-outlasts-lease.md)
 - [After a restart, a late rendition was lost or saved in another entry](bug-late-rendition-after-restart-with-empty-spool.md)
 - [A takeover lost a late rendition](bug-late-rendition-lost-in-takeover.md)
 - [A late rendition was lost while the disk was full](bug-late-rendition-on-full-disk.md)
@@ -354,6 +380,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A replica that restarted beside an absent one reserved no gaps](bug-no-reservation-beside-absent-replica.md)
 - [A dead replica was never suspended under load](bug-no-suspension-under-load.md)
 - [One number named two segments after a loss that nobody reported](bug-number-reused-without-witness.md)
+- [Locked encoders got different offsets for one input](bug-offsets-belong-to-sessions.md)
 - [Replicas of older releases lost files and fields during an upgrade](bug-old-replica-in-quorum.md)
 - [An older copy of the spool took new segments for saved ones](bug-older-spool-discards-new-segment.md)
 - [An older copy of the spool lost new segments](bug-older-spool-loses-new-segments.md)
@@ -361,14 +388,18 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The loss of the oldest spool file left no gap](bug-oldest-spool-file-missing.md)
 - [One real-time interval made an encoder's backlog count as live](bug-one-real-time-interval-ends-backlog.md)
 - [The origin waits for an operator after two crashes (a limit)](bug-origin-waits-for-operator.md)
+- [An overloaded encoder kept the channel from a healthy one](bug-overloaded-encoder-keeps-channel.md)
 - [An overtaken segment was lost beside a standby with equal bytes](bug-overtaken-segment-beside-standby.md)
 - [A pause of the publisher or its disk replaced a healthy encoder](bug-publisher-pause-takeover.md)
+- [Publishing never resumed after `recover --accept-loss`](bug-recovery-refuses-candidates.md)
 - [A restore reused numbers that a reachable node remembered](bug-replica-ignores-reachable-witness.md)
 - [After a replica's pause, a standby discarded its backlog](bug-replica-pause-shifts-peer-clock.md)
 - [A restart after a full disk added gaps](bug-restart-after-full-disk.md)
 - [A restore after a wipe used sequence numbers again](bug-restore-after-wipe-reuses-numbers.md)
 - [Backups from before a channel's first entry left no gaps](bug-restore-before-first-entry.md)
+- [After a restore, replays hung at a late segment](bug-restore-leaves-late-segment-unavailable.md)
 - [A restore turned a stream's end into a gap](bug-restore-loses-stream-end.md)
+- [A restored origin gave a used number to a held candidate](bug-restore-numbers-held-candidate.md)
 - [A restore changed the discontinuities and tracks of listed entries](bug-restore-reshapes-listed-entries.md)
 - [A restore used audio sequence numbers again](bug-restore-rewinds-audio-numbers.md)
 - [An edge skipped a file that had been copied back](bug-restored-file-stays-lost.md)
@@ -376,6 +407,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A restarted publisher broadcast its encoder's retries again](bug-retried-backlog-aired-again.md)
 - [A restarted publisher saved a segment twice](bug-saved-twice-after-restart.md)
 - [Gaps of an earlier loss hid a corrective restore](bug-second-restore-keeps-gaps.md)
+- [A locked takeover skipped the rest of a short segment](bug-short-segment-precedes-unknown-standby.md)
 - [With several channels, a leader's narrow link froze every viewer](bug-slow-leader-with-many-channels.md)
 - [One slow replica stalled the broadcast](bug-slow-replica.md)
 - [A corrupt inode kept the publisher from starting](bug-spool-corrupt-inode.md)
@@ -385,6 +417,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The spool limit omitted headers](bug-spool-size-omits-headers.md)
 - [A returning publisher broadcast its stale backlog](bug-stale-backlog.md)
 - [A crash after a full disk brought back an old initialization section](bug-stale-init-section-after-full-disk.md)
+- [A standby's backlog froze the channel](bug-standby-backlog-freezes-channel.md)
 - [A standby forgot its encoder's lag in a crash](bug-standby-crash-forgets-lag.md)
 - [Both publishers discarded the same segments](bug-standby-discards-unsaved.md)
 - [A standby that was never on air ended the stream, and the primary lost its backlog](bug-standby-ends-running-stream.md)
@@ -405,14 +438,17 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A segment file without read permission was never replaced](bug-unreadable-segment-file.md)
 - [A spool disk that takes no write leaves no gaps](bug-unwritable-spool-leaves-no-gaps.md)
 - [One upload crashed the replicas or stopped every channel](bug-upload-stops-all-channels.md)
+- [A restored origin ignored witnesses whose answers were long](bug-witness-answers-time-out.md)
 
 ### Bugs: edges, shields and steering
 
 - [One full access link made idle edges refuse viewers of other networks](bug-access-link-taken-for-uplink.md)
 - [A full link with several prefixes evicted viewers of other networks](bug-clean-viewers-evicted.md)
 - [A clock difference between edges moved steered HLS players](bug-clock-difference-moves-hls-viewers.md)
+- [Connections were neither finished nor reset](bug-connections-hang-after-takeover.md)
 - [Load reports that were always late made a surge herd](bug-constant-report-delay-herds.md)
 - [Delayed heartbeats hid a slow link](bug-delayed-heartbeats-hide-slow-link.md)
+- [An edge at its CPU limit stopped the HLS viewers that it had](bug-edge-collapses-at-cpu-limit.md)
 - [An edge needed twice the documented memory](bug-edge-memory-exceeds-cache-sizes.md)
 - [A healthy edge took itself for slow after an outage of the origin](bug-edge-slow-after-origin-outage.md)
 - [An edge does not recover after other processes have saturated its core](bug-edge-stays-overloaded-after-sharing-core.md)
@@ -428,6 +464,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [One waiting viewer kept an edge from finding its narrowed uplink](bug-idle-prefix-blocks-cut.md)
 - [Idle sessions kept their share of an edge](bug-idle-sessions-hold-grants.md)
 - [Viewers froze while an idle viewer delayed a capacity cut](bug-idle-viewer-delays-cut.md)
+- [Large timelines never loaded](bug-large-timelines-never-load.md)
 - [The first edge to notice lossy shields sends its viewers away](bug-lossy-shields-move-viewers.md)
 - [A viewer leaves a healthy edge after an outage of its own link](bug-lossy-viewer-leaves-healthy-edge.md)
 - [After a move to HTTPS, the edge waited for symbols that the old path had dropped](bug-lost-symbols-count-for-new-path.md)
@@ -435,6 +472,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Viewers waited over 5 s when an uplink narrowed sharply](bug-narrowed-uplink-stalls-viewers.md)
 - [An edge exceeded its capacity as its isolation ended](bug-node-traffic-exceeds-capacity.md)
 - [One viewer's loss reports cut an edge's capacity](bug-one-viewer-cuts-uplink-estimate.md)
+- [A takeover's orphans waited behind its new connections](bug-orphans-wait-behind-new-connections.md)
 - [Edges that had lost capacity refused the CDN's live pulls](bug-overfull-edges-refuse-live-pulls.md)
 - [Requests without a token stalled new HTTPS viewers](bug-overhead-queue.md)
 - [Idle connections of many addresses closed the encoder's connections](bug-parallel-connections-closed.md)
@@ -446,6 +484,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A removed edge got viewers again after steering restarted](bug-removed-edge-returns.md)
 - [A restarted edge offered a removed edge to HLS players](bug-restarted-edge-offers-removed-edge.md)
 - [A restore lost a stream's end after the shields had restarted](bug-restarted-relay-forgets-stream-end.md)
+- [Restored connections blocked the next listener for a minute](bug-restored-sockets-block-listeners.md)
 - [Stalled HTTPS connections that resumed together exceeded the capacity](bug-resumed-connections-exceed-capacity.md)
 - [Unanswered attach requests kept a saturated edge from recovering](bug-retries-keep-edge-saturated.md)
 - [A saturated edge recovers slowly from a pause or a flood of joins](bug-saturated-edge-does-not-recover.md)
@@ -490,9 +529,12 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A replay playlist renumbered its segments when the next stream began](bug-replay-renumbered-at-restart.md)
 - [The browser player's replay skipped a stream after a change of the container](bug-replay-skips-stream-after-container-change.md)
 - [A replay started early if its playlist ended before the live point](bug-replay-start-before-format-change.md)
+- [A native replay began too early, or not at all, and a return to live lost tags](bug-replay-start.md)
+- [Replays started in expired media](bug-replay-starts-in-expired-media.md)
 - [A restore made an edge's replay playlist 404 for good](bug-restore-empties-replay-playlist.md)
 - [A seek in the browser player lands late if streams' dates overlap](bug-seek-lands-late-if-dates-overlap.md)
 - [A replay from the newest segment stayed at the lowest rendition](bug-short-replay-lowest-rendition.md)
+- [Replays were resolved against a stale live point](bug-stale-live-point.md)
 
 ### Bugs: stock players
 
@@ -510,8 +552,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Chromium's own player failed to start during an encoder's outage](bug-chromium-start-in-outage.md)
 - [Chromium's own player failed to start with short audio files](bug-chromium-start-with-short-audio.md)
 - [A player changed its language when it moved to a cloned pathway](bug-clone-changes-language.md)
+- [DASH lacked rules that HLS has](bug-dash-lacks-rules-of-hls.md)
 - [An active date range left the live playlist](bug-date-range-leaves-playlist.md)
 - [Date ranges and dates did not reach viewers](bug-date-ranges-dropped.md)
+- [A delta update hid a backlog, and replays froze](bug-delta-update-hides-backlog.md)
 - [The guide's code joined once for each error](bug-guide-code-repeats-joins.md)
 - [The ingest guide's commands let anyone go on air](bug-guide-opens-public-listeners.md)
 - [The ingest guide's command showed subtitles 1.4 s early](bug-guide-subtitles-are-early.md)
@@ -527,8 +571,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [An HLS session kept the timeout of its first target duration](bug-hls-timeout-of-old-target.md)
 - [A Spanish playlist served English after an encoder's restart](bug-hls-track-changes-language.md)
 - [An outage of the manifest's edge moved the viewers of healthy edges](bug-hls-viewers-leave-healthy-edges.md)
+- [Playlists and MPDs took back what they had listed](bug-listed-media-changes.md)
 - [Gaps make the browser player join again](bug-live-gaps-cause-rejoin.md)
 - [A live playlist listed expired segments](bug-live-playlist-lists-expired.md)
+- [A restart with a lower limit stopped pinned players](bug-lower-limit-stops-pinned-players.md)
 - [The steering manifest kept a player on a full edge](bug-manifest-keeps-full-backup.md)
 - [Steering manifests preferred a removed edge](bug-manifest-keeps-removed-edge.md)
 - [mpv, VLC and ffmpeg played a replay at the live point](bug-pinned-players-ignore-replay.md)
@@ -574,6 +620,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A paused replay on the CDN lost segments](bug-cdn-replay-skips-after-pause.md)
 - [The CDN served a rehearsal's bytes](bug-cdn-serves-earlier-timeline.md)
 - [GStreamer jumped back in the replay of an ended stream on the CDN](bug-gstreamer-jumps-back-on-cdn.md)
+- [Invented clip names on the CDN overloaded an edge](bug-invented-clip-names.md)
 - [The steering manifest kept a player on a dead CDN](bug-manifest-keeps-dead-cdn.md)
 - [A placed viewer was refused although the CDN worked](bug-placed-viewer-refused-despite-cdn.md)
 - [A starting edge answered the CDN with 404](bug-starting-edge-answers-cdn-404.md)
@@ -581,6 +628,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 ### Bugs: native viewers, the gateway and recordings
 
 - [Clients got no audio beside the largest segments](bug-audio-beside-largest-segment.md)
+- [A native viewer depended on one lookup of steering's names](bug-client-steering-names.md)
 - [Conversion to MPEG-TS dropped emsg boxes other than ID3](bug-conversion-drops-other-emsg.md)
 - [Conversion to MPEG-TS failed, shifted times and dropped ID3 tags](bug-conversion-to-mpegts.md)
 - [Audio and subtitle playlists had no cue tags](bug-cue-tags-in-track-playlists.md)
@@ -588,6 +636,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The gateway and the mobile player kept a denied token](bug-denied-token-is-kept.md)
 - [An expired start sequence played other content](bug-expired-start-sequence.md)
 - [Viewers left UDP after several jumps](bug-false-udp-fallback-after-jumps.md)
+- [One unanswered request for the first token hung the gateway](bug-first-token-request-hangs.md)
 - [One lost upload ended the recording of a ladder with two codecs](bug-gap-in-lowest-codec-ends-recording.md)
 - [Chromium's own player behind the gateway missed the first segment](bug-gateway-chromium-start.md)
 - [Script players behind the gateway fail at an early dropout of late audio](bug-gateway-dropout-of-late-audio.md)
@@ -600,6 +649,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Late audio that dropped out right after the join never played behind the gateway](bug-gateway-late-audio-drops-out-after-join.md)
 - [Late audio stopped browsers behind the gateway](bug-gateway-late-audio-stops-chromium.md)
 - [The gateway omitted closed captions and VIDEO-RANGE](bug-gateway-omits-captions.md)
+- [A replay behind the gateway lost frames](bug-gateway-replay-loses-frames.md)
 - [Script players fail in a gateway replay that starts in an audio dropout](bug-gateway-replay-starts-in-audio-dropout.md)
 - [The gateway offered old segments after its idle timeout](bug-gateway-resumes-with-stale-segments.md)
 - [hls.js behind the gateway misplaced cues after a change of rendition](bug-gateway-subtitle-time.md)
@@ -621,6 +671,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [MP3 at two sample rates ended a recording](bug-mp3-sample-rate-ends-recording.md)
 - [An MP4 recording that began during an audio pause failed when the audio returned](bug-mp4-recording-audio-pause.md)
 - [Multiplexing dropped or damaged audio, colors and SCTE-35](bug-multiplexing-loses-descriptions.md)
+- [Native viewers lost the sound before a dropout, and a replay of the audio alone stopped](bug-native-viewer-loses-audio-before-dropout.md)
 - [A new viewer of parts freezes at a late segment](bug-new-viewer-of-parts-freezes.md)
 - [The browser player does not report a pending track](bug-pending-track-is-not-reported.md)
 - [Recorded cues started again from 0 beside AES-128 video](bug-recorded-cues-beside-aes-128.md)
@@ -643,6 +694,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The gateway answered 403 although a new token was available](bug-token-backoff-outlasts-gateway-request.md)
 - [A change of tracks or position lost the slot on a full edge](bug-track-change-loses-slot.md)
 - [A native viewer reported `Unreachable` in an ordinary failover](bug-unreachable-in-failover.md)
+- [A native viewer hung for good after an outage](bug-viewer-hangs-after-outage.md)
 - [Native clients lost trailing audio before each splice](bug-watch-loses-late-audio-before-splice.md)
 - [`watch --replay-for` exited at an earlier stream's end](bug-watch-replay-for-end.md)
 - [`watch --output -` died of SIGPIPE](bug-watch-sigpipe.md)
@@ -707,17 +759,21 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [One sender could use up steering's media budget and proofs](bug-one-sender-uses-media-budget.md)
 - [One subject could lower its network's start rate](bug-one-subject-lowers-start-rate.md)
 - [One token's repeated joins got other viewers refused](bug-one-token-fills-join-backlog.md)
+- [A public origin could make a pull request internal addresses](bug-pull-reaches-internal-addresses.md)
 - [One-byte ranges escaped a ticket's rate limit](bug-ranges-escape-rate-limit.md)
 - [A region that had missed a ticket rotation raised no alarm](bug-region-without-ticket-key.md)
 - [An open HLS session outlived its ticket key](bug-retired-ticket-key.md)
+- [`revoke` succeeded and revoked nobody, and three paths skipped a token's limits](bug-revocations-without-effect.md)
 - [A session outlives its token by 4 hours](bug-session-outlives-token.md)
 - [Steering logged a signed CDN URL](bug-signed-url-in-log.md)
 - [Nothing reported a node that had missed a ticket rotation](bug-stale-ticket-key.md)
 - [Nothing reported a steering node that had missed a token rotation](bug-stale-token-key.md)
+- [One ticket took 2 Gbit/s from a steering node](bug-start-pathway-ignores-media-budget.md)
 - [A steering node's clock delays a token's renewal](bug-steering-clock-delays-token-renewal.md)
 - [A ticket rotation took away failover without steering](bug-ticket-rotation-disables-failover.md)
 - [Eight tokens without `sub` can fill an edge](bug-tokens-without-subject-fill-edge.md)
 - [Tunnels of playing viewers counted as unauthenticated](bug-tunnel-owner.md)
+- [A native viewer's ticket played over HLS for ever](bug-udp-ticket-plays-over-hls.md)
 - [Steering refused viewers for tickets that nobody used](bug-unused-tickets.md)
 
 ### Bugs: operations and monitoring
@@ -763,9 +819,14 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A rolling upgrade failed new viewers of the CDN](bug-steering-restarts-before-edges.md)
 - [Steering's start and reloads waited for DNS](bug-steering-waits-for-dns.md)
 - [A stopping edge logged no HLS sessions](bug-stopped-edge-omits-hls-records.md)
+- [The supervisor followed the files instead of its node](bug-supervisor-follows-files.md)
+- [The supervisor trusted its last command instead of the kernel](bug-supervisor-trusts-its-last-command.md)
 - [The dashboard's total of joins fell](bug-total-of-joins-falls.md)
 - [`spillway tune` deleted the default route](bug-tune-deletes-route.md)
+- [Commands reached the wrong unlisted edge, or omitted one](bug-unlisted-edges-and-commands.md)
 - [The off-air alert ended when the viewers gave up](bug-unwatched-channel-has-no-alert.md)
+- [An upgrade reset HLS connections, and garbled session counts](bug-upgrade-changes-formats.md)
+- [Nobody counted the viewers of adopted addresses](bug-viewers-of-adopted-addresses.md)
 - [The dashboard hid the viewers of dead edges](bug-viewers-of-dead-edges-are-not-counted.md)
 
 ### Bugs: benchmarks and tests
@@ -784,6 +845,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Checks excused needless moves and long waits](bug-checks-excuse-moves-and-waits.md)
 - [CI could not fail on a missed time bound](bug-ci-passes-missed-time-bounds.md)
 - [Violations of durability in a generator without file descriptors](bug-durability-check-without-descriptors.md)
+- [The model of hls.js could lose its audio for good](bug-hls-js-model-loses-audio.md)
+- [The model of Media3 could report wrong bytes](bug-media3-model-resumes-after-error-text.md)
 - [A rehearsal passed with a far lower ladder than the channel's](bug-rehearsal-accepts-lower-ladder.md)
 - [A rehearsal gave no verdict on lag](bug-rehearsal-ignores-lag.md)
 - [A rehearsal reported lag for another segment duration](bug-rehearsal-reports-false-lag.md)
@@ -792,3 +855,4 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Viewers counted as stalled for minutes after a jump](bug-stall-ratio-after-jumps.md)
 - [The test network races with its cleanup](bug-test-network-races-with-cleanup.md)
 - [Tests could skip in CI](bug-tests-skip-in-ci.md)
+- [Between machines, a benchmark moved viewers that a successor already served](bug-viewers-leave-an-address-that-is-taken-over.md)

@@ -82,7 +82,7 @@ func TestCrashDuringTheOnlyUploadOfAnInitSection(t *testing.T) {
 		uploads := dropUploads(scheduleBroadcast(t, segments, testTrack{name: "v", width: 160}), "v/init.mp4", 0)
 		source.pushUploads(uploads, []timedUpload{{offset: tick, path: "crash"}})
 		time.Sleep(pendingTimeout)
-		testutil.ExpectFailure(t, "a lost initialization section stops fMP4", `^4 segments are unplaced: .*initialization section is missing`, func() error {
+		testutil.ExpectFailure(t, "lost-init-section-stops-fmp4", `^4 segments are unplaced: .*initialization section is missing`, func() error {
 			if source.formatLabels("v") == joinNames(segments) {
 				return nil
 			}
