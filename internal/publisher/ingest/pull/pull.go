@@ -183,8 +183,10 @@ func (o *origin) fetchResource(ctx context.Context, source resource) (body []byt
 		return nil, base, describeError(source.address, fmt.Errorf("status must be %d, got %d", expectedStatus, response.StatusCode))
 	}
 	body, err = o.target.ReadBody(&progressReader{response.Body, silence})
-	if err == nil && (len(body) == 0 || source.length > 0 && int64(len(body)) != source.length) {
-		err = fmt.Errorf("body must have %d bytes or, without a range, at least one, got %d", source.length, len(body))
+	if err == nil && source.length > 0 && int64(len(body)) != source.length {
+		err = fmt.Errorf("body must have the %d bytes of its range, got %d", source.length, len(body))
+	} else if err == nil && len(body) == 0 {
+		err = errors.New("body must not be empty")
 	}
 	return body, resource{address: response.Request.URL, isFromPublicServer: isPublic.Load()}, describeError(source.address, err)
 }
