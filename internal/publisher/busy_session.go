@@ -33,6 +33,7 @@ func (q *channelQueue) overtakeBusySessions() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var overtaking, waiting []*record
+	var passedCount int
 	for index, stored := range q.records {
 		if stored.IsPinned || q.getSequence(stored) != 0 {
 			waiting = append(waiting, q.records[index:]...)
@@ -41,8 +42,11 @@ func (q *channelQueue) overtakeBusySessions() bool {
 		if stored.session.RemovedOrdinal == 0 || slices.Contains(q.busySessions, stored.Session) {
 			waiting = append(waiting, stored)
 		} else {
-			overtaking = append(overtaking, stored)
+			overtaking, passedCount = append(overtaking, stored), len(waiting)
 		}
+	}
+	for _, passed := range waiting[:passedCount] {
+		passed.isRestored = false // The origin would take its age, which exceeds that of earlier uploads, for a step of the clock.
 	}
 	q.records = slices.Concat(overtaking, waiting)
 	return len(overtaking) > 0

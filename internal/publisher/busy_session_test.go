@@ -70,3 +70,14 @@ func TestSessionOnAirPassesAStandbyForWhichTheOriginHasNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestPassedRecordDoesNotAskForACorrectionOfItsAge(t *testing.T) {
+	onAir, standby := &encoderSession{sessionState: sessionState{ID: 1, RemovedOrdinal: 1}}, &encoderSession{sessionState: sessionState{ID: 2, RemovedOrdinal: 1}}
+	q := &channelQueue{Publisher: &Publisher{}, busySessions: []uint64{standby.ID}}
+	for _, source := range []*encoderSession{standby, onAir, standby} {
+		q.records = append(q.records, &record{Version: spoolVersion, Session: source.ID, session: source, isRestored: true})
+	}
+	if !q.overtakeBusySessions() || !q.records[0].isRestored || q.records[1].isRestored || !q.records[2].isRestored {
+		t.Errorf("got the marks %t, %t and %t, expected none only for the passed record", q.records[0].isRestored, q.records[1].isRestored, q.records[2].isRestored)
+	}
+}
