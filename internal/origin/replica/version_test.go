@@ -9,28 +9,56 @@ import (
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
+// versionRecorder makes one replica report olderVersion, and has the highest versions of the commands since.
+type versionRecorder struct {
+	olderID                              uint64
+	olderVersion, version, commonVersion int
+}
+
+func (r *versionRecorder) tamperMessage(message *replica.Message) *replica.Message {
+	if message.From == r.olderID {
+		message.Report.CommandVersion = r.olderVersion
+	}
+	// That replica's own proposals get its version too, through the reports that it receives.
+	if message.To == r.olderID {
+		message.Report.CommandVersion = min(message.Report.CommandVersion, r.olderVersion)
+	}
+	for _, entry := range message.Raft.GetEntries() {
+		var command timeline.Command
+		if json.Unmarshal(entry.GetData(), &command) == nil {
+			r.version, r.commonVersion = max(r.version, command.Version), max(r.commonVersion, command.CommonVersion)
+		}
+	}
+	return message
+}
+
 func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
+	for _, olderIndex := range []int{1, 2} {
+		s := newSimulation(1, newFaultFreeConditions())
+		for index, expected := range []int{timeline.CandidateCommandVersion, timeline.CommandVersion} {
+			recorder := &versionRecorder{olderID: s.machines[olderIndex].id, olderVersion: expected}
+			s.tamperMessage = recorder.tamperMessage
+			s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
+			s.runFor(time.Second)
+			if s.machines[0].saveSequence(uint64(index + 1)); recorder.version != expected || recorder.commonVersion != expected {
+				t.Errorf("got the version %d and the common version %d, expected %d", recorder.version, recorder.commonVersion, expected)
+			}
+		}
+	}
+}
+
+func TestAbsentPeerKeepsTheCommonVersionAtThePreviousRelease(t *testing.T) {
 	s := newSimulation(1, newFaultFreeConditions())
-	a := s.machines[0]
-	for index, expected := range []int{timeline.CandidateCommandVersion, timeline.CommandVersion} {
-		var version, commonVersion int
-		s.tamperMessage = func(message *replica.Message) *replica.Message {
-			// One replica is older, and that one proposes by the version that it hears.
-			if older := s.machines[2]; message.From == older.id || message.To == older.id {
-				message.Report.CommandVersion = expected
-			}
-			for _, entry := range message.Raft.GetEntries() {
-				var command timeline.Command
-				if json.Unmarshal(entry.GetData(), &command) == nil {
-					version, commonVersion = max(version, command.Version), max(commonVersion, command.CommonVersion)
-				}
-			}
-			return message
-		}
-		s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
-		s.runFor(time.Second)
-		if a.saveSequence(uint64(index + 1)); version != expected || commonVersion != expected {
-			t.Errorf("got the version %d and the common version %d, expected %d", version, commonVersion, expected)
-		}
+	a, b, c := s.machines[0], s.machines[1], s.machines[2]
+	recorder := &versionRecorder{olderID: c.id, olderVersion: timeline.CandidateCommandVersion}
+	s.tamperMessage = recorder.tamperMessage
+	s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
+	c.crashProcess()
+	s.requireSuspended(a, c)
+	b.crashProcess()
+	b.startProcess()
+	s.requireWithin(time.Minute, "the replica has recovered", b.isReady)
+	if b.saveSequence(1); recorder.commonVersion != timeline.CandidateCommandVersion {
+		t.Errorf("got the common version %d, expected %d", recorder.commonVersion, timeline.CandidateCommandVersion)
 	}
 }
