@@ -50,7 +50,9 @@ type runOrigin struct {
 	getView               func(request *http.Request, elapsed time.Duration) originView
 	getMultivariant       func() string
 	isDated, isSingleFile bool
-	mutex                 sync.Mutex
+	// files has further ones by name.
+	files map[string]string
+	mutex sync.Mutex
 }
 
 func newRunOrigin(runs ...encoderRun) *runOrigin {
@@ -116,6 +118,8 @@ func (o *runOrigin) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch index := int(parseDigits(numberPattern.FindString(name))) % 1000; {
 	case view.fails:
 		status = http.StatusServiceUnavailable
+	case o.files[name] != "":
+		body = []byte(o.files[name])
 	case name == "master.m3u8":
 		body = []byte(o.getMultivariant())
 	case name == "index.m3u8":
@@ -379,6 +383,37 @@ func TestPulledTracksChangeTheirEncoderTogetherAndOnlyAfterAStall(t *testing.T) 
 			}
 		}
 		p.expectLastWidth(176)
+	})
+}
+
+func TestPullDoesNotWaitForABackupWhoseEncoderHasStartedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newRunOrigin(encoderRun{segmentCount: 40})
+		origin.getMultivariant = func() string {
+			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow/index.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\nhttp://backup.test/live/low/index.m3u8\n"
+		}
+		origin.getView = func(request *http.Request, elapsed time.Duration) originView {
+			if request.URL.Host == "backup.test" {
+				return originView{age: 24 * time.Second, encoder: &encoderRun{firstSample: 5000}}
+			}
+			return originView{fails: elapsed > 41*time.Second}
+		}
+		// The age of the backup's newest segment is unknown, so one of the same time as the primary's last can precede it.
+		pullRuns(t, origin, 0, 0).expectPulledSegments("low", 0, 20, 107, 140)
+	})
+}
+
+func TestSubtitlesWithoutNewSegmentsAreNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin := newRunOrigin(encoderRun{segmentCount: 10})
+		origin.getMultivariant = func() string {
+			return pulledMultivariant + "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",NAME=\"English\",URI=\"text/cues.m3u8\"\n"
+		}
+		origin.files = map[string]string{"cues.m3u8": "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.vtt\n", "0.vtt": "WEBVTT\n\n"}
+		p := pullRuns(t, origin, 0, 0)
+		if p.expectPulledSegments(pulledTracks, 0, 10); strings.Contains(p.getChannelStatus().LastError, "no new segment") {
+			t.Errorf("got the error %q, expected none for subtitles", p.getChannelStatus().LastError)
+		}
 	})
 }
 

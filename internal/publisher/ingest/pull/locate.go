@@ -16,6 +16,8 @@ const (
 	startSegmentCount = media.MaxLiveLagSegments
 	// maxServerLag bounds how far behind a cache or a server is taken to be. An origin that advances further back has restarted.
 	maxServerLag = time.Minute
+	// A backup with other bytes that is over maxBackupLagCount target durations behind has an encoder with its own timestamps.
+	maxBackupLagCount = 5
 	// maxCandidateCount bounds the segments that are fetched to find a record that has no timestamp.
 	maxCandidateCount = 6
 )
@@ -124,7 +126,8 @@ func (l *locator) isSameMedia(recordIndex, index int, found content, isNamed boo
 		return found.Digest == passed.Digest && recordIndex == l.findAnchorIndex()
 	default:
 		// Another encoder or packager has other bytes for the same time. So has a restarted one, but that reaches the time late.
-		return l.host != l.Host || l.measureLag(recordIndex, index) <= l.playlist.targetDuration*5/4
+		lag := l.measureLag(recordIndex, index)
+		return lag <= l.playlist.targetDuration*5/4 || l.host != l.Host && lag <= maxBackupLagCount*l.playlist.targetDuration
 	}
 }
 

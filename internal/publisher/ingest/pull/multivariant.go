@@ -160,6 +160,8 @@ type multivariantPlaylist struct {
 	// tracks has the URLs of each media playlist by its directory.
 	tracks map[string][]resource
 	names  trackNames
+	// isText has the directories of subtitles.
+	isText map[string]bool
 }
 
 // parseMultivariant gives a track its directory in previous if only its URI has changed, because an origin can put a new session ID there with each reload.
@@ -169,7 +171,7 @@ func parseMultivariant(base resource, lines []string, previous trackNames) (*mul
 		return nil, err
 	}
 	all = all.selectTracks()
-	parsed := &multivariantPlaylist{tracks: map[string][]resource{}, names: trackNames{}}
+	parsed := &multivariantPlaylist{tracks: map[string][]resource{}, names: trackNames{}, isText: map[string]bool{}}
 	directories, counts, isListed := map[string]string{}, map[string]int{}, map[uint32]bool{}
 	for _, declared := range all {
 		if declared.uris != nil {
@@ -210,6 +212,7 @@ func parseMultivariant(base resource, lines []string, previous trackNames) (*mul
 }
 
 func (p *multivariantPlaylist) addTrack(declared *declaration, directory string, addresses []resource) {
+	p.isText[directory] = declared.attributes.GetValue("TYPE") == "SUBTITLES"
 	for _, added := range addresses {
 		if !slices.ContainsFunc(p.tracks[directory], func(known resource) bool { return known.address.String() == added.address.String() }) {
 			p.tracks[directory] = append(p.tracks[directory], added)

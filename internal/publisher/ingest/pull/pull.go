@@ -80,7 +80,7 @@ func Follow(ctx context.Context, client *http.Client, address *url.URL, target T
 			continue
 		}
 		declared, o.names = playlist.text, playlist.names
-		o.setTracks(ctx, playlist.tracks, &followers)
+		o.setTracks(ctx, playlist, &followers)
 	}
 }
 
@@ -112,7 +112,8 @@ func recoverError(err *error) {
 }
 
 // setTracks starts and stops followers, and gives the others their current URLs.
-func (o *origin) setTracks(ctx context.Context, addresses map[string][]resource, followers *sync.WaitGroup) {
+func (o *origin) setTracks(ctx context.Context, playlist *multivariantPlaylist, followers *sync.WaitGroup) {
+	addresses := playlist.tracks
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	maps.DeleteFunc(o.tracks, func(directory string, followed *track) bool {
@@ -124,7 +125,7 @@ func (o *origin) setTracks(ctx context.Context, addresses map[string][]resource,
 	for directory, trackAddresses := range addresses {
 		if o.tracks[directory] == nil {
 			trackContext, stop := context.WithCancel(ctx)
-			added := &track{origin: o, directory: directory, stop: stop, trackStatus: trackStatus{backlog: unknownBacklog}}
+			added := &track{origin: o, directory: directory, stop: stop, isText: playlist.isText[directory], trackStatus: trackStatus{backlog: unknownBacklog}}
 			o.tracks[directory] = added
 			followers.Go(func() {
 				if added.followPlaylist(trackContext); ctx.Err() == nil {

@@ -59,7 +59,7 @@ func (t *track) announceServer() time.Time {
 // recordServerProgress follows each segment that is passed on.
 func (t *track) recordServerProgress() {
 	t.updateStatus(func() {
-		if t.addressIndex != t.passedIndex && t.addressIndex != t.origin.serverIndex && !t.isFollowing {
+		if t.addressIndex != t.passedIndex && t.addressIndex != t.origin.serverIndex && !t.isFollowing && !t.isText {
 			t.announceServer()
 		}
 	})
@@ -74,7 +74,7 @@ func (t *track) followOtherTracks() bool {
 			t.knownServerTime, index, isRestart = o.serverTime, o.serverIndex%len(t.addresses), o.restartTime.Equal(o.serverTime)
 		}
 	})
-	if index == t.addressIndex || index == t.leftIndex && time.Since(t.leftTime) < returnDelay && time.Now().Before(t.getStallTime()) {
+	if index == t.addressIndex || index == t.leftIndex && time.Since(t.leftTime) < returnDelay && !t.isStalled() {
 		return false
 	}
 	t.selectAddress(index)

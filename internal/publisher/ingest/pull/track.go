@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -29,6 +28,8 @@ type track struct {
 	origin    *origin
 	directory string
 	stop      func()
+	// isText means subtitles, which can have segments only with their cues. They follow the other tracks, and lead none.
+	isText bool
 	// The origin's mutex guards addresses, which are those in the newest multivariant playlist, and trackStatus.
 	addresses []resource
 	trackStatus
@@ -52,6 +53,12 @@ func (t *track) getPlaylistPath() string { return t.directory + "/" + playlistNa
 // getStallTime returns when the next segment is overdue.
 func (t *track) getStallTime() time.Time { return t.ProgressTime.Add(t.targetDuration * 3 / 2) }
 
+// isStalled does not wait for the long segments of subtitles if another track has restarted.
+func (t *track) isStalled() (isStalled bool) {
+	t.updateStatus(func() { isStalled = t.isText && t.origin.restartTime.After(t.ProgressTime) })
+	return isStalled || time.Now().After(t.getStallTime())
+}
+
 func (t *track) followPlaylist(ctx context.Context) {
 	t.origin.target.LoadState(t.directory, &t.history)
 	t.contents, t.sightings, t.targetDuration, t.reportTime = map[string]content{}, map[int]sighting{}, defaultTargetDuration, time.Now()
@@ -61,7 +68,7 @@ func (t *track) followPlaylist(ctx context.Context) {
 		t.followOtherTracks()
 		interval, err := t.pollPlaylist(ctx)
 		t.updateStatus(func() { t.backlog, t.stallTime = 0, t.getStallTime() })
-		isStalled := !t.IsEnded && time.Now().After(t.getStallTime())
+		isStalled := !t.IsEnded && t.isStalled() && (err != nil || !t.isText)
 		switch {
 		case errors.Is(err, errTimestampJump):
 			t.isTrusted, interval = false, 0
@@ -139,7 +146,7 @@ type cursor struct {
 
 // findNextSegment returns nil if playlist does not continue the history.
 func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, pollTime time.Time) (*cursor, error) {
-	next := &cursor{playlist: playlist, pollTime: pollTime, isVerified: !t.isTrusted || time.Now().After(t.getStallTime())}
+	next := &cursor{playlist: playlist, pollTime: pollTime, isVerified: !t.isTrusted || t.isStalled()}
 	if len(t.Records) == 0 {
 		next.index, next.isRestart = t.findFirstIndex(playlist)
 		next.number = playlist.segments[0].sequence + uint64(next.index)
@@ -191,10 +198,10 @@ func (t *track) decideRestart(ctx context.Context, l *locator, found location, i
 		first = sighting{*l.playlist.getNewest(), len(l.playlist.segments)}
 		t.sightings[t.addressIndex] = first
 	}
-	isStalled := time.Now().After(t.getStallTime())
+	isStalled := t.isStalled()
 	isRestart := isVerified && (isStalled && found.verdict != verdictContinues && l.confirmsRestart(found, first) || t.followsRestart && found.verdict >= verdictUnknown)
 	t.updateStatus(func() {
-		if t.decisionTime = time.Now(); isRestart && !t.isFollowing && t.getLast().Container != media.ContainerWebVTT && !t.origin.restartTime.After(t.ProgressTime) {
+		if t.decisionTime = time.Now(); isRestart && !t.isFollowing && !t.isText && !t.origin.restartTime.After(t.ProgressTime) {
 			t.origin.restartTime = t.announceServer()
 		}
 	})
@@ -277,7 +284,7 @@ type fetchedSegment struct {
 // fetchSegment also fetches the initialization section if that can be new.
 func (t *track) fetchSegment(ctx context.Context, next *cursor) (fetched fetchedSegment, err error) {
 	listed := &next.playlist.segments[next.index]
-	if listed.isDiscontinuity || next.isRestart || listed.initName != t.InitName || next.isVerified && time.Now().After(t.getStallTime()) {
+	if listed.isDiscontinuity || next.isRestart || listed.initName != t.InitName || next.isVerified && t.isStalled() {
 		t.initSection = nil // This also applies to the next segment, if listed is a gap or is skipped.
 	}
 	if listed.isGap {
