@@ -191,10 +191,10 @@ func TestLockedStandbyReplacesAnEncoderWithAStoppedRendition(t *testing.T) {
 	}
 }
 
-// requireSegments expects exactly these in the channel, and no missed media.
+// requireSegments expects exactly these in the channel, and no missed media or copy.
 func (b *broadcast) requireSegments(t *testing.T, expected ...[]*segment) {
 	t.Helper()
-	if len(b.missed) > 0 || !slices.EqualFunc(listMedia(b.entries), slices.Concat(expected...), func(saved entry, sent *segment) bool { return saved.getSegment() == sent }) {
+	if len(b.missed)+len(b.copies) > 0 || !slices.EqualFunc(listMedia(b.entries), slices.Concat(expected...), func(saved entry, sent *segment) bool { return saved.getSegment() == sent }) {
 		t.Errorf("expected %v, got\n%s", expected, b.formatResult())
 	}
 }
