@@ -15,6 +15,15 @@ import (
 // maxCueDelayCount entries after its own can store a late cue. That covers a subtitle file of 12 s beside video segments of 2 s.
 const maxCueDelayCount = 6
 
+// sendWebVTTFragment answers the request for the WebVTT segment in entry, which has been converted to fragment.
+func (h *Handler) sendWebVTTFragment(ctx context.Context, writer *responseWriter, fragment []byte, entry *media.Entry, priority feed.Priority) {
+	body, isFinal := h.appendLateCues(ctx, writer.request, fragment, entry, priority)
+	if !isFinal {
+		writer.Header().Set("Cache-Control", "no-store")
+	}
+	h.sendBody(writer, body)
+}
+
 // appendLateCues appends to fragment, the WebVTT segment of r in entry, the fragments of the later entries that store cues of its time.
 // dash.js loads text only one segment ahead, and so would get those after their time. Both script players drop a cue that they get twice.
 // It reports whether the result is final, which it is not near the live point or after a failed fetch.

@@ -229,7 +229,8 @@ func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed present
 	h.store.renders.Inc()
 	source := mpd.Source{
 		Presentation: listed, IsStatic: selection.Kind == dashformat.Clip, RenditionCount: selection.RenditionCount,
-		DateRangeEntries: h.options.Timeline.GetWindow().ListDateRangeEntries(r.getNewestEntry().Channel),
+		DateRangeEntries:   h.options.Timeline.GetWindow().ListDateRangeEntries(r.getNewestEntry().Channel),
+		InbandEventStreams: h.store.eventStreams.listStreams(r.getNewestEntry().Channel),
 		DescribeInit: func(segment *presentation.Segment) (remux.InitDescription, error) {
 			return h.describeInit(ctx, r, segment)
 		},

@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,10 +12,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/mp4"
+
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // newVideoSource has three entries with the renditions that buildRenditions returns for their indexes. Each segment names its index.
@@ -143,5 +148,47 @@ func TestSubtitleSegmentHasTheLateCuesOfItsTime(t *testing.T) {
 				t.Errorf("segment %d may be cached: %t, expected that only after %d later entries", index, isFinal, maxCueDelayCount)
 			}
 		}
+	})
+}
+
+// appendCueEntry saves the entry at index, with an SCTE-35 emsg box of version and value.
+func appendCueEntry(t *testing.T, source *feedtest.Source, index int64, version byte, value string) {
+	var segment bytes.Buffer
+	testutil.RequireSuccess(t, (&mp4.EmsgBox{Version: version, TimeScale: 1, SchemeIDURI: "urn:scte:scte35:2013:bin", Value: value, MessageData: []byte{0xfc, 0}}).Encode(&segment))
+	source.Append(media.Entry{
+		Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerFMP4,
+		Renditions: []media.Rendition{{Bitrate: 1000, Width: 160, FirstTimestamp: 2 * index, TimeScale: 1}},
+	}, append(segment.Bytes(), "\x00\x00\x00\x08mdat"...))
+	synctest.Wait()
+}
+
+func TestMPDDeclaresTheValuesOfServedEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		appendCueEntry(t, source, 0, 0, "500")
+		appendCueEntry(t, source, 1, 1, "<501>")
+		name := edge.formatMPDName(dashformat.Live, 0, 0)
+		for _, segment := range parseMPD(edge.getText(ticket, name)).listSegments("0") {
+			edge.getText(ticket, segment.uri)
+		}
+		appendCueEntry(t, source, 2, 1, "")
+		expectContains(t, edge.getText(ticket, name), `2013:bin"></InbandEventStream>`, `2013:bin" value="500">`, `2013:bin" value="&lt;501&gt;">`)
+	})
+}
+
+func TestMPDDeclaresTheValueOfTheFirstEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		edge := startTestEdge(t, source, ampleCapacity)
+		appendCueEntry(t, source, 0, 1, "500")
+		text := edge.getText(edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0))
+		testutil.ExpectFailure(t, "dash-js-misses-first-inband-cue-with-value", "lacks the value", func() error {
+			if !strings.Contains(text, `value="500"`) {
+				return errors.New("the MPD that lists the first cue lacks the value of its emsg box")
+			}
+			return nil
+		})
 	})
 }

@@ -263,12 +263,9 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		// A restored origin can reuse the discontinuity number, and no version is common to all entries that have it.
 		r.writer.Header().Set("Cache-Control", "max-age=1")
 	}
+	h.recordEventStreams(r, segment[location.Start:location.End])
 	if converted := r.adaptDASHResponse(entry, &location, segment); converted != nil {
-		body, isFinal := h.appendLateCues(ctx, r, converted, entry, priority)
-		if !isFinal {
-			r.writer.Header().Set("Cache-Control", "no-store")
-		}
-		h.sendBody(writer, body)
+		h.sendWebVTTFragment(ctx, writer, converted, entry, priority)
 		return nil
 	}
 	source := feed.NewSegmentRequest(entry, location.SegmentIndex, priority)

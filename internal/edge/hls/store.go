@@ -33,9 +33,10 @@ type store struct {
 	timeline  Timeline
 	renders   prometheus.Counter
 	playlists hlsformat.Cache[viewerhttp.Text]
-	// mpds and initDescriptions are for DASH.
+	// mpds, initDescriptions and eventStreams are for DASH.
 	mpds             hlsformat.Cache[mpdText]
 	initDescriptions initDescriptionTable
+	eventStreams     eventStreamTable
 
 	mutex     sync.Mutex
 	histories map[string]*history

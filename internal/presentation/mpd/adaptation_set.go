@@ -31,8 +31,6 @@ var (
 	transferCharacteristics = map[string]string{"PQ": "16", "HLG": "18"}
 	// dolbyChannelMasks are those that DVB-DASH requires for AC-3 and E-AC-3, by channel count.
 	dolbyChannelMasks = map[int]string{1: "4000", 2: "A000", 6: "F801", 8: "FA01"}
-	// inbandEventStreams are the schemes of SCTE-35 and ID3. A player ignores an emsg box whose scheme is not declared.
-	inbandEventStreams = []descriptor{{Scheme: "urn:scte:scte35:2013:bin"}, {Scheme: "https://aomedia.org/emsg/ID3"}}
 )
 
 // buildAdaptationSets returns none if p has no segment of a rendition.
@@ -101,7 +99,7 @@ func (p *period) addRendition(sets []adaptationSet, index int) ([]adaptationSet,
 		return sets, nil
 	}
 	format := newest.Format
-	set := adaptationSet{ContentType: "video", MIMEType: "video/mp4", Accessibility: describeCaptions(p.tracks), InbandEventStreams: inbandEventStreams}
+	set := adaptationSet{ContentType: "video", MIMEType: "video/mp4", Accessibility: describeCaptions(p.tracks), InbandEventStreams: p.source.describeInbandEventStreams()}
 	if format.GetVideoCodec() == "" && format.Width == 0 {
 		set.ContentType, set.MIMEType = "audio", "audio/mp4"
 	}

@@ -36,6 +36,8 @@ type Source struct {
 	RenditionCount int
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
 	DateRangeEntries []*media.Entry
+	// InbandEventStreams is optional, and holds results of ListInbandEventStreams.
+	InbandEventStreams []InbandEventStream
 	// DescribeInit reads the initialization section of an audio or encrypted segment.
 	DescribeInit func(*presentation.Segment) (remux.InitDescription, error)
 }
