@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -13,6 +15,16 @@ func TestReloadRefusesACapacityThatEvictsTheViewers(t *testing.T) {
 	d := startDeployment(t)
 	viewer := d.startViewer()
 	viewer.waitForSegment()
+	// If its first edge answers late, a second one admits the viewer too, until the viewer closes that session.
+	testutil.WaitUntil(t, "only one edge has the viewer", func() bool {
+		count := 0
+		for _, name := range []string{"edge-1", "edge-2", "edge-3"} {
+			var details edge.Status
+			testutil.RequireSuccess(t, json.Unmarshal(d.getStatus(name).Details, &details))
+			count += details.ViewerCount
+		}
+		return count == 1
+	})
 	d.writeConfig(regexp.MustCompile(`capacity: \w+`).ReplaceAllString(d.readFile("spillway.yaml"), "capacity: 10kbps"))
 	output, exitCode := d.runCommand("reload")
 	if exitCode != exitFailure || !strings.Contains(output, "would evict 1 of 1 viewers") || !strings.Contains(output, "capacity 10kbps") {
