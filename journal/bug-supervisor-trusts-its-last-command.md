@@ -25,7 +25,8 @@ The comparison raises the CPU time of an idle supervisor with two nodes from 11 
 - **The heartbeat's age alone** would also release the address of a saturated edge, and pass its load on. CPU time between two checks counts like a heartbeat.
 - **Netlink notifications** would include every renewal of every table, and can be lost.
 - **Releasing at every failed `acquire`** is worse than the bug when the same credentials have expired everywhere and the route still leads to the owner. So the owner releases once, takes the address back if it becomes vacant, and then keeps it.
+- **Releasing at the first failure, for a minute**, was the first fix. A model that tested it found that one rate-limited call for each address then refused a starting region's joins for 65 s. A release now needs a second failure or a timeout, and the delay begins at 10 s.
 
 ## Tests
 
-`TestInspectorFindsEachChangeOfABinding`, `TestSupervisorRepairsWhatOtherProgramsChange`, `TestMachineLeavesAnAddressWhoseRouteItCannotMove`, `TestCommandReportsAFailedAcquisitionUntilTheRelease`, `TestProcessWithoutHeartbeatsGivesUpItsAddresses`, `TestAddressOfADeadMachineHasAHolderAfterAllOthersRestart` and `TestStatusNamesACertificateThatPreventsATakeover`.
+`TestInspectorFindsEachChangeOfABinding`, `TestSupervisorRepairsWhatOtherProgramsChange`, `TestMachineLeavesAnAddressWhoseRouteItCannotMove`, `TestCommandReportsARepeatedFailureUntilTheRelease`, `TestProcessWithoutHeartbeatsGivesUpItsAddresses`, `TestAddressOfADeadMachineHasAHolderAfterAllOthersRestart` and `TestStatusNamesACertificateThatPreventsATakeover`.

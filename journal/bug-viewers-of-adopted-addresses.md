@@ -12,6 +12,17 @@ A model that tested service addresses independently found these, and another tha
 | New viewers fill a returned edge | Its former viewers got status 503. | It redirects them. | `TestReturnedEdgeRedirectsAFormerViewerThatItCannotAdmit` |
 | A successor restarts | Connections to its adopted address ended in their handshake, because the exiting process got and closed them. | It returns them to the supervisor, which keeps them for the next. | `TestReturnedConnectionReachesTheNextProcess`, `TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt` |
 
+A model that tested these fixes found what they had missed or broken:
+
+| Trigger | Symptom | Fix | Test |
+|---|---|---|---|
+| Two edges swap addresses | `restart` refused the second, whose address the first already held. | Another holder counts like a successor. | `TestRestartAbandonsAnAddressOnlyIfNobodyAnswersThere` |
+| Only `viewer_listen_address` changes | `restart` refused it. | The check asks whether the viewers' URLs still answer. | The same |
+| The last server of a removed address drains | Its viewer stopped, because machines without viewers had forgotten the address. | They remember it while another holds it. | `TestRemovedAddressStaysWhileAnyMachineServesIt` |
+| The supervisors restart in turn | The removed address was lost. | Its owner is saved. | `TestStoreKeepsTheOwnerOfAnAddress` |
+| Two edges drain together | Each counted the whole room. | They divide it, and room must last for the handover's delay. | `TestDrainingNodesShareTheHeadroomOfTheirSuccessors`, `TestHandoverReleasesTheAddressOnlyToASuccessor` |
+| A successor drains | It lost its adopted viewers after 2 s, with or without room. | It keeps them until its handover. | `TestDrainingNodeKeepsOnlyItsPresentSharesUntilItsHandover` |
+
 ## Options
 
 - **Refusing the removal** would come too late, because SIGHUP precedes `spillway reload`, and a pinned player cannot be moved for good.

@@ -109,7 +109,7 @@ func (s *server) updateHandover(now time.Time) {
 	hasRoom := status.SuccessorHeadroom == nil || *status.SuccessorHeadroom >= s.shared.Ledger.GetLoad().TransportViewerCounts[admission.TransportHLS]
 	isActive, releasesAddress := s.departure.handover.Update(now, s.departure.policy.IsDraining(), status.HasSuccessor && hasRoom || hasMoved)
 	s.https.isHandingOver.Store(isActive)
-	if s.env.SetAddressReleased(releasesAddress); releasesAddress && hasMoved {
+	if s.env.SetHandover(s.departure.policy.IsDraining(), releasesAddress); releasesAddress && hasMoved {
 		s.https.handler.CompleteHandover()
 	}
 }

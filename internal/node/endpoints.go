@@ -204,7 +204,7 @@ func (e *Environment) newStopHandler(stop context.CancelCauseFunc) http.HandlerF
 			return
 		}
 		e.Logger.Info("stopping at an administrator's request")
-		if request.URL.Query().Has(RestartQuery[1:]) && !e.changesViewerAddress(next.node) {
+		if request.URL.Query().Has(RestartQuery[1:]) && !changesViewerAddress(e.GetNode(), next.node) {
 			stop(ErrRestart)
 		}
 		stop(nil)

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"net"
 	"net/http"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
@@ -27,22 +25,7 @@ func (e *Environment) serveReloadPreview(writer http.ResponseWriter, _ *http.Req
 		http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		return
 	}
-	httpcall.WriteJSON(writer, ReloadPreview{Capacity: int64(entry.Capacity), MaxViewers: entry.MaxViewers, AbandonsAddress: e.abandonsAddress(entry)})
-}
-
-// changesViewerAddress reports whether a process with next would stop listening where the viewers of this one connect.
-func (e *Environment) changesViewerAddress(next config.Node) bool {
-	current := e.GetNode()
-	return next.ViewerListenAddress != current.ViewerListenAddress || next.ServiceAddresses != current.ServiceAddresses
-}
-
-// abandonsAddress is false if successors take the former address. They use the port that its next owner has.
-func (e *Environment) abandonsAddress(next config.Node) bool {
-	// The configurations are valid.
-	_, currentPort, _ := net.SplitHostPort(e.GetNode().ViewerListenAddress)
-	_, nextPort, _ := net.SplitHostPort(next.ViewerListenAddress)
-	status := e.GetAddressStatus()
-	return e.changesViewerAddress(next) && (status == nil || !status.HasSuccessor || nextPort != currentPort)
+	httpcall.WriteJSON(writer, ReloadPreview{Capacity: int64(entry.Capacity), MaxViewers: entry.MaxViewers, AbandonsAddress: abandonsAddress(e.GetNode(), entry, e.GetAddressStatus())})
 }
 
 // replaceState applies next, and keeps the current state for serveRevert. The caller must hold reloadMutex.

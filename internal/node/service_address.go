@@ -17,6 +17,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
@@ -32,8 +33,9 @@ func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
 	e.supervisor.headroomSource.Store(&getHeadroom)
 }
 
-// SetAddressReleased sets whether the node leaves its service addresses to its successors.
-func (e *Environment) SetAddressReleased(isReleased bool) {
+// SetHandover sets whether the node leaves all its service addresses to its successors. While it isDraining, it keeps the adopted ones until then.
+func (e *Environment) SetHandover(isDraining, isReleased bool) {
+	e.supervisor.isDraining.Store(isDraining)
 	e.supervisor.releasesAddress.Store(isReleased)
 }
 
@@ -150,7 +152,7 @@ func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bo
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		adopted := e.FindAdoptedAddress(request)
 		// Health checks and port scans must not keep an address.
-		if adopted != nil && adopted.IsRemoved && strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) {
+		if adopted != nil && adopted.IsRemoved && (strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) || strings.HasPrefix(request.URL.Path, overflow.PullPrefix)) {
 			e.supervisor.usedAddresses.Store(adopted.Address, nil)
 		}
 		if adopted != nil && adopted.IsReturning {

@@ -31,6 +31,7 @@ type supervisorLink struct {
 	addressCallback    atomic.Pointer[func()]
 	headroomSource     atomic.Pointer[func() int]
 	releasesAddress    atomic.Bool
+	isDraining         atomic.Bool
 	reloadCount        atomic.Int64
 	// usedAddresses has the keys of the next supervision.Heartbeat.UsedAddresses.
 	usedAddresses sync.Map
@@ -64,6 +65,7 @@ func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
 	for err := error(nil); err == nil; err = timer.SleepUntil(time.Now().Add(supervision.HeartbeatInterval)) {
 		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
 		heartbeat.ReleasesAddress, heartbeat.ConfigVersion = e.supervisor.releasesAddress.Load(), &e.state.Load().version
+		heartbeat.IsDraining = e.supervisor.isDraining.Load()
 		for address := range e.supervisor.usedAddresses.Range {
 			e.supervisor.usedAddresses.Delete(address)
 			heartbeat.UsedAddresses = append(heartbeat.UsedAddresses, address.(netip.Addr))

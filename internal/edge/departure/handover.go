@@ -11,7 +11,10 @@ const (
 
 // Handover decides whether a draining edge leaves its HLS viewers to the successors of its service address.
 // They then keep their URLs, which not every player can change without a defect.
-type Handover struct{ startTime, successorTime time.Time }
+type Handover struct {
+	startTime, successorTime time.Time
+	hasReleased              bool
+}
 
 // Update takes hasSuccessor if another machine holds the address, or others could take it and have room for its viewers.
 func (h *Handover) Update(now time.Time, isDraining, hasSuccessor bool) (isActive, releasesAddress bool) {
@@ -26,5 +29,10 @@ func (h *Handover) Update(now time.Time, isDraining, hasSuccessor bool) (isActiv
 		h.successorTime = now
 	}
 	isActive = now.Sub(h.successorTime) < handoverTimeout
-	return isActive, isActive && now.Sub(h.startTime) >= handoverDelay
+	// The room that appears when another draining edge releases its address is about to be taken.
+	if !isActive {
+		h.startTime = now
+	}
+	h.hasReleased = isActive && (h.hasReleased || hasSuccessor && now.Sub(h.startTime) >= handoverDelay)
+	return isActive, h.hasReleased
 }

@@ -19,6 +19,11 @@ func TestHandoverReleasesTheAddressOnlyToASuccessor(t *testing.T) {
 		{7, true, false, false, false},
 		{8, false, true, false, false},
 		{9, true, true, true, false},
+		{11, true, false, false, false},
+		{13, true, true, true, false},
+		{14, true, true, true, false},
+		{15, true, false, true, false},
+		{16, true, true, true, true},
 	} {
 		isActive, releasesAddress := handover.Update(time.Unix(step.second, 0), step.isDraining, step.hasSuccessor)
 		if isActive != step.isActive || releasesAddress != step.releasesAddress {

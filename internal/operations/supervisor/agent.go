@@ -39,6 +39,9 @@ func (l *nodeLink) GetHealth() lease.Health {
 	}
 }
 
+// IsDraining implements takeover.Node.
+func (l *nodeLink) IsDraining() bool { return l.getProcessState().IsDraining }
+
 // PassConnection implements takeover.Node.
 func (l *nodeLink) PassConnection(ctx context.Context, connection syscall.Conn) error {
 	for {

@@ -94,14 +94,13 @@ func (l *nodeLink) retireAgent() {
 	}
 }
 
-// closeRetiredAgents closes those that conflict with a child, or with closesAll every one.
-func (s *Supervisor) closeRetiredAgents(closesAll bool) {
-	children := slices.Collect(maps.Values(s.children))
+// closeConflictingAgents closes the retired agents that have the name or the port of entry.
+func (s *Supervisor) closeConflictingAgents(entry config.Node) {
 	s.retiredAgents = slices.DeleteFunc(s.retiredAgents, func(agent *takeover.Agent) bool {
-		mustClose := closesAll || slices.ContainsFunc(children, func(running *child) bool { return agent.ConflictsWith(running.node) })
-		if mustClose {
+		hasConflict := agent.ConflictsWith(entry)
+		if hasConflict {
 			agent.Close()
 		}
-		return mustClose
+		return hasConflict
 	})
 }

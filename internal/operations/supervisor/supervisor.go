@@ -70,7 +70,9 @@ func (s *Supervisor) Run(ctx context.Context, reloadSignals <-chan os.Signal, li
 		select {
 		case <-ctx.Done():
 			s.setNodes(NodeList{})
-			s.closeRetiredAgents(true)
+			for _, agent := range s.retiredAgents {
+				agent.Close()
+			}
 			return nil
 		case <-reloadSignals:
 			list, err := listNodes()
@@ -158,10 +160,13 @@ func (s *Supervisor) stopChildren(children map[string]*child) {
 			s.retiredAgents = append(s.retiredAgents, agent)
 		}
 	}
-	s.closeRetiredAgents(false)
+	for _, running := range s.children {
+		s.closeConflictingAgents(running.node)
+	}
 }
 
 func (s *Supervisor) startChild(node config.Node) *child {
+	s.closeConflictingAgents(node)
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &child{node: node, reloadRequests: make(chan struct{}, 1), cancel: cancel, done: make(chan struct{})}
 	go func() {

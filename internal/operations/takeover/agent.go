@@ -30,6 +30,8 @@ const maxAddressCount = 256
 // Node is the local node, across its processes. Its methods are called concurrently.
 type Node interface {
 	GetHealth() lease.Health
+	// IsDraining reports whether the node keeps its present viewers, although it is not ready, until others have room for them.
+	IsDraining() bool
 	// PassConnection gives the node a duplicate of connection. It waits while the node's process restarts.
 	PassConnection(ctx context.Context, connection syscall.Conn) error
 	// ReturnClient tells the node that client has connected to the owner of an adopted address again.
@@ -193,7 +195,7 @@ func (a *Agent) RecordViewers(addresses []netip.Addr) {
 	defer a.mutex.Unlock()
 	for _, address := range addresses {
 		if m := a.membersByAddress[address]; m != nil {
-			m.useTime.Store(int64(time.Since(a.startTime)))
+			m.owner.recordUse(time.Since(a.startTime))
 		}
 	}
 }

@@ -32,7 +32,7 @@ type commandRunner struct {
 	isHeld map[netip.Addr]bool
 	// cancelFunctions has an entry for each acquisition in progress.
 	cancelFunctions map[netip.Addr]context.CancelFunc
-	// results has an entry for each held address whose acquisition has ended at least once.
+	// results has an entry for each held address whose result is not routeUnknown.
 	results map[netip.Addr]routeResult
 }
 
@@ -66,7 +66,7 @@ func (r *commandRunner) setHolding(address netip.Addr, isHeld bool) {
 // followChanges returns once the command has run for the latest state of address.
 func (r *commandRunner) followChanges(address netip.Addr, isHeld bool) {
 	for attemptCount := 1; ; attemptCount++ {
-		isDone := r.runCommand(address, isHeld) || !isHeld && attemptCount >= maxReleaseAttemptCount
+		isDone := r.runCommand(address, isHeld, attemptCount) || !isHeld && attemptCount >= maxReleaseAttemptCount
 		if !isDone {
 			time.Sleep(commandRetryInterval)
 		}
@@ -84,7 +84,7 @@ func (r *commandRunner) followChanges(address netip.Addr, isHeld bool) {
 	}
 }
 
-func (r *commandRunner) runCommand(address netip.Addr, isHeld bool) (hasSucceeded bool) {
+func (r *commandRunner) runCommand(address netip.Addr, isHeld bool, attemptCount int) (hasSucceeded bool) {
 	words, event := r.getCommand(), "release"
 	if len(words) == 0 {
 		return true
@@ -107,18 +107,20 @@ func (r *commandRunner) runCommand(address netip.Addr, isHeld bool) (hasSucceede
 		r.logger.Error("takeover.command failed", "event", event, "address", address, "error", err, "output", string(output))
 	}
 	if isHeld {
-		r.recordAcquisition(ctx, address, err)
+		r.recordAcquisition(ctx, address, attemptCount, err)
 	}
 	return err == nil
 }
 
-func (r *commandRunner) recordAcquisition(ctx context.Context, address netip.Addr, err error) {
+func (r *commandRunner) recordAcquisition(ctx context.Context, address netip.Addr, attemptCount int, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if errors.Is(ctx.Err(), context.Canceled) {
+	switch {
+	case errors.Is(ctx.Err(), context.Canceled):
 		return
-	}
-	if r.results[address] = routeAcquired; err != nil {
+	case err == nil:
+		r.results[address] = routeAcquired
+	case attemptCount > 1 || ctx.Err() != nil:
 		r.results[address] = routeFailed
 	}
 	r.reportAcquisition(address, err)

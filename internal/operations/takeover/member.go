@@ -66,11 +66,11 @@ type member struct {
 	verdicts    chan *supervision.Verdict
 	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
 	clients *expiring.Map[netip.Addr, struct{}]
-	// backoffEnd and useTime are times of the participant's clock. At useTime, the address was last configured or in use.
-	backoffEnd, useTime atomic.Int64
-	route               routeBackoff
-	// owner is the latest configured one, and certificateFault is for it and for appliedPlan.
-	owner            config.Node
+	// backoffEnd is a time of the participant's clock.
+	backoffEnd atomic.Int64
+	route      routeBackoff
+	owner      ownerRecord
+	// certificateFault is for owner and appliedPlan.
 	appliedPlan      *plan
 	certificateFault string
 	// hasStaleSockets is set while the connections of a killed node may be waiting on this machine.
@@ -96,6 +96,8 @@ func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 	if m.hasStaleSockets = slices.Contains(agent.staleAddresses, address); m.hasStaleSockets {
 		m.backoffEnd.Store(int64(staleDelay))
 	}
+	// Only another machine's datagram starts the member of a removed address.
+	m.owner.node, m.owner.holderEnd = agent.store.getOwner(address), time.Since(agent.startTime)+holderMemory
 	initial := &order{}
 	if m.isOwn {
 		initial.owner = agent.entry
@@ -130,26 +132,22 @@ func (m *member) run(ctx context.Context) {
 	}
 }
 
-// findOwner returns the configured owner. An address that a reload has removed keeps its former one while that holds it, or viewers use it here.
+// findOwner returns the configured owner, or the former one of a removed address that is still in use.
 func (m *member) findOwner() config.Node {
-	current, now := m.plan.Load(), time.Since(m.startTime)
-	owner, isConfigured := current.owners[m.address]
-	if isConfigured || m.latestOrder.Load().Holder == computeID(m.owner.Name) {
-		m.useTime.Store(int64(now))
+	current := m.plan.Load()
+	if m.owner.updateOwner(time.Since(m.startTime), current.owners[m.address], &m.latestOrder.Load().Duty, m.id); current.isRetired {
+		m.owner.node = config.Node{}
 	}
-	if isConfigured {
-		m.owner = owner
-	} else if current.isRetired || now-time.Duration(m.useTime.Load()) > requestLifetime {
-		m.owner = config.Node{}
-	}
-	if current != m.appliedPlan || !m.canServe(m.owner) {
+	owner := m.owner.node
+	m.store.setOwner(m.address, owner)
+	if current != m.appliedPlan || !m.canServe(owner) {
 		// The operator may have repaired takeover.command.
 		m.appliedPlan, m.route.returnTime, m.certificateFault = current, 0, ""
-		if !m.isOwn && m.canServe(m.owner) && !current.coversHost(m.owner) {
-			m.certificateFault = fmt.Sprintf("viewer.crt does not cover %s, so this machine cannot take over the service address of %s", m.owner.ViewerAddress, m.owner.Name)
+		if !m.isOwn && m.canServe(owner) && !current.coversHost(owner) {
+			m.certificateFault = fmt.Sprintf("viewer.crt does not cover %s, so this machine cannot take over the service address of %s", owner.ViewerAddress, owner.Name)
 		}
 	}
-	return m.owner
+	return owner
 }
 
 // limitHealth returns the node's health, less what this machine cannot do for the address.
@@ -160,7 +158,10 @@ func (m *member) limitHealth(now time.Duration, health lease.Health) lease.Healt
 	if now < time.Duration(m.backoffEnd.Load()) {
 		return lease.Health{}
 	}
-	health.IsReady, health.HasViewers = health.IsReady && m.certificateFault == "", !m.clients.IsEmpty()
+	if !m.isOwn && health.IsRunning && m.latestOrder.Load().IsServing && m.node.IsDraining() {
+		health.IsReady, health.Headroom = true, 0
+	}
+	health.IsReady, health.HasViewers = health.IsReady && m.certificateFault == "", !m.clients.IsEmpty() && m.owner.isUsed(now)
 	return m.route.limitHealth(now, health)
 }
 

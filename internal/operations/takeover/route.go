@@ -10,7 +10,7 @@ const (
 	// routeReleaseDuration lets the next candidate acquire an address.
 	routeReleaseDuration = 2 * time.Second
 	// Each return of an owner whose command fails interrupts the address, so the delay doubles within these limits.
-	minReturnDelay, maxReturnDelay = time.Minute, 4 * time.Minute
+	minReturnDelay, maxReturnDelay = 10 * time.Second, 4 * time.Minute
 )
 
 // routeResult is the result of takeover.command for the present holding.
@@ -19,6 +19,7 @@ type routeResult int
 const (
 	routeUnknown routeResult = iota
 	routeAcquired
+	// routeFailed follows a timeout or a second failure, because a single one is often a rate limit.
 	routeFailed
 )
 
@@ -29,7 +30,7 @@ type routeBackoff struct {
 	releaseEnd, returnTime, returnDelay time.Duration
 }
 
-// recordResult acts on the first failure of a holding. An owner keeps an address that has no successor, or that its successors
+// recordResult acts once in a holding. An owner keeps an address that has no successor, or that its successors
 // have left again, because the route may still lead to it.
 func (r *routeBackoff) recordResult(now time.Duration, result routeResult, isOwner, hasSuccessor bool) {
 	isNewFailure := result == routeFailed && r.result != routeFailed

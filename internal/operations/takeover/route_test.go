@@ -23,8 +23,8 @@ func TestMachineLeavesAnAddressWhoseRouteItCannotMove(t *testing.T) {
 		"owner alone":                    {{0, routeFailed, false, ready}, {1, routeFailed, true, ready}},
 		"owner after failing successors": {{0, routeFailed, true, lease.Health{}}, {2, routeUnknown, false, running}, {3, routeFailed, true, running}, {60, routeFailed, true, ready}},
 		"owner that is repaired": {
-			{0, routeFailed, true, lease.Health{}}, {59, routeUnknown, false, running}, {60, routeUnknown, false, ready},
-			{61, routeFailed, true, lease.Health{}}, {180, routeUnknown, false, running}, {181, routeAcquired, true, ready},
+			{0, routeFailed, true, lease.Health{}}, {9, routeUnknown, false, running}, {10, routeUnknown, false, ready},
+			{11, routeFailed, true, lease.Health{}}, {30, routeUnknown, false, running}, {31, routeAcquired, true, ready},
 		},
 	} {
 		var backoff routeBackoff
@@ -38,14 +38,14 @@ func TestMachineLeavesAnAddressWhoseRouteItCannotMove(t *testing.T) {
 	}
 }
 
-func TestCommandReportsAFailedAcquisitionUntilTheRelease(t *testing.T) {
+func TestCommandReportsARepeatedFailureUntilTheRelease(t *testing.T) {
 	testutil.SkipWithoutPrograms(t, "sh")
-	address, errs := netip.MustParseAddr("192.0.2.101"), make(chan error, 100)
+	address, results := netip.MustParseAddr("192.0.2.101"), make(chan routeResult, 100)
 	runner := newCommandRunner(func() []string { return []string{"sh", "-c", `test "$0" = release`} }, slog.New(slog.DiscardHandler))
-	runner.reportAcquisition = func(_ netip.Addr, err error) { errs <- err }
+	runner.reportAcquisition = func(netip.Addr, error) { results <- runner.results[address] }
 	runner.setHolding(address, true)
-	if err := <-errs; err == nil || runner.getResult(address) != routeFailed {
-		t.Errorf("got the error %v and the result %d, expected a failure", err, runner.getResult(address))
+	if first, second := <-results, <-results; first != routeUnknown || second != routeFailed {
+		t.Errorf("got the results %d and %d, expected routeFailed only after the second attempt", first, second)
 	}
 	runner.setHolding(address, false)
 	if runner.workers.Wait(); runner.getResult(address) != routeUnknown {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/disk"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -25,6 +26,8 @@ type stateFile struct {
 	States map[netip.Addr]lease.DurableState
 	// VoterAddresses lets a restarted agent reach the voters that its configuration no longer has.
 	VoterAddresses map[lease.ID]string
+	// Owners lets it serve an address that its configuration no longer has.
+	Owners map[netip.Addr]config.Node `json:",omitempty"`
 }
 
 // stateStore saves the durable state of one agent's participants in the background, so that a slow disk delays no renewal.
@@ -36,6 +39,7 @@ type stateStore struct {
 
 	mutex  sync.Mutex
 	latest map[netip.Addr]lease.DurableState
+	owners map[netip.Addr]config.Node
 }
 
 // openStateStore treats a corrupt file as an empty disk. The caller must close the store's directory.
@@ -55,6 +59,7 @@ func openStateStore(path string, logger *slog.Logger) (*stateStore, error) {
 	}
 	s := &stateStore{directory: directory, logger: logger, hasChange: make(chan struct{}, 1), latest: map[netip.Addr]lease.DurableState{}}
 	maps.Copy(s.latest, file.States)
+	s.owners = maps.Collect(maps.All(file.Owners))
 	s.saved.Store(file)
 	return s, nil
 }
@@ -73,6 +78,31 @@ func (s *stateStore) setState(address netip.Addr, state lease.DurableState) {
 		return
 	}
 	s.latest[address] = state
+	s.signalChange()
+}
+
+// getOwner returns the zero value for an unknown address.
+func (s *stateStore) getOwner(address netip.Addr) config.Node {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.owners[address]
+}
+
+// setOwner deletes the record if owner is zero.
+func (s *stateStore) setOwner(address netip.Addr, owner config.Node) {
+	owner.Index, owner.Capacity, owner.MaxViewers = 0, 0, 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.owners[address] == owner {
+		return
+	}
+	if s.owners[address] = owner; owner.Name == "" {
+		delete(s.owners, address)
+	}
+	s.signalChange()
+}
+
+func (s *stateStore) signalChange() {
 	select {
 	case s.hasChange <- struct{}{}:
 	default: // The pending signal covers this change.
@@ -101,7 +131,10 @@ func (s *stateStore) writeFile(current *plan) error {
 	maps.DeleteFunc(s.latest, func(address netip.Addr, _ lease.DurableState) bool {
 		return len(s.latest) > maxAddressCount && current.owners[address].Name == ""
 	})
-	file := &stateFile{States: maps.Clone(s.latest), VoterAddresses: map[lease.ID]string{}}
+	maps.DeleteFunc(s.owners, func(address netip.Addr, _ config.Node) bool {
+		return len(s.owners) > maxAddressCount && current.owners[address].Name == ""
+	})
+	file := &stateFile{States: maps.Clone(s.latest), Owners: maps.Clone(s.owners), VoterAddresses: map[lease.ID]string{}}
 	s.mutex.Unlock()
 	for _, state := range file.States {
 		for _, id := range state.Membership.ListMembers() {

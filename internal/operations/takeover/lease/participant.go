@@ -51,8 +51,10 @@ type Duty struct {
 	IsReturning bool
 	// HasSuccessor is set if this machine is the holder, and the others that answer could take the address from it.
 	HasSuccessor bool
-	// SuccessorHeadroom is the sum of Health.Headroom over those others.
+	// SuccessorHeadroom is the sum of Health.Headroom over those others, divided among this machine and the successors that may be draining too.
 	SuccessorHeadroom int
+	// HasRemoteViewers is set if this machine is the holder, and another states Health.HasViewers.
+	HasRemoteViewers bool
 }
 
 // Participant is one node's state for one address. It is not safe for concurrent use.
@@ -161,9 +163,7 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 		holder.id, claim = p.id, &p.claim
 		duty = Duty{Holder: p.id, IsServing: true, Expiry: p.expiry}
 		duty.HasSuccessor = len(p.listCandidates()) > 0 && claim.Membership.hasQuorum(func(id ID) bool { return id != p.id && p.hasAnswered(now, id) })
-		for _, id := range p.listCandidates() {
-			duty.SuccessorHeadroom += int(p.getPeer(id).Health.Headroom)
-		}
+		duty.SuccessorHeadroom, duty.HasRemoteViewers = p.summarizeSuccessors(now)
 	} else {
 		duty.Expiry = holder.expiry + gracePeriod
 		duty.IsServing = now < duty.Expiry && claim.Assignment.hasServer(p.id)
@@ -173,6 +173,22 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 	}
 	duty.Assignment, duty.IsReturning = claim.Assignment, claim.IsOwner && claim.Assignment != Assignment{}
 	return duty
+}
+
+func (p *Participant) summarizeSuccessors(now time.Duration) (headroom int, hasViewers bool) {
+	leavingCount := 1
+	for _, id := range p.claim.Membership.Current.listSuccessors() {
+		if id == p.id || !p.hasAnswered(now, id) {
+			continue
+		}
+		health := p.getPeer(id).Health
+		if hasViewers = hasViewers || health.HasViewers; health.IsReady {
+			headroom += int(health.Headroom)
+		} else if health.IsRunning {
+			leavingCount++
+		}
+	}
+	return headroom / leavingCount, hasViewers
 }
 
 // ListReplicas returns up to count other nodes that should know this node's connections: the holder and its first successors.

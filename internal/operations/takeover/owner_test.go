@@ -1,0 +1,53 @@
+package takeover
+
+import (
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestRemovedAddressStaysWhileAnyMachineServesIt(t *testing.T) {
+	const ownID, otherID = 1, 2
+	for name, test := range map[string]struct {
+		duty           lease.Duty
+		isUsed, isKept bool
+	}{
+		"no holder":              {lease.Duty{}, false, false},
+		"another holder":         {lease.Duty{Holder: otherID}, false, true},
+		"holder without viewers": {lease.Duty{Holder: ownID}, false, false},
+		"holder with viewers":    {lease.Duty{Holder: ownID}, true, true},
+		"remote viewers":         {lease.Duty{Holder: ownID, HasRemoteViewers: true}, false, true},
+	} {
+		var record ownerRecord
+		record.updateOwner(0, config.Node{Name: "edge-4"}, &test.duty, ownID)
+		for now := time.Second; now < 2*requestLifetime; now += time.Second {
+			if test.isUsed {
+				record.recordUse(now)
+			}
+			record.updateOwner(now, config.Node{}, &test.duty, ownID)
+		}
+		if isKept := record.node.Name != ""; isKept != test.isKept {
+			t.Errorf("%s: isKept is %t", name, isKept)
+		}
+	}
+}
+
+func TestStoreKeepsTheOwnerOfAnAddress(t *testing.T) {
+	path, address := t.TempDir(), netip.MustParseAddr("192.0.2.104")
+	owner := config.Node{Name: "edge-4", Role: pki.RoleEdge, ViewerListenAddress: "192.0.2.104:443", ServiceAddresses: config.ServiceAddresses{IPv4: address}}
+	for _, step := range []struct{ expected, next config.Node }{{next: owner}, {expected: owner}, {}} {
+		store := testutil.RequireValue(openStateStore(path, slog.New(slog.DiscardHandler)))
+		if actual := store.getOwner(address); actual != step.expected {
+			t.Errorf("got %+v, expected %+v", actual, step.expected)
+		}
+		store.setOwner(address, step.next)
+		testutil.RequireSuccess(t, store.writeFile(&plan{}))
+		testutil.RequireSuccess(t, store.directory.Close())
+	}
+}
