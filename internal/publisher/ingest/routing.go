@@ -50,8 +50,12 @@ func (c *channel) routePlaylist(version *playlistVersion) error {
 		// Encoders that start together have had one session until this playlist.
 		c.regroupSessions(version.path, func(s *encoderSession) bool {
 			position := s.tracks[version.path]
-			hasEndedBefore := position != nil && position.IsEnded && version.arrivalTime.Sub(s.updateTime) > reorderWindow
-			return s.id == version.id && position != nil && !hasEndedBefore && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
+			if s.id != version.id || position == nil {
+				return false
+			}
+			// One that has been silent since a burst or its end has only its own uploads.
+			hasStopped := version.arrivalTime.Sub(s.updateTime) > reorderWindow && (position.IsEnded || !s.assembler.burstTime.IsZero())
+			return !hasStopped && (position.Sequence == position.FirstSequence || !s.catalog.hasFirstVersion(version.path))
 		}, 2)
 	}
 	return nil

@@ -158,11 +158,11 @@ func TestFirstEncryptedEntryAfterARestartSaysWhetherItFollowsTheLast(t *testing.
 }
 
 func TestShortRunsThatEndInTurnKeepTheirOwnSegments(t *testing.T) {
-	for _, delay := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
+	for delay, isEnded := range map[time.Duration]bool{1500 * time.Millisecond: true, 3 * time.Second: true, 3500 * time.Millisecond: false, 5 * time.Second: false} {
 		runScheduled(t, delay, func(t *testing.T, source *encoder) {
 			var uploads []timedUpload
 			for index, prefix := range []string{"p", "q"} {
-				run := scheduleBroadcast(t, cutPeriod(prefix, 0, 2*segmentTicks), testTrack{name: "low", isEnded: true}, testTrack{name: "high", isEnded: true})
+				run := scheduleBroadcast(t, cutPeriod(prefix, 0, 2*segmentTicks), testTrack{name: "low", isEnded: isEnded}, testTrack{name: "high", isEnded: isEnded})
 				// A copy of finished files has only the last version of each playlist.
 				for _, next := range run {
 					if next.offset != roundDuration || strings.HasSuffix(next.path, ".seg") {
