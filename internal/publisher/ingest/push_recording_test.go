@@ -106,6 +106,8 @@ func recordPush(t *testing.T, name string, commands []string) {
 		process = exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		process.Stderr = os.Stderr
 		testutil.RequireSuccess(t, process.Start())
+		started := process
+		t.Cleanup(func() { _ = started.Wait() }) // The test's context has killed the packager by then.
 		// The packager must have bound its socket before the feed starts.
 		time.Sleep(time.Second)
 	}
