@@ -11,5 +11,6 @@ The edge read all messages of its supervisor in one goroutine, which waited unti
 With as many viewers, each successor now had all verdicts, 1,261 and 1,080, within 0.5 s. Both figures are single runs on a loaded machine, and the second also has the edge's new handling of its CPU limit.
 
 **What remains.** In that run no player stopped, but 574 of the 794 still waited over 5 s: the saturated successors accepted 250 to 600 connections a second.
+In two later runs on that machine, 427 of 2,640 and 1,101 of 2,400 players waited that long. In the second, both successors lowered their CPU limits, and 111 players stopped.
 
 **Tests.** `TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt` and `TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost`.
