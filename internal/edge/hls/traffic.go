@@ -63,10 +63,12 @@ func (h *Handler) HasViewerAt(address netip.Addr) bool {
 func (h *Handler) SetQueueDelay(delay time.Duration) { h.traffic.queueDelay.Store(int64(delay)) }
 
 // GetPriority ranks request, whose connection has observer, among those that queue for the CPU. It opens no ticket, which
-// would take a tenth of the request's CPU time. A refusal is not deferred, because a player that waits for one keeps dialing.
+// would take a tenth of the request's CPU time. An evicted player's refusals rank as segments, because it keeps dialing while it waits for them.
 func GetPriority(request *http.Request, observer viewerhttp.PathObserver) overload.Priority {
 	switch s, isBound := observer.(*session); {
 	case !isBound, strings.HasSuffix(request.URL.Path, "/"+hlsformat.SteeringFileName):
+	case s.getAdmission().GetEviction() != 0:
+		return overload.Priority{MaxQueueTime: maxSegmentQueueTime}
 	case s.hasAmpleBuffer(time.Now()):
 		return overload.Priority{Slack: ampleBufferSlack}
 	case !strings.HasSuffix(request.URL.Path, ".m3u8") && !strings.HasSuffix(request.URL.Path, ".mpd"):

@@ -90,5 +90,6 @@ func TestPriorityAndAddressFollowTheSession(t *testing.T) {
 		if edge.options.Ledger.Evict(1, wire.RefusalFull); edge.HasViewerAt(address) {
 			t.Error("the address of an evicted session still counts as a viewer's")
 		}
+		expectPriority("evicted", "0/live.m3u8", overload.Priority{MaxQueueTime: maxSegmentQueueTime})
 	})
 }

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// maxWaitingCount is four times the kernel's default backlog.
-const maxWaitingCount = 1 << 14
+// maxWaitingCount is four times the kernel's default backlog. None is closed for lack of room while at most minWaitingCount wait.
+const maxWaitingCount, minWaitingCount = 1 << 14, 64
 
 // QueueOptions configures NewQueuedListener.
 type QueueOptions struct {
@@ -79,17 +79,30 @@ func (l *queuedListener) enqueueConnections() {
 			defer l.mutex.Unlock()
 			l.serveGate(l.queues.removeConnection(connection))
 		})
-		maxCount := l.getMaxCount()
-		l.mutex.Lock()
-		l.serveGate(l.queues.addConnection(connection))
-		for q := &l.queues; q.waitingCount >= maxWaitingCount || q.waitingCount > 0 && q.totalCount >= maxCount; {
-			l.dequeued.Wait()
+		if excess := l.addConnection(connection, l.getMaxCount()); excess != nil {
+			l.queues.surplusGate.RefusalCount.Add(1)
+			_ = excess.Close() // The refusal has no caller to report to.
 		}
-		l.mutex.Unlock()
 		if acceptedCount%refusalsPerRound == 0 {
 			yielder.YieldProcessor()
 		}
 	}
+}
+
+// addConnection returns when there is room for another connection. It makes room
+// by returning the oldest surplus one for closing, so that a flood from few addresses cannot block the others.
+func (l *queuedListener) addConnection(connection *queuedConn, maxCount int) (excess *queuedConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.serveGate(l.queues.addConnection(connection))
+	for q := &l.queues; q.waitingCount >= maxWaitingCount || q.waitingCount > 0 && q.totalCount >= maxCount; l.dequeued.Wait() {
+		if q.waitingCount > minWaitingCount {
+			if excess = q.takeConnection(q.surplusGate); excess != nil {
+				break
+			}
+		}
+	}
+	return excess
 }
 
 // serveGate requires l.mutex. gate may be nil.

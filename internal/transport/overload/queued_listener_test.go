@@ -34,6 +34,31 @@ func TestConnectionPassesThoseThatWaitAtAnotherGate(t *testing.T) {
 	}
 }
 
+func TestFloodFromOneAddressDoesNotBlockAnother(t *testing.T) {
+	needed, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
+	const maxCount = 2 * minWaitingCount
+	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
+		GetMaxCount: func() int { return maxCount }, SelectGate: func(netip.Addr) *Gate { return &needed }, SurplusGate: &surplus,
+	})
+	defer listener.Close()
+	surplus.mutex.Lock()
+	defer surplus.mutex.Unlock()
+	for range maxCount + 10 {
+		defer testutil.RequireValue(net.Dial("tcp", listener.Addr().String())).Close()
+	}
+	other := testutil.RequireValue((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).Dial("tcp", listener.Addr().String()))
+	defer other.Close()
+	defer time.AfterFunc(time.Minute, func() { listener.Close() }).Stop()
+	for index := range neededConnectionCount + 1 {
+		accepted, err := listener.Accept()
+		testutil.RequireSuccess(t, err)
+		defer accepted.Close()
+		if isOther := accepted.RemoteAddr().String() == other.LocalAddr().String(); isOther != (index == neededConnectionCount) {
+			t.Errorf("connection %d is from %s", index, accepted.RemoteAddr())
+		}
+	}
+}
+
 func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	var needed, surplus Gate
 	q := connectionQueues{selectGate: func(netip.Addr) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{}}
