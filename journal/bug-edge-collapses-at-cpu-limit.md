@@ -25,7 +25,8 @@ It also saw a burst of reloads evict 98% of 2,400 sessions, and a mass rewind le
 | Steering took shed viewers for turnover, and sent as many newcomers to the edge. | The report counts only departures that made room. | `TestDepartureFromASaturatedEdgeIsNoTurnover` |
 | A viewer whose request waited in the edge looked silent, and lost its slot. | Timeouts allow for the queues. | `TestTimeInTheEdgesQueuesFreesNoSlot` |
 | A player that joined while the other edges offered no slot had one pathway, and a pinned player has none. Both stopped when they were shed. | The first gets a full edge as its second pathway, and the second a redirect. | `TestPlayerWithOneEdgeGetsAFullNeighborAsItsReserve`, `TestEvictedPinnedPlayerIsRedirectedToAnEdgeWithRoom` |
-| Replays that filled their buffers took the turns of viewers with none. | Their requests, and those that will be refused, can be overtaken for 1.5 s. | `TestSlackAndAddressFollowTheSession`, `TestRequestsPassInTheOrderOfTheirDeadlines` |
+| Replays that filled their buffers, and evicted players that tried every variant, took the turns of the others. A segment that waited for 1 s was abandoned. | The first two can be overtaken, and a backlog collects in the playlists. | `TestPriorityAndAddressFollowTheSession`, `TestRequestsPassInTheOrderOfTheirPriorities` |
+| HLS viewers missed no media while their requests waited for up to a second, so the edge shed nobody until they abandoned requests. | A queue of requests that stands for 3 s counts as a deficit. | `TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit` |
 
 ## What we tried
 
@@ -40,7 +41,15 @@ Cells are the viewers that waited over 5 s, in one run each on a shared machine.
 | Waiting connections are only descriptors; an address's third connection gets 10% | 572, 679 | 0 | 132 |
 | That, with a standing queue of requests counted as saturation, and without playlists behind segments | 176 | | |
 | That, without starting viewers first | 0 | | 18 |
-| **That, with 15 to 25% for handshakes** | 0 | | 1 |
+| That, with 15 to 25% for handshakes | 0, 25, 0 | 0 | 1, 1 |
+| A connection that replaces a closed one is no surplus | 404, 174 | | 284, with a quarter more viewers |
+| Segments overtake playlists beyond 0.2 s; repeated refusals wait for 4 s | 121 | | |
+| A standing queue sheds after 3 s; refusals in order of arrival | 10 | | 26 |
+| 40% for newcomers' handshakes, 20% for admitted viewers'; refusals rank as segments | 0, 73 | | 14 |
+| **That, with repeated refusals overtaken for 3 s** | 0, 0 | | |
+
+Other programs changed the speed of the cores by up to a quarter between runs, so neighbouring rows do not differ beyond their spread.
+In the failover, up to 18 built-in players wait 10 s for a request that was on its way to the dead edge, whatever the survivors do.
 
 Our wrong guess was that an admitted player's new connection should be served quickly. A player dials whenever its connections all wait for responses, and then
 uses whichever is free first. Any backlog thus brings two or three connections per viewer that nobody needs, each worth about four requests. In goroutines they also
@@ -51,6 +60,13 @@ The detector of idle time looks for a moment without a runnable goroutine. With 
 
 A collection takes 170 ms of every 2.3 s on such a core, so one window can understate the capacity by a third. A successor at 60% refused moved viewers for that reason.
 Its limit for them now follows a mean over 10 s, while the room that it offers steering still follows the lowest window.
+
+## What remains
+
+The edge has two stable states. Once requests wait about 1 s, players abandon them and dial, and the same CPU time serves half as many viewers for 10 to 20 s.
+On half a core, one garbage collection stops all requests for 0.4 to 0.8 s, which can be enough. With 55% of the core taken instead of 45%, four earlier versions all failed the shortage.
+
+The edge sheds about a fifth more viewers than it must. While a shortage lasts, it probes for its end by admitting newcomers, and sheds some of those again.
 
 ## Cost
 

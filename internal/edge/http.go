@@ -146,7 +146,7 @@ func (s *httpsService) getMaxConnectionCount() int {
 func (s *httpsService) waitAtGate(request *http.Request) {
 	s.shared.QueuedRequestCount.Add(1)
 	defer s.shared.QueuedRequestCount.Add(-1)
-	s.env.RequestGate.Wait(hls.GetPriority(request, viewerhttp.GetPathObserver(request)))
+	s.env.RequestGate.Wait(s.handler.GetPriority(request, viewerhttp.GetPathObserver(request)))
 }
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.

@@ -19,6 +19,9 @@ const (
 	maxSegmentQueueTime = 200 * time.Millisecond
 	// Later requests may overtake those of a viewer with over ampleBufferSegmentCount segments for ampleBufferSlack.
 	ampleBufferSegmentCount, ampleBufferSlack = 4, 1500 * time.Millisecond
+	// An evicted player with another pathway changes to it within promptRefusalDuration of its first refusal. One without
+	// tries all its variants, which would take the turns of the remaining viewers. repeatedRefusalSlack is below the timeouts of players.
+	promptRefusalDuration, repeatedRefusalSlack = 200 * time.Millisecond, 3 * time.Second
 	// An address counts as a viewer's for viewerAddressLifetime after its last request, which covers the longest target duration.
 	viewerAddressLifetime, maxViewerAddressCount = 15 * time.Second, 1 << 18
 )
@@ -28,18 +31,18 @@ type trafficState struct {
 	// TakeRequestCounts resets these two.
 	requestCount, sessionRequestCount atomic.Int64
 	// sessionsByAddress holds the admitted session that has last sent a request from each address.
-	sessionsByAddress *expiring.Map[netip.Addr, *admission.Session]
+	sessionsByAddress *expiring.Map[netip.Addr, *session]
 	// queueDelay is the argument of SetQueueDelay.
 	queueDelay atomic.Int64
 }
 
-func newAddressTable() *expiring.Map[netip.Addr, *admission.Session] {
-	return expiring.NewMap[netip.Addr, *admission.Session](viewerAddressLifetime, maxViewerAddressCount)
+func newAddressTable() *expiring.Map[netip.Addr, *session] {
+	return expiring.NewMap[netip.Addr, *session](viewerAddressLifetime, maxViewerAddressCount)
 }
 
 func (t *trafficState) recordSessionRequest(r *mediaRequest) {
 	t.sessionRequestCount.Add(1)
-	t.sessionsByAddress.SetValue(viewerhttp.GetRemoteAddress(r.Request).Addr(), r.session.getAdmission())
+	t.sessionsByAddress.SetValue(viewerhttp.GetRemoteAddress(r.Request).Addr(), r.session)
 }
 
 // recordKeepAlive counts a part of a held reload, which costs nearly as much as a request.
@@ -56,19 +59,26 @@ func (h *Handler) TakeRequestCounts() admission.HTTPCounts {
 // HasViewerAt reports whether a session that was not evicted has recently sent a request from address.
 func (h *Handler) HasViewerAt(address netip.Addr) bool {
 	s, isKnown := h.traffic.sessionsByAddress.GetValue(address)
-	return isKnown && s.GetEviction() == 0
+	return isKnown && s.getAdmission().GetEviction() == 0
 }
 
 // SetQueueDelay sets how long a request can now wait in the edge before it reaches h. That time is no silence of its viewer.
 func (h *Handler) SetQueueDelay(delay time.Duration) { h.traffic.queueDelay.Store(int64(delay)) }
 
-// GetPriority ranks request, whose connection has observer, among those that queue for the CPU. It opens no ticket, which
-// would take a tenth of the request's CPU time. An evicted player's refusals rank as segments, because it keeps dialing while it waits for them.
-func GetPriority(request *http.Request, observer viewerhttp.PathObserver) overload.Priority {
-	switch s, isBound := observer.(*session); {
-	case !isBound, strings.HasSuffix(request.URL.Path, "/"+hlsformat.SteeringFileName):
+// GetPriority ranks request, whose connection has observer, among those that queue
+// for the CPU. It opens no ticket, which would take a tenth of the request's CPU time.
+func (h *Handler) GetPriority(request *http.Request, observer viewerhttp.PathObserver) overload.Priority {
+	s, isBound := observer.(*session)
+	if !isBound {
+		s, _ = h.traffic.sessionsByAddress.GetValue(viewerhttp.GetRemoteAddress(request).Addr())
+	}
+	switch {
+	case s == nil, strings.HasSuffix(request.URL.Path, "/"+hlsformat.SteeringFileName):
 	case s.getAdmission().GetEviction() != 0:
-		return overload.Priority{MaxQueueTime: maxSegmentQueueTime}
+		if firstTime := h.sessions.getFirstRefusalTime(s.ticket.Session); !firstTime.IsZero() && time.Since(firstTime) > promptRefusalDuration {
+			return overload.Priority{Slack: repeatedRefusalSlack}
+		}
+	case !isBound:
 	case s.hasAmpleBuffer(time.Now()):
 		return overload.Priority{Slack: ampleBufferSlack}
 	case !strings.HasSuffix(request.URL.Path, ".m3u8") && !strings.HasSuffix(request.URL.Path, ".mpd"):

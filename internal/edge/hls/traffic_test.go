@@ -64,7 +64,7 @@ func TestPriorityAndAddressFollowTheSession(t *testing.T) {
 		var observer viewerhttp.PathObserver
 		expectPriority := func(state, file string, expected overload.Priority) {
 			t.Helper()
-			if priority := GetPriority(httptest.NewRequest(http.MethodGet, "/hls/ticket/"+file, nil), observer); priority != expected {
+			if priority := edge.GetPriority(httptest.NewRequest(http.MethodGet, "/hls/ticket/"+file, nil), observer); priority != expected {
 				t.Errorf("%s, %s: priority %+v, expected %+v", state, file, priority, expected)
 			}
 		}
@@ -90,6 +90,12 @@ func TestPriorityAndAddressFollowTheSession(t *testing.T) {
 		if edge.options.Ledger.Evict(1, wire.RefusalFull); edge.HasViewerAt(address) {
 			t.Error("the address of an evicted session still counts as a viewer's")
 		}
-		expectPriority("evicted", "0/live.m3u8", overload.Priority{MaxQueueTime: maxSegmentQueueTime})
+		expectPriority("evicted", "0/live.m3u8", overload.Priority{})
+		edge.options.Ledger.SetLimits(ampleCapacity, 0)
+		edge.expectStatus(ticket, "0/11.ts", http.StatusTooManyRequests)
+		time.Sleep(2 * promptRefusalDuration)
+		expectPriority("refused", "0/11.ts", overload.Priority{Slack: repeatedRefusalSlack})
+		observer = nil
+		expectPriority("new connection of a refused viewer", "0/11.ts", overload.Priority{Slack: repeatedRefusalSlack})
 	})
 }
