@@ -5,4 +5,5 @@
 - **Causes.** Audio that trails the video is saved with the next entry, which here was filler. A native viewer got the tracks of an entry without video only if that lasted 1 ms.
   The gateway read a replay ahead only of the requests for video.
 - **Fix.** Such an entry's remainder is those of its files that lie mostly before its start. The edge cuts the rest, so no client has to know. Requests for audio advance a replay too.
+- **Caused by the fix**, and found by a model that tested it: over WebTransport the page took that entry for a remainder of 1 ms, and reported no skip. It now does (`webtransport_page_omits_skip_of_dropout`).
 - **Tests.** `TestFillerEntryCarriesTheAudioOfThePreviousVideo`, `TestReplayAdvancesForAPlayerThatTakesOnlyTheAudio`.

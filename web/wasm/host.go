@@ -11,6 +11,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/bundle"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -168,7 +169,9 @@ func (h *host) addRemainder(event *viewer.Event) map[string]any {
 		return nil
 	}
 	entry := h.window.AddRemainder(localhls.Segment{Sequence: event.Sequence, Discontinuity: event.Discontinuity, Duration: event.Duration, Header: header})
-	if entry != nil {
+	if event.Duration > media.RemainderDuration { // The entry is a dropout's first, whose video is missing.
+		h.skipUpTo(event.LastSequence)
+	} else if entry != nil {
 		h.nextSequence = max(h.nextSequence, event.Sequence+1)
 	}
 	return h.describeTracks(entry)
