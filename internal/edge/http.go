@@ -112,7 +112,7 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 		s.handler.ServeHTTP(writer, request)
 	})
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, GetMaxCount: s.getMaxConnectionCount})
+	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, IsProxy: s.handler.HasCDNAt, GetMaxCount: s.getMaxConnectionCount})
 	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger, Checkpoints: s.newCheckpointOptions(ctx),
 		GetMaxConnectionCount: s.getMaxConnectionCount,
@@ -130,9 +130,9 @@ func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admissi
 	return min(maxViewers, load.ViewerCount+max(maxHLSCount-load.TransportViewerCounts[admission.TransportHLS], 0))
 }
 
-// selectGate keeps the connections of admitted viewers from waiting behind those of newcomers.
+// selectGate keeps the connections of admitted viewers and of CDNs from waiting behind those of newcomers.
 func (s *httpsService) selectGate(client netip.Addr) *overload.Gate {
-	if s.handler.HasViewerAt(client) {
+	if s.handler.HasViewerAt(client) || s.handler.HasCDNAt(client) {
 		return &s.env.AdmittedGate
 	}
 	return &s.env.ViewerGate

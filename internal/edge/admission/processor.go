@@ -39,6 +39,8 @@ const (
 	// A queue of requests counts as maxDeficit after maxRequestQueueDuration. HLS viewers get their
 	// media in real time until it is a second long, and then abandon requests, which halves the edge's throughput.
 	maxRequestQueueDuration = 3 * time.Second
+	// No viewer is shed while all together need less than minSheddingShare of the capacity.
+	minSheddingShare = 0.5
 	// The burst of a failover ends within maxBurstDuration.
 	maxBurstDuration = 6 * time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
@@ -232,6 +234,8 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 		offeredCount += max(fittingCount-viewerCount, 0) / joinCostFactor
 	}
 	switch {
+	case e.deficit >= maxDeficit && viewerCount*workPerViewer < minSheddingShare*e.measuredCapacity:
+		e.deficit = 0 // Other requests take the CPU time, and shedding would not end the backlog.
 	case e.deficit >= maxDeficit && lastingCount > admissionSlack*viewerCount && !e.hasSparedViewers:
 		// The lasting work fits, so the backlog is that of a burst, and should end by itself.
 		e.hasSparedViewers, e.deficit = true, -maxDeficit

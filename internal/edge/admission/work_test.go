@@ -118,6 +118,14 @@ func TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit
 	}
 }
 
+func TestFloodShedsNobodyFromAnEdgeThatItsViewersHardlyLoad(t *testing.T) {
+	edge := newHLSModelEdge(0.1)
+	edge.connectionRate = 10_000
+	if edge.runFor(time.Minute); edge.ledger.GetLoad().DepartureCount > 0 {
+		t.Errorf("%d of %d viewers were shed, expected none", edge.ledger.GetLoad().DepartureCount, len(edge.sessions))
+	}
+}
+
 func TestSessionsWithoutSegmentsCountByTheirRequests(t *testing.T) {
 	edge := newHLSModelEdge(0.65)
 	before := edge.limits

@@ -149,7 +149,7 @@ func NewHandler(options Options) *Handler {
 	}
 	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
-	h.traffic.sessionsByAddress = newAddressTable()
+	h.traffic.createTables()
 	h.clipLimiter = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
@@ -179,6 +179,7 @@ func (h *Handler) fetchStatus(ctx context.Context, id wire.EdgeID) (Status, erro
 
 func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http.Request) error) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Del("Connection")
 		if err := serve(writer, request); err != nil {
 			h.writeError(writer, request, err)
 		}
@@ -188,6 +189,7 @@ func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.traffic.requestCount.Add(1)
+	closeAfterResponse(writer) // Each route undoes it.
 	if !h.mayUseEdge(request, h.options.ID) {
 		h.writeError(writer, request, errOutsider)
 		return
@@ -281,6 +283,7 @@ func (r *mediaRequest) recordTrackRequest() {
 func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
 	file, dash, isValid := parseRequestFile(request)
 	if !isValid {
+		closeAfterResponse(writer)
 		return errNotFound
 	}
 	// An open session ends too when its ticket's key is retired.
@@ -450,6 +453,9 @@ func (h *Handler) writeError(writer http.ResponseWriter, request *http.Request, 
 		response = errUnavailable
 	}
 	h.metrics.errors.WithLabelValues(response.label).Inc()
+	if errors.Is(err, errForbidden) || errors.Is(err, errExpired) {
+		closeAfterResponse(writer)
+	}
 	if response.status < http.StatusTooManyRequests {
 		http.Error(writer, response.message, response.status)
 		return

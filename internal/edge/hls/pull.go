@@ -41,6 +41,7 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		return errPullKey
 	}
 	viewerhttp.SetOwner(request, cdn.GetPathwayID())
+	h.traffic.pullAddresses.SetValue(viewerhttp.GetRemoteAddress(request).Addr(), struct{}{})
 	if h.options.Edge.ShouldViewersMove() {
 		return errLeaving
 	}

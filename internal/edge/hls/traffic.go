@@ -24,6 +24,8 @@ const (
 	promptRefusalDuration, repeatedRefusalSlack = 200 * time.Millisecond, 3 * time.Second
 	// An address counts as a viewer's for viewerAddressLifetime after its last request, which covers the longest target duration.
 	viewerAddressLifetime, maxViewerAddressCount = 15 * time.Second, 1 << 18
+	// pullAddressLifetime is longer, because a CDN pulls little until the edges are full.
+	pullAddressLifetime = time.Hour
 )
 
 // trafficState is what the edge's gates and its estimate of the CPU's capacity need to know of the requests.
@@ -32,12 +34,15 @@ type trafficState struct {
 	requestCount, sessionRequestCount atomic.Int64
 	// sessionsByAddress holds the admitted session that has last sent a request from each address.
 	sessionsByAddress *expiring.Map[netip.Addr, *session]
+	// pullAddresses holds the senders of the CDNs' requests.
+	pullAddresses *expiring.Map[netip.Addr, struct{}]
 	// queueDelay is the argument of SetQueueDelay.
 	queueDelay atomic.Int64
 }
 
-func newAddressTable() *expiring.Map[netip.Addr, *session] {
-	return expiring.NewMap[netip.Addr, *session](viewerAddressLifetime, maxViewerAddressCount)
+func (t *trafficState) createTables() {
+	t.sessionsByAddress = expiring.NewMap[netip.Addr, *session](viewerAddressLifetime, maxViewerAddressCount)
+	t.pullAddresses = expiring.NewMap[netip.Addr, struct{}](pullAddressLifetime, maxViewerAddressCount)
 }
 
 func (t *trafficState) recordSessionRequest(r *mediaRequest) {
@@ -51,6 +56,9 @@ func (t *trafficState) recordKeepAlive() {
 	t.sessionRequestCount.Add(1)
 }
 
+// closeAfterResponse is for a request without a valid ticket. Its sender's next one then waits for a share of the handshakes, and not among the viewers' requests.
+func closeAfterResponse(writer http.ResponseWriter) { writer.Header().Set("Connection", "close") }
+
 // TakeRequestCounts returns the requests since its previous call.
 func (h *Handler) TakeRequestCounts() admission.HTTPCounts {
 	return admission.HTTPCounts{SessionRequestCount: h.traffic.sessionRequestCount.Swap(0), RequestCount: h.traffic.requestCount.Swap(0)}
@@ -61,6 +69,9 @@ func (h *Handler) HasViewerAt(address netip.Addr) bool {
 	s, isKnown := h.traffic.sessionsByAddress.GetValue(address)
 	return isKnown && s.getAdmission().GetEviction() == 0
 }
+
+// HasCDNAt reports whether a CDN has recently pulled from address.
+func (h *Handler) HasCDNAt(address netip.Addr) bool { return h.traffic.pullAddresses.HasKey(address) }
 
 // SetQueueDelay sets how long a request can now wait in the edge before it reaches h. That time is no silence of its viewer.
 func (h *Handler) SetQueueDelay(delay time.Duration) { h.traffic.queueDelay.Store(int64(delay)) }

@@ -99,3 +99,22 @@ func TestPriorityAndAddressFollowTheSession(t *testing.T) {
 		expectPriority("new connection of a refused viewer", "0/11.ts", overload.Priority{Slack: repeatedRefusalSlack})
 	})
 }
+
+func TestOnlyARequestWithAValidTicketKeepsItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), ampleCapacity)
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		admitted, refused := edge.issueTicket(), edge.issueTicket()
+		for _, test := range []struct {
+			ticket, target string
+			isKept         bool
+		}{
+			{admitted, "0/live.m3u8", true}, {admitted, "0/99.ts", true}, {refused, "0/live.m3u8", true},
+			{"invalid", "0/live.m3u8", false}, {"invalid", "steering.json", false}, {"invalid", "0/unknown", false}, {"invalid", "a/b/c/d", false},
+		} {
+			if response := edge.sendRequest(test.ticket, test.target); (response.Header().Get("Connection") == "") != test.isKept {
+				t.Errorf("GET %.7s/%s: status %d with the header %v, expected isKept=%t", test.ticket, test.target, response.Code, response.Header(), test.isKept)
+			}
+		}
+	})
+}

@@ -12,6 +12,7 @@ const neededConnectionCount = 2
 type connectionQueues struct {
 	selectGate  func(client netip.Addr) *Gate
 	surplusGate *Gate
+	isProxy     func(client netip.Addr) bool
 
 	queues  map[*Gate][]*queuedConn
 	clients map[netip.Addr]*clientConnections
@@ -41,7 +42,7 @@ func (q *connectionQueues) addConnection(connection *queuedConn) *Gate {
 		q.clients[connection.client] = state
 	}
 	q.totalCount, q.waitingCount = q.totalCount+1, q.waitingCount+1
-	if state.activeCount < state.peakCount {
+	if state.activeCount < state.peakCount || q.isProxy != nil && q.isProxy(connection.client) {
 		state.activeCount++
 		return q.appendConnection(q.selectGate(connection.client), connection)
 	}

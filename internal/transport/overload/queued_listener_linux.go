@@ -14,6 +14,8 @@ type QueueOptions struct {
 	// SelectGate returns the gate for a connection that client needs. It must not block. SurplusGate is another gate, for the rest.
 	SelectGate  func(client netip.Addr) *Gate
 	SurplusGate *Gate
+	// IsProxy, if not nil, reports whether client needs all its connections. It must not block.
+	IsProxy func(client netip.Addr) bool
 	// GetMaxCount returns the number of connections, open or waiting, from which further ones wait in the kernel's backlog.
 	GetMaxCount func() int
 }
@@ -23,7 +25,8 @@ func NewQueuedListener(listener net.Listener, options QueueOptions) net.Listener
 	l := &queuedListener{
 		Listener: listener, getMaxCount: options.GetMaxCount, results: make(chan acceptResult), closed: make(chan struct{}), isServed: map[*Gate]bool{},
 		queues: connectionQueues{
-			selectGate: options.SelectGate, surplusGate: options.SurplusGate, queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{},
+			selectGate: options.SelectGate, surplusGate: options.SurplusGate, isProxy: options.IsProxy,
+			queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{},
 		},
 	}
 	l.dequeued.L = &l.mutex

@@ -93,6 +93,10 @@ func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	if q.removeConnection(older); q.takeConnection(&surplus) != nil || len(q.clients) != 0 || q.totalCount != 0 || q.waitingCount != 0 {
 		t.Errorf("the queues without connections are %+v", q)
 	}
+	q.isProxy = func(netip.Addr) bool { return true }
+	for range 2 * neededConnectionCount {
+		addConnection("proxy", &needed)
+	}
 }
 
 func TestRequestsPassInTheOrderOfTheirPriorities(t *testing.T) {
