@@ -514,6 +514,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A change of language stopped a replay of the first half](bug-language-change-stops-first-half-replay.md)
 - [A moved replay counts as stalled](bug-moved-replay-counts-as-stalled.md)
 - [A change of rendition freezes a replay of the first half](bug-rendition-change-freezes-ended-replay.md)
+- [A replica's repair stops the replays of its region (open)](bug-repair-starves-replay.md)
 - [A replay by date started at the wrong segment](bug-replay-by-date-start.md)
 - [A replay counts the next stream twice](bug-replay-counts-next-stream-twice.md)
 - [A browser's replay loads the next stream only when its buffer is empty](bug-replay-empties-buffer-between-streams.md)
