@@ -21,12 +21,12 @@ It also saw a burst of reloads evict 98% of 2,400 sessions, and a mass rewind le
 | The CPU's limit cut the capacity to the floors, and listed segments were paced at that rate. An HLS viewer's cost is in its requests, so that saved nothing. | The limit applies to grants, and pacing follows the link. A viewer keeps a sixth of its fixed cost as bit rate. | `TestProcessorLimitDoesNotPaceListedSegments`, `TestProcessorShortageShedsTheNewestAndKeepsRenditionsThatCostLittle` |
 | Connections were reset after 0.5 s in one queue, and each refusal closed its connection. Players retried at once, 3,000 times a second. | Three queues, and a wait of 8 s. Only the ledger refuses, and the connection stays. | `TestConnectionPassesThoseThatWaitAtAnotherGate`, `TestRefusedViewerGetsRetryAfterAndKeepsItsConnection` |
 | Work was bytes and media time, so a viewer that only reloaded counted as none. | Requests, parts of held reloads and connections are work. A viewer's lasting cost is its mean request rate. | `TestSessionsWithoutSegmentsCountByTheirRequests`, `TestHLSSurgeStopsBeforeTheProcessorSaturates` |
-| A burst counted as too many viewers, and media was due to sessions that had asked for none. | The first deficit sheds nobody if the lasting work fits. | `TestBurstOfConnectionsShedsNobodyAndLeavesRoomForMoves`, `TestNoMediaIsDueToAnHLSSessionBeforeItAsksForASegment` |
+| A burst counted as too many viewers, and media was due to sessions that had asked for none. | For 15 s, a deficit sheds nobody if the lasting work fits. | `TestBurstOfConnectionsShedsNobodyAndLeavesRoomForMoves`, `TestNoMediaIsDueToAnHLSSessionBeforeItAsksForASegment` |
 | Steering took shed viewers for turnover, and sent as many newcomers to the edge. | The report counts only departures that made room. | `TestDepartureFromASaturatedEdgeIsNoTurnover` |
 | A viewer whose request waited in the edge looked silent, and lost its slot. | Timeouts allow for the queues. | `TestTimeInTheEdgesQueuesFreesNoSlot` |
 | A player that joined while the other edges offered no slot had one pathway, and a pinned player has none. Both stopped when they were shed. | The first gets a full edge as its second pathway, and the second a redirect. | `TestPlayerWithOneEdgeGetsAFullNeighborAsItsReserve`, `TestEvictedPinnedPlayerIsRedirectedToAnEdgeWithRoom` |
 | Replays that filled their buffers, and evicted players that tried every variant, took the turns of the others. A segment that waited for 1 s was abandoned. | The first two can be overtaken, and a backlog collects in the playlists. | `TestPriorityAndAddressFollowTheSession`, `TestRequestsPassInTheOrderOfTheirPriorities` |
-| HLS viewers missed no media while their requests waited for up to a second, so the edge shed nobody until they abandoned requests. | A queue of requests that stands for 3 s counts as a deficit. | `TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit` |
+| HLS viewers missed no media while their requests waited for up to a second, so the edge shed nobody until they abandoned requests. | A queue of requests that stands for 3 s counts as a deficit if the lasting work does not fit. Without that condition, successors at 60% shed a tenth after a takeover. | `TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit` |
 
 ## What we tried
 

@@ -36,13 +36,13 @@ const (
 	// An edge sheds viewers once they have missed maxDeficit, which is before they fail over and multiply its load.
 	// Their retries take time too, so each round lowers the expected number by sheddingFactor.
 	maxDeficit, sheddingFactor = time.Second, 0.8
-	// A queue of requests counts as maxDeficit after maxRequestQueueDuration. HLS viewers get their
+	// A queue of requests counts as maxDeficit after maxRequestQueueDuration, unless the lasting work fits. HLS viewers get their
 	// media in real time until it is a second long, and then abandon requests, which halves the edge's throughput.
 	maxRequestQueueDuration = 3 * time.Second
 	// No viewer is shed while all together need less than minSheddingShare of the capacity.
 	minSheddingShare = 0.5
-	// The burst of a failover ends within maxBurstDuration.
-	maxBurstDuration = 6 * time.Second
+	// The burst of a failover ends within maxBurstDuration, and its backlog within maxRecoveryDuration.
+	maxBurstDuration, maxRecoveryDuration = 6 * time.Second, 15 * time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -97,8 +97,8 @@ type ProcessorEstimator struct {
 	meanRate, utilization float64
 	// maxViewers and offeredCount hold while the edge is behind, because joins that steering has started lower the estimate.
 	maxViewers, offeredCount float64
-	// hasSparedViewers is set once a deficit has shed nobody, until the edge sheds or has caught up.
-	hasSparedViewers bool
+	// requestQueueDuration rises while requests queue, and otherwise falls.
+	requestQueueDuration time.Duration
 }
 
 // NewProcessorEstimator returns an estimator that sets no limit at first.
@@ -112,6 +112,11 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
 	e.updateDeficit(sample)
 	e.requests.addSample(&sample)
+	if sample.HasRequestQueue && !sample.FollowsPause {
+		e.requestQueueDuration = min(e.requestQueueDuration+sample.Interval, maxRequestQueueDuration)
+	} else if e.requestQueueDuration > 0 || sample.SaturatedTime == 0 {
+		e.requestQueueDuration = max(e.requestQueueDuration-sample.Interval, 0)
+	}
 	usedCores, isBehind := max(sum.ProcessTime, 1).Seconds()/seconds, sum.SaturatedTime >= minSaturatedDuration
 	if isBehind {
 		// A process that never idles gets exactly what is available.
@@ -165,9 +170,6 @@ func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
 		return
 	}
 	missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
-	if sample.HasRequestQueue {
-		missedFraction = max(missedFraction, float64(maxDeficit)/float64(maxRequestQueueDuration))
-	}
 	e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
 }
 
@@ -182,7 +184,7 @@ func (e *ProcessorEstimator) addSample(newest ProcessorSample) (sum ProcessorSam
 			Interval: sum.Interval + sample.Interval, ProcessTime: sum.ProcessTime + sample.ProcessTime, WorkerTime: sum.WorkerTime + sample.WorkerTime,
 			SaturatedTime: sum.SaturatedTime + sample.SaturatedTime, SentBytes: sum.SentBytes + sample.SentBytes,
 			DueTime: sum.DueTime + sample.DueTime, DeliveredTime: sum.DeliveredTime + sample.DeliveredTime,
-			HTTP: HTTPCounts{RequestCount: sum.HTTP.RequestCount + sample.HTTP.RequestCount, ConnectionCount: sum.HTTP.ConnectionCount + sample.HTTP.ConnectionCount},
+			HTTP: sum.HTTP.addCounts(sample.HTTP),
 		}
 		if sample.SaturatedTime > 0 {
 			saturatedProcessTime += sample.ProcessTime
@@ -233,23 +235,25 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	if e.utilization <= TargetUtilization {
 		offeredCount += max(fittingCount-viewerCount, 0) / joinCostFactor
 	}
+	hasDeficit := e.deficit >= maxDeficit || e.requestQueueDuration >= maxRequestQueueDuration && lastingCount < viewerCount
 	switch {
-	case e.deficit >= maxDeficit && viewerCount*workPerViewer < minSheddingShare*e.measuredCapacity:
+	case hasDeficit && viewerCount*workPerViewer < minSheddingShare*e.measuredCapacity:
 		e.deficit = 0 // Other requests take the CPU time, and shedding would not end the backlog.
-	case e.deficit >= maxDeficit && lastingCount > admissionSlack*viewerCount && !e.hasSparedViewers:
+	case hasDeficit && lastingCount > admissionSlack*viewerCount && e.behindDuration < maxRecoveryDuration:
 		// The lasting work fits, so the backlog is that of a burst, and should end by itself.
-		e.hasSparedViewers, e.deficit = true, -maxDeficit
-	case e.deficit >= maxDeficit:
+		e.deficit = 0
+	case hasDeficit:
 		e.keptFraction, e.shortageDuration = sheddingFactor*e.keptFraction, maxShortageDuration
 		keptCount := max(e.keptFraction*countViewers(TargetUtilization*e.workPerCore*e.availableCores), countViewers(e.behindCapacity))
 		// It takes time to tell the viewers that are shed, and their retries are a burst.
-		e.maxViewers, e.deficit, e.hasSparedViewers = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit, false
+		e.maxViewers, e.deficit = max(min(keptCount, TargetUtilization*viewerCount), 1), -maxDeficit
+		e.requestQueueDuration = -maxRequestQueueDuration
 	case newest.FollowsPause && newest.HasBacklog && e.utilization >= minUtilization:
 		// Steering has issued tickets without a report, most of them to viewers that have a session here.
 		e.maxViewers = viewerCount
 	case e.timeSinceBehind > 0:
 		e.maxViewers = max(admissionSlack*max(fittingCount, min(measuredCount, viewerCount)), min(meanCount, lastingCount), viewerCount)
-		e.offeredCount, e.hasSparedViewers = offeredCount, false
+		e.offeredCount = offeredCount
 	}
 	// While the edge is behind, it admits those that steering has started, and others only as far as the present measurement has room.
 	admittedCount := min(e.maxViewers, max(e.offeredCount, admissionSlack*max(fittingCount, lastingCount), viewerCount))

@@ -18,10 +18,18 @@ const (
 type HTTPCounts struct {
 	// SessionRequestCount of the RequestCount requests belonged to admitted sessions.
 	RequestCount, SessionRequestCount, ConnectionCount int64
+	// KeepAliveCount parts of held reloads were sent while a stream was late. Each costs half a request, and none is lasting work.
+	KeepAliveCount int64
 }
 
+func (c HTTPCounts) addCounts(other HTTPCounts) HTTPCounts {
+	return HTTPCounts{c.RequestCount + other.RequestCount, c.SessionRequestCount + other.SessionRequestCount, c.ConnectionCount + other.ConnectionCount, c.KeepAliveCount + other.KeepAliveCount}
+}
+
+func (c HTTPCounts) getKeepAliveWork() float64 { return requestWork / 2 * float64(c.KeepAliveCount) }
+
 func (c HTTPCounts) getWork() float64 {
-	return requestWork*float64(c.RequestCount) + connectionWork*float64(c.ConnectionCount)
+	return requestWork*float64(c.RequestCount) + connectionWork*float64(c.ConnectionCount) + c.getKeepAliveWork()
 }
 
 // requestModel holds the moving averages from which the lasting work of HTTP follows.
@@ -40,7 +48,7 @@ func (m *requestModel) addSample(sample *ProcessorSample) {
 	gain := min(seconds/averagingTime.Seconds(), 1)
 	m.hlsViewerCount += gain * (float64(sample.HLSViewerCount) - m.hlsViewerCount)
 	m.sessionWork += gain * (sessionWork/seconds - m.sessionWork)
-	m.otherWork += gain * (max(sample.HTTP.getWork()-sessionWork, 0)/seconds - m.otherWork)
+	m.otherWork += gain * (max(sample.HTTP.getWork()-sample.HTTP.getKeepAliveWork()-sessionWork, 0)/seconds - m.otherWork)
 }
 
 // getFixedWork returns the mean work of a viewer that no rendition changes, if hlsFraction of the viewers use HLS.

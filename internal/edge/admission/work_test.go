@@ -111,7 +111,9 @@ func TestStandingQueueOfRequestsShedsWithinSecondsOnlyIfTheLastingWorkDoesNotFit
 		if edge.connectionRate = 0.41 / modelConnectionCost; !isBurst {
 			edge.connectionRate, edge.quota = 0, 0.59
 		}
-		edge.runFor(maxRequestQueueDuration + time.Second)
+		if edge.runFor(maxRequestQueueDuration + time.Second); isBurst {
+			edge.runFor(maxBurstDuration)
+		}
 		if shedCount := edge.ledger.GetLoad().DepartureCount; (shedCount == 0) != isBurst {
 			t.Errorf("isBurst %t: %d viewers were shed", isBurst, shedCount)
 		}
@@ -123,6 +125,14 @@ func TestFloodShedsNobodyFromAnEdgeThatItsViewersHardlyLoad(t *testing.T) {
 	edge.connectionRate = 10_000
 	if edge.runFor(time.Minute); edge.ledger.GetLoad().DepartureCount > 0 {
 		t.Errorf("%d of %d viewers were shed, expected none", edge.ledger.GetLoad().DepartureCount, len(edge.sessions))
+	}
+}
+
+func TestHeldReloadsAreNoLastingWork(t *testing.T) {
+	var model requestModel
+	model.addSample(&ProcessorSample{Interval: time.Second, HLSViewerCount: 10, HTTP: HTTPCounts{RequestCount: 20, SessionRequestCount: 20, KeepAliveCount: 40}})
+	if work := model.getFixedWork(1); work != 2*requestWork || model.otherWork != 0 {
+		t.Errorf("a viewer's work is %g and otherWork %g, expected %g and 0", work, model.otherWork, 2*requestWork)
 	}
 }
 

@@ -115,7 +115,7 @@ func (h *Handler) holdLateReload(writer *responseWriter, encoder *viewerhttp.Tex
 		select {
 		case <-changed:
 		case <-time.After(keepAliveInterval):
-			h.traffic.recordKeepAlive()
+			h.traffic.keepAliveCount.Add(1)
 		case <-r.Context().Done():
 			return r.Context().Err()
 		}

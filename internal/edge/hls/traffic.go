@@ -30,8 +30,8 @@ const (
 
 // trafficState is what the edge's gates and its estimate of the CPU's capacity need to know of the requests.
 type trafficState struct {
-	// TakeRequestCounts resets these two.
-	requestCount, sessionRequestCount atomic.Int64
+	// TakeRequestCounts resets these three.
+	requestCount, sessionRequestCount, keepAliveCount atomic.Int64
 	// sessionsByAddress holds the admitted session that has last sent a request from each address.
 	sessionsByAddress *expiring.Map[netip.Addr, *session]
 	// pullAddresses holds the senders of the CDNs' requests.
@@ -50,18 +50,14 @@ func (t *trafficState) recordSessionRequest(r *mediaRequest) {
 	t.sessionsByAddress.SetValue(viewerhttp.GetRemoteAddress(r.Request).Addr(), r.session)
 }
 
-// recordKeepAlive counts a part of a held reload, which costs nearly as much as a request.
-func (t *trafficState) recordKeepAlive() {
-	t.requestCount.Add(1)
-	t.sessionRequestCount.Add(1)
-}
-
 // closeAfterResponse is for a request without a valid ticket. Its sender's next one then waits for a share of the handshakes, and not among the viewers' requests.
 func closeAfterResponse(writer http.ResponseWriter) { writer.Header().Set("Connection", "close") }
 
 // TakeRequestCounts returns the requests since its previous call.
 func (h *Handler) TakeRequestCounts() admission.HTTPCounts {
-	return admission.HTTPCounts{SessionRequestCount: h.traffic.sessionRequestCount.Swap(0), RequestCount: h.traffic.requestCount.Swap(0)}
+	return admission.HTTPCounts{
+		SessionRequestCount: h.traffic.sessionRequestCount.Swap(0), RequestCount: h.traffic.requestCount.Swap(0), KeepAliveCount: h.traffic.keepAliveCount.Swap(0),
+	}
 }
 
 // HasViewerAt reports whether a session that was not evicted has recently sent a request from address.
