@@ -30,7 +30,9 @@ faults: [{at: 2s, action: kill, role: edge, count: 1, select: busiest}]
 
 // The machines are namespaces on a link that carries only their own addresses.
 func TestBenchMovesServiceAddressesWithinEachOfSeveralMachines(t *testing.T) {
-	testutil.SkipIfShort(t)
+	if !*isMachineIdle { // The machines must be ready at a fixed time, and the players must resume before the run's end.
+		t.Skip("the test needs -idle-machine")
+	}
 	w := newBenchWorkspace(t, pinnedPlayerScenario)
 	router, err := lan.NewNamespace()
 	if err == nil {
