@@ -42,15 +42,34 @@ func TestMPDDeclaresCaptionsAudioDescriptionAndBitrates(t *testing.T) {
 	actual, parsed := describeAlternates(declarations...)
 	if expected := []string{
 		`captions|eng CC1|en|false|INSTREAM-ID="CC1"`, `captions|spa CC3|es|false|INSTREAM-ID="CC3"`, `captions|ger SERVICE2|de|false|INSTREAM-ID="SERVICE2"`,
-		"audio-mp4a-low1|eng|en|true|", "audio-mp4a|eng|en|true|", `audio-mp4a|eng 2|en|false|CHARACTERISTICS="public.accessibility.describes-video"`, "audio-mp4a|pt-BR|pt-BR|false|",
+		"audio-mp4a|eng|en|true|", "audio-mp4a|eng 2|en|false|", `audio-mp4a|eng 3|en|false|CHARACTERISTICS="public.accessibility.describes-video"`, "audio-mp4a|pt-BR|pt-BR|false|",
 	}; !slices.Equal(actual, expected) {
 		t.Errorf("got the tracks\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 	}
 	if first := parsed.Variants[0]; first.AudioGroup != "audio-mp4a" || !strings.Contains(first.Attributes, `CLOSED-CAPTIONS="captions"`) {
-		t.Errorf("got the variant %+v, expected the best audio and the captions", first)
+		t.Errorf("got the variant %+v, expected the audio group and the captions", first)
 	}
 	if len(mpd.Omissions) != 1 || !strings.Contains(mpd.Omissions[0], `"sign"`) {
 		t.Errorf("got the omissions %q, expected the sign language", mpd.Omissions)
+	}
+}
+
+// Shaka Player merges variants that differ only in AUDIO, and then finds no audio.
+func TestAudioBitratesOfAnMPDShareOneGroupWithAllLanguages(t *testing.T) {
+	mpd := testutil.RequireValue(translate.ParseMPD("live.mpd", []byte(`<MPD type="dynamic"><Period><SegmentTemplate media="$RepresentationID$-$Number$.m4s" duration="2"/>
+		<AdaptationSet contentType="video"><Representation id="video" bandwidth="400000"/></AdaptationSet>
+		<AdaptationSet contentType="audio" lang="eng" codecs="mp4a.40.2"><Representation id="a128" bandwidth="128000"/><Representation id="a64" bandwidth="64000"/></AdaptationSet>
+		<AdaptationSet contentType="audio" lang="spa" codecs="mp4a.40.2"><Representation id="es" bandwidth="96000"/></AdaptationSet></Period></MPD>`)))
+	var declarations []translate.Declaration
+	for _, track := range mpd.Tracks {
+		declarations = append(declarations, track.Declaration)
+	}
+	actual, _ := describeAlternates(declarations...)
+	if expected := []string{"audio-mp4a|eng|en|false|", "audio-mp4a|eng 2|en|false|", "audio-mp4a|spa|es|false|"}; !slices.Equal(actual, expected) {
+		t.Errorf("got the tracks %q, expected %q", actual, expected)
+	}
+	if text := translate.RenderMultivariant(declarations); bytes.Count(text, []byte("#EXT-X-STREAM-INF")) != 1 {
+		t.Errorf("got the playlist\n%sexpected one variant", text)
 	}
 }
 

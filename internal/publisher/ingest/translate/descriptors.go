@@ -97,8 +97,8 @@ func (d *Declaration) addCaptions(value, idPrefix string, maxNumber int) (isCarr
 	return isCarried
 }
 
-// describeTrack completes declared for the Representation e of set.
-func (m *MPD) describeTrack(declared *Declaration, e, set *mpdElement) {
+// describeTrack completes declared for the Representation e.
+func (m *MPD) describeTrack(declared *Declaration, e *mpdElement) {
 	declared.setLanguage(e.Language)
 	for _, property := range slices.Concat(e.Roles, e.Essentials, e.Supplements) {
 		declared.addDescriptor(property.Scheme, property.Value)
@@ -111,18 +111,4 @@ func (m *MPD) describeTrack(declared *Declaration, e, set *mpdElement) {
 	if declared.Kind != KindVideo && declared.Name == "" {
 		declared.Name = e.ID
 	}
-	// One AdaptationSet is one choice. A player takes its bitrates in turn with the variants.
-	for _, representation := range set.Representations[:min(len(set.Representations), maxMPDTrackCount)] {
-		other := representation.inherit(set)
-		bitrate, _ := strconv.ParseInt(strings.TrimSpace(other.Bandwidth), 10, 64) // addRepresentation reports an error.
-		if declared.Kind == KindAudio && other.hasSameContent(e) && bitrate > declared.Bitrate {
-			declared.BitrateRank++
-		}
-	}
-}
-
-// hasSameContent reports whether two Representations of one set can differ only in their bitrates. ffmpeg can put any audio into one set.
-func (e *mpdElement) hasSameContent(other *mpdElement) bool {
-	codec, _, _ := strings.Cut(e.Codecs, ".")
-	return strings.HasPrefix(other.Codecs, codec) && e.Language == other.Language && slices.Equal(e.Labels, other.Labels) && slices.Equal(e.Channels, other.Channels)
 }

@@ -45,7 +45,6 @@ type mpdElement struct {
 	Accessibility   []descriptor     `xml:"Accessibility"`
 	Essentials      []descriptor     `xml:"EssentialProperty"`
 	Supplements     []descriptor     `xml:"SupplementalProperty"`
-	Channels        []descriptor     `xml:"AudioChannelConfiguration"`
 	Protections     []descriptor     `xml:"ContentProtection"`
 	EventStreams    []eventStream    `xml:"EventStream"`
 	Template        *segmentTemplate `xml:"SegmentTemplate"`
@@ -147,7 +146,7 @@ func ParseMPD(name string, body []byte) (*MPD, error) {
 			parent := set.inherit(period.inherit(defaults))
 			longest := parsed.findLongestTimeline(parent)
 			for _, representation := range set.Representations {
-				if err := parsed.addRepresentation(name, representation.inherit(parent), parent, longest, cues); err != nil {
+				if err := parsed.addRepresentation(name, representation.inherit(parent), longest, cues); err != nil {
 					return nil, fmt.Errorf("%s %.32q: %w", representation.XMLName.Local, representation.ID, err)
 				}
 			}
@@ -243,7 +242,7 @@ func (e *mpdElement) findKind() Kind {
 	}
 }
 
-func (m *MPD) addRepresentation(name string, e, set *mpdElement, longest []timedSegment, cues []cue) error {
+func (m *MPD) addRepresentation(name string, e *mpdElement, longest []timedSegment, cues []cue) error {
 	var numbers numberParser
 	declared := Declaration{
 		PlaylistURI: url.PathEscape(name + "." + strings.ReplaceAll(e.ID, "/", "_") + ".m3u8"), Kind: e.findKind(), Name: strings.TrimSpace(cmp.Or(e.Labels...)),
@@ -260,7 +259,7 @@ func (m *MPD) addRepresentation(name string, e, set *mpdElement, longest []timed
 	case strings.HasSuffix(e.MIMEType, "/webm"):
 		return fmt.Errorf("@mimeType must be that of MP4, got %.32q", e.MIMEType)
 	}
-	m.describeTrack(&declared, e, set)
+	m.describeTrack(&declared, e)
 	index := slices.IndexFunc(m.Tracks, func(track *MPDTrack) bool { return track.PlaylistURI == declared.PlaylistURI })
 	if index < 0 {
 		if index, m.Tracks = len(m.Tracks), append(m.Tracks, &MPDTrack{}); index == maxMPDTrackCount {

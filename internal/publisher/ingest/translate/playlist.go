@@ -42,8 +42,6 @@ type Declaration struct {
 	IsDefault    bool  `json:"default,omitempty"`
 	// Attributes is empty, or the rest of the attribute list with a leading comma.
 	Attributes string `json:"attributes,omitempty"`
-	// BitrateRank counts the audio tracks with the same content and a higher bitrate. Each rank has its own group.
-	BitrateRank int `json:"-"`
 	// captionTags has an EXT-X-MEDIA line for each caption service in a video track.
 	captionTags string
 }
@@ -101,7 +99,7 @@ func (p *Playlist) Render() []byte {
 	return text
 }
 
-// RenderMultivariant returns the playlist of tracks. Each audio codec and BitrateRank forms a group, with which every video track plays.
+// RenderMultivariant returns the playlist of tracks. Each audio codec forms a group, with which every video track plays.
 func RenderMultivariant(tracks []Declaration) []byte {
 	text, subtitles := []byte("#EXTM3U\n"), ""
 	hasVideo := slices.ContainsFunc(tracks, func(track Declaration) bool { return track.Kind == KindVideo })
@@ -138,7 +136,7 @@ func RenderMultivariant(tracks []Declaration) []byte {
 		names[group+name], text = true, track.appendMediaTag(text, mediaType, group, name)
 	}
 	slices.SortStableFunc(groups, func(a, b Declaration) int {
-		return cmp.Or(cmp.Compare(a.ChannelCount, b.ChannelCount), cmp.Compare(a.BitrateRank, b.BitrateRank), cmp.Compare(a.Codecs, b.Codecs))
+		return cmp.Or(cmp.Compare(a.ChannelCount, b.ChannelCount), cmp.Compare(a.Codecs, b.Codecs))
 	})
 	for _, track := range tracks {
 		if track.Kind == KindVideo || track.Kind == KindAudio && !hasVideo {
@@ -152,9 +150,6 @@ func (d *Declaration) formatAudioGroup() string {
 	codec, _, _ := strings.Cut(d.Codecs, ".")
 	if d.ChannelCount > 2 {
 		codec += fmt.Sprint("-", d.ChannelCount)
-	}
-	if d.BitrateRank > 0 {
-		codec += fmt.Sprint("-low", d.BitrateRank)
 	}
 	return strings.TrimSuffix("audio-"+codec, "-")
 }
