@@ -46,7 +46,8 @@ Cells are the viewers that waited over 5 s, in one run each on a shared machine.
 | Segments overtake playlists beyond 0.2 s; repeated refusals wait for 4 s | 121 | | |
 | A standing queue sheds after 3 s; refusals in order of arrival | 10 | | 26 |
 | 40% for newcomers' handshakes, 20% for admitted viewers'; refusals rank as segments | 0, 73 | | 14 |
-| **That, with repeated refusals overtaken for 3 s** | 0, 0 | | |
+| That, with repeated refusals overtaken for 3 s | 0, 0, 0 | 254, 253, both at 73 to 75% load | |
+| **That, with 10% for admitted viewers' handshakes and 5% for surplus ones** | 0 | 0 | |
 
 Other programs changed the speed of the cores by up to a quarter between runs, so neighbouring rows do not differ beyond their spread.
 In the failover, up to 18 built-in players wait 10 s for a request that was on its way to the dead edge, whatever the survivors do.
@@ -71,4 +72,4 @@ The edge sheds about a fifth more viewers than it must. While a shortage lasts, 
 ## Cost
 
 A connection that waits for its handshake is now in the process, and no longer in the supervisor's backlog, so a restart of a saturated edge loses it.
-Additional viewers behind one NAT address count as its surplus connections, which get the 10% that all had before, and 2.5% on a full edge.
+Additional viewers behind one NAT address count as its surplus connections, which get 5% of a busy edge's time where all had 10% before, and 1.25% on a full edge.

@@ -22,7 +22,9 @@ const (
 	unadmittedShare = 0.1
 	// edgeHandshakeShare takes the viewers of a failed edge within about 2 s. With more, the requests of all viewers would wait.
 	// admittedHandshakeShare is lower, because a backlog makes players abandon requests and reconnect.
-	edgeHandshakeShare, admittedHandshakeShare = 0.4, 0.2
+	edgeHandshakeShare, admittedHandshakeShare = 0.4, 0.1
+	// surplusHandshakeShare is for connections that their players can do without.
+	surplusHandshakeShare = 0.05
 	// shieldHandshakeShare is lower, because each further edge costs a saturated shield heartbeats from then on.
 	shieldHandshakeShare = 0.01
 )
@@ -46,7 +48,7 @@ func (g *Gates) configureGates(role pki.Role) {
 		g.NodeGate.Share = shieldHandshakeShare
 	}
 	if role == pki.RoleEdge {
-		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, admittedHandshakeShare, unadmittedShare
+		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, admittedHandshakeShare, surplusHandshakeShare
 		g.ViewerGate.MaxWait, g.AdmittedGate.MaxWait, g.SurplusGate.MaxWait = maxViewerHandshakeWait, maxViewerHandshakeWait, maxViewerHandshakeWait
 	}
 }

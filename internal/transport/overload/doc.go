@@ -9,8 +9,8 @@
 //
 //   - Commands, monitoring and health checks on the node port: 10%. They wait about 2 s.
 //   - Other nodes and publishers, which then wait up to 4 s: 10%; 1% at a shield. They wait about 2 s.
-//   - Viewers at an edge, for an address's first two connections and their replacements: 20% for admitted viewers, and 40% for
-//     others. Its further connections: 10%. While the CPU is full, the last two get 10% and 2.5%, and no idle time. All wait about 8 s.
+//   - Viewers at an edge, for an address's first two connections and their replacements: 10% for admitted viewers, and 40% for
+//     others. Its further connections: 5%. While the CPU is full, the last two get 10% and 1.25%, and no idle time. All wait about 8 s.
 //   - Viewers at a steering node, except addresses that check its health: 50%. They wait up to 0.7 s.
 //
 // A shield refuses transfers that keep queueing, and the edge avoids it for some seconds. An overloaded steering node sends no
