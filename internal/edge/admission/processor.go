@@ -233,7 +233,8 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	lastingCount := max(measuredCount, min(meanCount, maxMeasurementError*measuredCount))
 	offeredCount := viewerCount
 	if e.utilization <= TargetUtilization {
-		offeredCount += max(fittingCount-viewerCount, 0) / joinCostFactor
+		// One slow window lowers fittingCount for many seconds, in which an edge at 60% would refuse joins.
+		offeredCount += max(max(fittingCount, min(meanCount, measuredCount))-viewerCount, 0) / joinCostFactor
 	}
 	hasDeficit := e.deficit >= maxDeficit || e.requestQueueDuration >= maxRequestQueueDuration && lastingCount < viewerCount
 	switch {

@@ -136,6 +136,15 @@ func TestHeldReloadsAreNoLastingWork(t *testing.T) {
 	}
 }
 
+func TestEdgeOffersRoomAgainSoonAfterOneSlowWindow(t *testing.T) {
+	edge := newHLSModelEdge(0.6)
+	edge.estimator.workCapacity /= 4
+	edge.runFor(ObservationInterval)
+	if edge.limits.OfferedViewers < len(edge.sessions)*105/100 {
+		t.Errorf("OfferedViewers = %d with %d viewers at 60%%, expected at least 5%% more", edge.limits.OfferedViewers, len(edge.sessions))
+	}
+}
+
 func TestSessionsWithoutSegmentsCountByTheirRequests(t *testing.T) {
 	edge := newHLSModelEdge(0.65)
 	before := edge.limits
