@@ -6,6 +6,7 @@
 - **Fix.** A player may ask for a delta update only if its playlist is under three target durations old. So the edge lists all that it has received in the last four, and the whole
   playlist if that is more than the 16 entries whose arrival it knows. It uses its own arrival times, because a cut-off edge also gets a backlog that the origin saved in time.
 - **After a move.** A model that tested this fix found that the previous playlist can be from an edge that was behind. A viewer that has not just joined the edge now gets its first playlist of each track whole (`TestFirstPlaylistOfATrackOnAnEdgeIsNoDeltaUpdate`).
+  A viewer that has just joined has no earlier playlist, so a backlog does not lengthen its first one (`TestDeltaUpdateKeepsDateRangesAndRepeatsTheMapAndKeys`).
 - **Options.** The session's last listing would be exact, but a CDN has no session, and a lost response would count as received.
 - **Cost.** After a backlog of 16 entries or more, such players get whole playlists for 8 s.
-- **Test.** `TestDeltaUpdateSkipsOnlyWhatThePreviousPlaylistHad`. `TestDeltaUpdateKeepsDateRangesAndRepeatsTheMapAndKeys` appended 20 entries at once, and now waits before it asks.
+- **Test.** `TestDeltaUpdateSkipsOnlyWhatThePreviousPlaylistHad`.

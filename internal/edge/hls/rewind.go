@@ -56,8 +56,13 @@ func (h *Handler) getRewindPlaylist(ctx context.Context, r *mediaRequest, live *
 func (h *Handler) buildReload(r *mediaRequest, isBlocking bool) hlsplaylist.Reload {
 	reload, newest := hlsformat.NewReload(r.URL.Query(), isBlocking), r.getNewestEntry()
 	baseTime := time.Now().Add(-hlsplaylist.MaxDeltaBaseTargetCount * newest.TargetDuration)
-	if r.session != nil && r.session.reloads.swapLongListingTime(r.file.Track, time.Now()).Before(baseTime) && r.session.mayHaveUsedOtherEdge() {
-		reload.IsDelta = false // The previous playlist is from another edge, which may have been behind.
+	if r.session != nil {
+		switch listingTime := r.session.reloads.swapLongListingTime(r.file.Track, time.Now()); {
+		case listingTime.Before(baseTime) && r.session.mayHaveUsedOtherEdge():
+			reload.IsDelta = false // The previous playlist is from another edge, which may have been behind.
+		case listingTime.IsZero():
+			return reload // A viewer that has just joined has no playlist from before a backlog.
+		}
 	}
 	if !reload.IsDelta {
 		return reload

@@ -124,7 +124,7 @@ func TestDeltaUpdateKeepsDateRangesAndRepeatsTheMapAndKeys(t *testing.T) {
 				source.Append(entry, []byte("video"))
 				entry.Tags = ""
 			}
-			time.Sleep(5 * time.Second) // A player can lack newer entries.
+			synctest.Wait()
 			return edge.getText(edge.issueTicket(), "0/dvr-1.m3u8?_HLS_skip=YES")
 		}
 		entry.Tags = dateRange + "#EXT-X-CUE-OUT\n"
