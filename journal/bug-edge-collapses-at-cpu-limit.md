@@ -47,7 +47,8 @@ Cells are the viewers that waited over 5 s, in one run each on a shared machine.
 | A standing queue sheds after 3 s; refusals in order of arrival | 10 | | 26 |
 | 40% for newcomers' handshakes, 20% for admitted viewers'; refusals rank as segments | 0, 73 | | 14 |
 | That, with repeated refusals overtaken for 3 s | 0, 0, 0 | 254, 253, both at 73 to 75% load | |
-| **That, with 10% for admitted viewers' handshakes and 5% for surplus ones** | 0 | 0 | |
+| **That, with 10% for admitted viewers' handshakes and 5% for surplus ones** | 0 | 0 | 323, with refusals after a slow window |
+| **That, with a limit for moved viewers that rises again within a burst** | | | 266, with a quarter more viewers |
 
 Other programs changed the speed of the cores by up to a quarter between runs, so neighbouring rows do not differ beyond their spread.
 In the failover, up to 18 built-in players wait 10 s for a request that was on its way to the dead edge, whatever the survivors do.
@@ -66,6 +67,12 @@ Its limit for them now follows a mean over 10 s, while the room that it offers s
 
 The edge has two stable states. Once requests wait about 1 s, players abandon them and dial, and the same CPU time serves half as many viewers for 10 to 20 s.
 On half a core, one garbage collection stops all requests for 0.4 to 0.8 s, which can be enough. With 55% of the core taken instead of 45%, four earlier versions all failed the shortage.
+
+A successor takes about 400 connections a second on one core. With 500 moved viewers for each, the last of them wait 5 to 8 s, and so do most viewers of a takeover.
+A mass rewind left 10 and 18 of about 1,200 viewers without an answer for 5 s while admitted viewers' handshakes had 25 to 50% of the time, and 182 with 10%.
+The pause needs the lower share. A higher one only for an address whose connections have all closed is the next thing to try.
+
+With joins that rose to three times the limit of an edge that was 54% busy, none of its 1,280 viewers and none of the 963 admitted newcomers stopped or waited over 5 s, in one run.
 
 The edge sheds about a fifth more viewers than it must. While a shortage lasts, it probes for its end by admitting newcomers, and sheds some of those again.
 

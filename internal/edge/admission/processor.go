@@ -255,6 +255,9 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	case e.timeSinceBehind > 0:
 		e.maxViewers = max(admissionSlack*max(fittingCount, min(measuredCount, viewerCount)), min(meanCount, lastingCount), viewerCount)
 		e.offeredCount = offeredCount
+	case e.requestQueueDuration > 0 && e.keptFraction == 1:
+		// A slow window at the start of a failover must not keep the moved viewers out until the edge has caught up.
+		e.maxViewers = max(e.maxViewers, min(meanCount, measuredCount))
 	}
 	// While the edge is behind, it admits those that steering has started, and others only as far as the present measurement has room.
 	admittedCount := min(e.maxViewers, max(e.offeredCount, admissionSlack*max(fittingCount, lastingCount), viewerCount))

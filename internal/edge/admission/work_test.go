@@ -158,7 +158,9 @@ func TestSessionsWithoutSegmentsCountByTheirRequests(t *testing.T) {
 func TestBurstOfConnectionsShedsNobodyAndLeavesRoomForMoves(t *testing.T) {
 	edge := newHLSModelEdge(0.45)
 	edge.connectionRate = 3000
-	edge.runFor(2600 * time.Millisecond)
+	edge.runFor(time.Second)
+	edge.estimator.maxViewers = float64(len(edge.sessions)) // as after a slow window
+	edge.runFor(1600 * time.Millisecond)
 	if edge.limits.IsFull || edge.limits.OfferedViewers > len(edge.sessions) {
 		t.Errorf("limits = %+v in the burst, expected no IsFull and no room for joins", edge.limits)
 	}
