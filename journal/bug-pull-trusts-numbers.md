@@ -22,7 +22,12 @@
   - Timestamps alone cannot show a restart: ffmpeg begins at the same timestamp and number each time. Bytes alone cannot either: a backup encoder has other bytes for the same time. A restarted encoder reaches the time late, which tells the two apart.
   - Tracks cannot decide alone. Silence or a test tone has the same bytes after a restart, so the audio would stay in the old session. A stalled track follows another's restart.
   - A first version moved each track to the backup at its first failed request, and kept the initialization section of an equal path. An independent tester's two encoders then gave damaged pictures, or audio that no longer fitted the video. Tracks now move after a stall, and together.
+  - A second version still let each track choose its server, and refuse to return to one that it had left. A model that tested the change independently found that a pull which started before its encoders took
+    video and audio from different servers (4 and 6 of 8 channels), and that an audio playlist which failed for the first 3 s left the audio in the old session. Both had no sound until the end.
+    The server and the generation now belong to the pull (`pull/server_choice.go`): a stalled track only probes, a segment is passed on only from the pull's server, and every track joins a generation that began with a move.
+  - The same tester lost 2 to 4 s of audio in a move, because each track restarted at its own position, and a segment of a backlog, which was skipped before the stall. All tracks now restart at the stalled one's position, and a skip follows the probe.
   - With its own numbers, the pull must state the IV of AES-128, which defaults to the origin's number.
 - **Cost.** One synced file of at most 25 KB for each segment of each track. A restart is noticed no earlier than 1.5 target durations after the last segment.
 - **Limit.** Without dates, an encoder that repeats the bytes of the last minute looks like a lagging server, unless the pull sees its first short playlists. The pull then waits until that passes its position.
-- **Tests.** `pull_content_test.go`. The silent connection is in `pull/client_test.go`.
+  If every server lacks a different track, the pull keeps moving between them.
+- **Tests.** `pull_content_test.go` and `pull_servers_test.go`. The silent connection is in `pull/client_test.go`.

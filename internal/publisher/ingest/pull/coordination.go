@@ -20,6 +20,9 @@ type trackStatus struct {
 	backlog time.Duration
 	// stallTime is when its next segment is overdue, and decisionTime when it last compared a playlist with its history.
 	stallTime, decisionTime time.Time
+	// passedIndex is the server of the last segment that this process has passed on, or 0.
+	passedIndex int
+	hasRecords  bool
 }
 
 // isUndecided reports whether the track has stalled, and has seen no playlist since pollTime.
@@ -34,17 +37,22 @@ func (t *track) updateStatus(update func()) {
 	update()
 }
 
-// waitForTracks blocks for up to timeout while isAwaited is true for a track.
-func (o *origin) waitForTracks(ctx context.Context, timeout time.Duration, isAwaited func(*trackStatus) bool) {
+// hasTrack reports whether isMatch is true for a track. The caller holds the origin's mutex.
+func (o *origin) hasTrack(isMatch func(*track) bool) bool {
+	for _, other := range o.tracks {
+		if isMatch(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitForTracks blocks for up to timeout while isAwaited, which is called with the origin's mutex, is true for a track.
+func (o *origin) waitForTracks(ctx context.Context, timeout time.Duration, isAwaited func(*track) bool) {
 	hasAwaitedTrack := func() bool {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		for _, other := range o.tracks {
-			if isAwaited(&other.trackStatus) {
-				return true
-			}
-		}
-		return false
+		return o.hasTrack(isAwaited)
 	}
 	for deadline := time.Now().Add(timeout); hasAwaitedTrack() && time.Now().Before(deadline); {
 		if wait.Sleep(ctx, pacingInterval) != nil {

@@ -212,9 +212,9 @@ func (l *locator) classifyUnknown(isNameDisproved bool) location {
 	}
 }
 
-// findStartIndex returns the index from which the playlist of a restarted origin is passed on. Another server's can have run all along.
-func (l *locator) findStartIndex() int {
-	duration := l.now.Sub(l.LiveTime)
+// findStartIndex returns the index from which the playlist of a restarted origin is passed on, which is the media after liveTime. Another server's can have run all along.
+func (l *locator) findStartIndex(liveTime time.Time) int {
+	duration := l.now.Sub(liveTime)
 	if l.host == l.Host {
 		duration += startSegmentCount * l.playlist.targetDuration // An encoder can begin with a burst.
 	}

@@ -56,9 +56,7 @@ type origin struct {
 	tracks map[string]*track
 	// restartTime is when a track has first noticed the origin's last restart.
 	restartTime time.Time
-	// serverIndex is the server to which a track has last moved, at serverTime.
-	serverIndex int
-	serverTime  time.Time
+	pullServer
 }
 
 // Follow passes on the stream at address until ctx is done. It reports each failure to target, and tries again.

@@ -62,6 +62,7 @@ func (t *track) isStalled() (isStalled bool) {
 func (t *track) followPlaylist(ctx context.Context) {
 	t.origin.target.LoadState(t.directory, &t.history)
 	t.contents, t.sightings, t.targetDuration, t.reportTime = map[string]content{}, map[int]sighting{}, defaultTargetDuration, time.Now()
+	t.updateStatus(func() { t.hasRecords, t.origin.generation = len(t.Records) > 0, max(t.origin.generation, t.Generation) })
 	t.selectAddress(0)
 	for pollTime := time.Now(); wait.Sleep(ctx, time.Until(pollTime)) == nil; {
 		pollTime = time.Now()
@@ -70,6 +71,8 @@ func (t *track) followPlaylist(ctx context.Context) {
 		t.updateStatus(func() { t.backlog, t.stallTime = 0, t.getStallTime() })
 		isStalled := !t.IsEnded && t.isStalled() && (err != nil || !t.isText)
 		switch {
+		case errors.Is(err, errServerChanged):
+			isStalled, interval = false, pacingInterval
 		case errors.Is(err, errTimestampJump):
 			t.isTrusted, interval = false, 0
 		case err != nil:
@@ -165,7 +168,7 @@ func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, po
 	if isRestart := t.decideRestart(ctx, l, found, next.isVerified); t.followOtherTracks() {
 		return nil, nil
 	} else if isRestart {
-		next.index, next.isRestart = l.findStartIndex(), true
+		next.index, next.isRestart = t.findRestartIndex(l), true
 		next.number = playlist.segments[next.index].sequence
 		return next, nil
 	} else if found.verdict != verdictContinues {
@@ -202,15 +205,18 @@ func (t *track) decideRestart(ctx context.Context, l *locator, found location, i
 	isRestart := isVerified && (isStalled && found.verdict != verdictContinues && l.confirmsRestart(found, first) || t.followsRestart && found.verdict >= verdictUnknown)
 	t.updateStatus(func() {
 		if t.decisionTime = time.Now(); isRestart && !t.isFollowing && !t.isText && !t.origin.restartTime.After(t.ProgressTime) {
-			t.origin.restartTime = t.announceServer()
+			t.origin.restartTime = t.selectPullServer()
 		}
 	})
 	if !isRestart && isStalled && isVerified && found.nextIndex < len(l.playlist.segments) {
 		if found.verdict == verdictContinues {
-			t.origin.waitForTracks(ctx, retryInterval, func(other *trackStatus) bool { return other.isUndecided(l.now) })
+			t.origin.waitForTracks(ctx, retryInterval, func(other *track) bool { return other.isUndecided(l.now) })
 		}
 		t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) })
 	}
+	t.updateStatus(func() {
+		isRestart = isRestart || t.Generation < t.origin.requiredGeneration && found.nextIndex < len(l.playlist.segments)
+	})
 	return isRestart
 }
 
@@ -236,7 +242,17 @@ func (t *track) readContent(ctx context.Context, playlist *mediaPlaylist, index 
 	return t.contents[key], nil
 }
 
-// passSegment fetches the segment at next. It gives that up, which leaves a gap, once it has failed for a target duration and has a successor.
+// getSkipTimeout returns how long a segment is retried. Until the track has probed a backup, that includes the stall that precedes the probe.
+func (t *track) getSkipTimeout() (timeout time.Duration) {
+	t.updateStatus(func() {
+		if timeout = t.targetDuration; t.canSelectServer() && !t.addressTime.After(t.failureTime) {
+			timeout = t.targetDuration*3/2 + retryInterval
+		}
+	})
+	return timeout
+}
+
+// passSegment fetches the segment at next. It gives that up, which leaves a gap, once it has failed for getSkipTimeout and has a successor.
 func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	playlist, listed := next.playlist, &next.playlist.segments[next.index]
 	backlog := playlist.measureRange(next.index+1, len(playlist.segments))
@@ -246,25 +262,27 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 		if errors.Is(err, errTimestampJump) || ctx.Err() != nil {
 			return err
 		}
-		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < playlist.targetDuration {
+		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < t.getSkipTimeout() {
 			return err
 		}
 		t.origin.reportError(ctx, fmt.Errorf("the segment is skipped: %w", err))
 	}
 	// In a backlog, a small rendition would otherwise run ahead, and the entries that it opens would pass their deadlines without the large ones.
-	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *trackStatus) bool { return other.backlog > backlog+listed.duration*3/2 })
-	if next.isRestart {
-		t.localNames, t.InitName, next.isRestart = localNames{Generation: t.Generation + 1}, "", false
-		if t.hasTimedContent(fetched.content) {
-			t.Records = nil // The encoder repeats its bytes, which would all look stale.
-		}
+	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *track) bool { return other.backlog > backlog+listed.duration*3/2 })
+	if err == nil && !t.claimServer(ctx) {
+		return errServerChanged
 	}
+	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(fetched.content) {
+		t.Records = nil // The encoder repeats its bytes, which would all look stale.
+	}
+	next.isRestart = false
 	t.addRecord(record{fetched.content, next.number, listed.name, listed.sequence, listed.duration, listed.date})
 	t.Host, t.LiveTime, t.failureTime = t.address.Host, next.pollTime.Add(-backlog), time.Time{}
 	t.IsEnded = playlist.isEnded && next.index == len(playlist.segments)-1
 	if err == nil {
-		t.ProgressTime, t.isTrusted = time.Now(), true
-		t.recordServerProgress()
+		t.ProgressTime, t.isTrusted, t.isFollowing, t.followsRestart = time.Now(), true, false, false
+		// Tracks that wait for passedIndex must find the segment in ingest.
+		defer t.updateStatus(func() { t.passedIndex, t.hasRecords = t.addressIndex, true })
 		clear(t.contents)
 		clear(t.sightings)
 	}
