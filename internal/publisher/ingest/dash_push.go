@@ -39,6 +39,8 @@ type dashPush struct {
 	channel    *channel
 	state      translate.DASHPush
 	updateTime time.Time
+	// endTime is the arrival of the last static version, or its adoption, or zero.
+	endTime time.Time
 	// decisionTime, unless zero, is when the MPD is adopted if no HLS playlist has described the same encoder.
 	decisionTime time.Time
 	isAdopted    bool
@@ -95,6 +97,9 @@ func (c *channel) addMPD(file upload) error {
 	if !push.state.SetMPD(parsed) {
 		return nil
 	}
+	if parsed.IsEnded() {
+		push.endTime = file.arrivalTime
+	}
 	if push.updateTime = file.arrivalTime; parsed.HasOpenTemplate() && !bytes.Equal(push.Body, file.body) {
 		push.Body = file.body
 		c.writeFormatState(mpdFilePrefix, key, push)
@@ -130,6 +135,9 @@ func (c *channel) translateMPDs(now time.Time) {
 		case c.sendsPlaylists(push.Key.encoderKey, now):
 			c.removeMPD(push)
 		case push.isAdopted, !push.decisionTime.IsZero() && !now.Before(push.decisionTime):
+			if !push.isAdopted && push.updateTime.Sub(push.endTime) <= reorderWindow {
+				push.endTime = now
+			}
 			push.isAdopted, push.decisionTime = true, time.Time{}
 			push.addPlaylists(now)
 		case push.decisionTime.IsZero() && push.state.HasSegments(push):
@@ -145,7 +153,7 @@ func (p *dashPush) addPlaylists(now time.Time) {
 			c.unlisted[index].path = p.state.GetListedPath(p, file.path)
 		}
 	}
-	multivariant, files := p.state.TakePlaylists(p)
+	multivariant, files := p.state.TakePlaylists(p, now.Sub(p.endTime) <= reorderWindow)
 	if p.Playlists = p.state.GetUploadPlaylists(); len(p.Playlists) > 0 && len(files) > 0 && p.Body != nil {
 		c.writeFormatState(mpdFilePrefix, p.Key, p)
 	}

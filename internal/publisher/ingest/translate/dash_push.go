@@ -95,10 +95,12 @@ func (p *DASHPush) GetListedPath(uploads Uploads, path string) string {
 }
 
 // TakePlaylists returns what the latest version and the unlisted segments have changed: the multivariant playlist, or nil, and media playlists, whose paths are URIs.
-func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []File) {
+// hasRecentEnd means that a static MPD can have overtaken the latest version.
+func (p *DASHPush) TakePlaylists(uploads Uploads, hasRecentEnd bool) (multivariant []byte, files []File) {
 	var declarations []Declaration
 	previous := p.playlists
 	p.playlists = map[string]*Playlist{}
+	isEnding := p.mpd.isEnded && p.isChanged || hasRecentEnd && previous == nil
 	for _, track := range p.mpd.Tracks {
 		last := previous[track.PlaylistURI]
 		openSegments := slices.Concat(track.findOpenSegments(uploads), track.empty.findSegments(uploads, last != nil && last.FollowsUploads))
@@ -117,11 +119,12 @@ func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []
 			versions = append(versions, track.numberTimeline(last))
 		}
 		for _, segment := range openSegments {
-			last = track.listUpload(last, segment, header)
-			versions = append(versions, last)
+			next := track.listUpload(last, segment, header)
+			next.IsEnded = p.keepsEnd(last, next, hasRecentEnd)
+			last, versions = next, append(versions, next)
 		}
-		if last != nil && (track.open != nil || last.FollowsUploads) && p.mpd.isEnded && p.isChanged && len(versions) == 0 {
-			versions = append(versions, &Playlist{FirstSequence: last.FirstSequence, Listings: last.Listings, IsEnded: true})
+		if isEnding && last != nil && (track.open != nil || last.FollowsUploads) && len(versions) == len(openSegments) {
+			versions = append(versions[:max(0, len(versions)-1)], &Playlist{FirstSequence: last.FirstSequence, Listings: last.Listings, IsEnded: true})
 		}
 		for _, version := range versions {
 			track.addKeys(version, uploads)
@@ -132,6 +135,11 @@ func (p *DASHPush) TakePlaylists(uploads Uploads) (multivariant []byte, files []
 		multivariant, p.isChanged = RenderMultivariant(declarations), false
 	}
 	return multivariant, files
+}
+
+// keepsEnd reports whether next adds a segment that the end of last has overtaken. The numbers of a restarted encoder begin anew.
+func (p *DASHPush) keepsEnd(last, next *Playlist, hasRecentEnd bool) bool {
+	return (p.mpd.isEnded || hasRecentEnd) && last != nil && last.IsEnded && next.getNextSequence() > last.getNextSequence()
 }
 
 // findHeader returns an empty header if the section is missing or malformed, which ingest reports with its segments.

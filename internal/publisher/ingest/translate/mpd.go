@@ -426,6 +426,9 @@ func (m *MPD) findLongestTimeline(set *mpdElement) (longest []timedSegment) {
 	return longest
 }
 
+// IsEnded reports whether m is static.
+func (m *MPD) IsEnded() bool { return m.isEnded }
+
 // HasOpenTemplate reports whether m describes segments that it does not list, so that its encoder need not send another version.
 func (m *MPD) HasOpenTemplate() bool {
 	return slices.ContainsFunc(m.Tracks, func(track *MPDTrack) bool { return track.open != nil || track.empty != nil })
