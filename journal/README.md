@@ -763,6 +763,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A public origin could make a pull request internal addresses](bug-pull-reaches-internal-addresses.md)
 - [One-byte ranges escaped a ticket's rate limit](bug-ranges-escape-rate-limit.md)
 - [A region that had missed a ticket rotation raised no alarm](bug-region-without-ticket-key.md)
+- [Requests without a ticket made an edge evict its viewers](bug-requests-without-ticket-evict-viewers.md)
 - [An open HLS session outlived its ticket key](bug-retired-ticket-key.md)
 - [`revoke` succeeded and revoked nobody, and three paths skipped a token's limits](bug-revocations-without-effect.md)
 - [A session outlives its token by 4 hours](bug-session-outlives-token.md)
