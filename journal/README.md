@@ -240,6 +240,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A cue that a splice had overtaken was lost](bug-cue-overtaken-by-splice.md)
 - [A cue was two entries late after a crash](bug-cue-two-entries-late-after-crash.md)
 - [DASH push and CMAF ingest misread valid encoders](bug-dash-and-cmaf-declarations.md)
+- [A DASH push without a timeline did not end](bug-dash-end-overtakes-segments.md)
 - [Dates lead after a stall of both encoders](bug-dates-lead-after-encoder-stall.md)
 - [Ingest declared HE-AAC as AAC-LC](bug-declared-he-aac-replaced.md)
 - [Segments that were skipped during downtime left no gaps](bug-downtime-without-gaps.md)
