@@ -23,6 +23,16 @@ A model that tested these fixes found what they had missed or broken:
 | Two edges drain together | Each counted the whole room. | They divide it, and room must last for the handover's delay. | `TestDrainingNodesShareTheHeadroomOfTheirSuccessors`, `TestHandoverReleasesTheAddressOnlyToASuccessor` |
 | A successor drains | It lost its adopted viewers after 2 s, with or without room. | It keeps them until its handover. | `TestDrainingNodeKeepsOnlyItsPresentSharesUntilItsHandover` |
 
+Another model tested those in turn. The first three rows were regressions:
+
+| Trigger | Symptom and cause | Fix | Test |
+|---|---|---|---|
+| A successor drains while a machine is dead | Its adopted viewers got status 503 at the deadline. They waited for a handover, which had no quorum. | Without a handover, they leave once the others have room, or at the deadline. | `TestAdoptedViewersLeaveWithoutAHandover` |
+| An edge is not ready | It halved the room of every drain, because a drain was inferred from readiness. | A lease reply states the drain in one more byte. The previous version ignores it, and counts as not draining. | `TestOnlyADrainingSuccessorDividesTheHeadroom`, `TestReplyOfThePreviousVersionStatesNoDrain` |
+| An edge with a name gets its first service address | `restart` stranded the players with a cached record, because `viewer_address` was unchanged. | A first service address is a change of address. | `TestRestartAbandonsAnAddressOnlyIfNobodyAnswersThere` |
+| Two edges drain, and one serves the other's address | 2 of 42 viewers stopped. That edge stated readiness to keep its share, so the other counted the whole room. | The same byte. | `TestOnlyADrainingSuccessorDividesTheHeadroom` |
+| A steering node with DASH players is removed | Its address ended after 52 s, because their requests did not count as use. | They count. | `TestOnlyPlaybackKeepsARemovedAddress` |
+
 ## Options
 
 - **Refusing the removal** would come too late, because SIGHUP precedes `spillway reload`, and a pinned player cannot be moved for good.

@@ -84,7 +84,7 @@ func (s *server) updateDeparture(now time.Time) {
 	s.env.SetReady(!isLeaving && !confirmedTime.IsZero())
 	// In this order, no HLS viewer is asked to move at the start or the end of a handover.
 	s.shared.IsLeaving.CompareAndSwap(true, isLeaving)
-	s.updateHandover(now)
+	s.updateHandover(now, decision.ShouldEvict)
 	s.shared.IsLeaving.Store(isLeaving)
 	if decision.HasChanged && !confirmedTime.IsZero() {
 		s.env.Logger.Info("availability changed", "leaving", isLeaving, "cause", decision.Cause)
@@ -100,16 +100,18 @@ func (s *server) updateDeparture(now time.Time) {
 }
 
 // updateHandover requires s.departure.mutex. In a routed network, one successor would get all viewers.
-func (s *server) updateHandover(now time.Time) {
+func (s *server) updateHandover(now time.Time, isPastDeadline bool) {
 	status := s.env.GetAddressStatus()
 	if status == nil || s.env.GetConfig().Takeover.IsRouted || s.https.isRestarting.Load() {
 		return
 	}
 	hasMoved := status.Holder != "" && status.Holder != s.env.Name
 	hasRoom := status.SuccessorHeadroom == nil || *status.SuccessorHeadroom >= s.shared.Ledger.GetLoad().TransportViewerCounts[admission.TransportHLS]
-	isActive, releasesAddress := s.departure.handover.Update(now, s.departure.policy.IsDraining(), status.HasSuccessor && hasRoom || hasMoved)
+	isDraining := s.departure.policy.IsDraining()
+	isActive, releasesAddress := s.departure.handover.Update(now, isDraining, status.HasSuccessor && hasRoom || hasMoved)
 	s.https.isHandingOver.Store(isActive)
-	if s.env.SetHandover(s.departure.policy.IsDraining(), releasesAddress); releasesAddress && hasMoved {
+	keepsShares := isDraining && departure.KeepsShares(isActive, hasRoom, isPastDeadline)
+	if s.env.SetHandover(isDraining, keepsShares, releasesAddress); releasesAddress && hasMoved {
 		s.https.handler.CompleteHandover()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
@@ -33,10 +34,11 @@ func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
 	e.supervisor.headroomSource.Store(&getHeadroom)
 }
 
-// SetHandover sets whether the node leaves all its service addresses to its successors. While it isDraining, it keeps the adopted ones until then.
-func (e *Environment) SetHandover(isDraining, isReleased bool) {
+// SetHandover sets whether the node leaves all its service addresses to its successors. The parameters are fields of supervision.Heartbeat.
+func (e *Environment) SetHandover(isDraining, keepsShares, releasesAddress bool) {
+	e.supervisor.keepsShares.Store(keepsShares)
 	e.supervisor.isDraining.Store(isDraining)
-	e.supervisor.releasesAddress.Store(isReleased)
+	e.supervisor.releasesAddress.Store(releasesAddress)
 }
 
 // CheckServiceAddress returns an error if the node has a service address that does not lead to it.
@@ -143,6 +145,10 @@ func (e *Environment) FindAdoptedAddress(request *http.Request) *loadreport.Adop
 	return nil
 }
 
+func isPlaybackPath(path string) bool {
+	return strings.HasPrefix(path, hlsformat.PathPrefix) || strings.HasPrefix(path, dashformat.PathPrefix) || strings.HasPrefix(path, overflow.PullPrefix)
+}
+
 // ReturnViewers wraps a handler of ListenForViewers. Once an adopted address is back with its owner, a viewer stays unless
 // its return gains something. Its connections then end after a complete response, so that it reconnects without an error.
 func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bool) http.Handler {
@@ -152,7 +158,7 @@ func (e *Environment) ReturnViewers(handler http.Handler, isOverloaded func() bo
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		adopted := e.FindAdoptedAddress(request)
 		// Health checks and port scans must not keep an address.
-		if adopted != nil && adopted.IsRemoved && (strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) || strings.HasPrefix(request.URL.Path, overflow.PullPrefix)) {
+		if adopted != nil && adopted.IsRemoved && isPlaybackPath(request.URL.Path) {
 			e.supervisor.usedAddresses.Store(adopted.Address, nil)
 		}
 		if adopted != nil && adopted.IsReturning {

@@ -32,6 +32,7 @@ type supervisorLink struct {
 	headroomSource     atomic.Pointer[func() int]
 	releasesAddress    atomic.Bool
 	isDraining         atomic.Bool
+	keepsShares        atomic.Bool
 	reloadCount        atomic.Int64
 	// usedAddresses has the keys of the next supervision.Heartbeat.UsedAddresses.
 	usedAddresses sync.Map
@@ -65,7 +66,7 @@ func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
 	for err := error(nil); err == nil; err = timer.SleepUntil(time.Now().Add(supervision.HeartbeatInterval)) {
 		heartbeat := supervision.Heartbeat{IsReady: e.checkProcessReadiness() == nil, ReloadCount: e.supervisor.reloadCount.Load()}
 		heartbeat.ReleasesAddress, heartbeat.ConfigVersion = e.supervisor.releasesAddress.Load(), &e.state.Load().version
-		heartbeat.IsDraining = e.supervisor.isDraining.Load()
+		heartbeat.IsDraining, heartbeat.KeepsShares = e.supervisor.isDraining.Load(), e.supervisor.keepsShares.Load()
 		for address := range e.supervisor.usedAddresses.Range {
 			e.supervisor.usedAddresses.Delete(address)
 			heartbeat.UsedAddresses = append(heartbeat.UsedAddresses, address.(netip.Addr))

@@ -20,7 +20,9 @@ func changesViewerAddress(current, next config.Node) bool {
 	_, currentPort := splitListenAddress(current)
 	isWildcard, nextPort := splitListenAddress(next)
 	isReachable := next.ViewerAddress == current.ViewerAddress || next.ViewerListenAddress == current.ViewerListenAddress || isWildcard && nextPort == currentPort
-	return !isReachable || slices.ContainsFunc(current.ServiceAddresses.List(), func(address netip.Addr) bool { return !slices.Contains(next.ServiceAddresses.List(), address) })
+	// With its first service address, a node stops listening on the machine's address, to which a cached name still resolves.
+	hasFirstServiceAddress := next.HasServiceAddress() && !current.HasServiceAddress()
+	return !isReachable || hasFirstServiceAddress || slices.ContainsFunc(current.ServiceAddresses.List(), func(address netip.Addr) bool { return !slices.Contains(next.ServiceAddresses.List(), address) })
 }
 
 // abandonsAddress is changesViewerAddress, unless other nodes have or can take the former address. They use the port of its next owner.

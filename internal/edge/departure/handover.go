@@ -36,3 +36,9 @@ func (h *Handover) Update(now time.Time, isDraining, hasSuccessor bool) (isActiv
 	h.hasReleased = isActive && (h.hasReleased || hasSuccessor && now.Sub(h.startTime) >= handoverDelay)
 	return isActive, h.hasReleased
 }
+
+// KeepsShares reports whether a draining edge keeps the viewers of adopted addresses. They follow an active handover. Without one,
+// they leave once the successors have room or the deadline has passed, because moving a share needs no quorum.
+func KeepsShares(isHandingOver, hasRoom, isPastDeadline bool) bool {
+	return !isPastDeadline && (isHandingOver || !hasRoom)
+}

@@ -31,3 +31,16 @@ func TestHandoverReleasesTheAddressOnlyToASuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAdoptedViewersLeaveWithoutAHandover(t *testing.T) {
+	for _, test := range []struct{ isHandingOver, hasRoom, isPastDeadline, expected bool }{
+		{true, true, false, true},
+		{false, false, false, true},
+		{false, true, false, false},
+		{false, false, true, false},
+	} {
+		if actual := KeepsShares(test.isHandingOver, test.hasRoom, test.isPastDeadline); actual != test.expected {
+			t.Errorf("%+v: got %t", test, actual)
+		}
+	}
+}

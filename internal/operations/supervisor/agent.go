@@ -36,11 +36,12 @@ func (l *nodeLink) GetHealth() lease.Health {
 	return lease.Health{
 		IsRunning: !l.current.ReleasesAddress && age < restartTimeout,
 		IsReady:   l.current.IsReady && age < readinessLifetime, Headroom: uint32(max(0, l.current.Headroom)),
+		IsDraining: l.current.IsDraining,
 	}
 }
 
-// IsDraining implements takeover.Node.
-func (l *nodeLink) IsDraining() bool { return l.getProcessState().IsDraining }
+// KeepsShares implements takeover.Node.
+func (l *nodeLink) KeepsShares() bool { return l.getProcessState().KeepsShares }
 
 // PassConnection implements takeover.Node.
 func (l *nodeLink) PassConnection(ctx context.Context, connection syscall.Conn) error {

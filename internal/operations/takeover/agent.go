@@ -30,8 +30,8 @@ const maxAddressCount = 256
 // Node is the local node, across its processes. Its methods are called concurrently.
 type Node interface {
 	GetHealth() lease.Health
-	// IsDraining reports whether the node keeps its present viewers, although it is not ready, until others have room for them.
-	IsDraining() bool
+	// KeepsShares reports whether a draining node keeps its adopted viewers, although it is not ready, until others have room for them.
+	KeepsShares() bool
 	// PassConnection gives the node a duplicate of connection. It waits while the node's process restarts.
 	PassConnection(ctx context.Context, connection syscall.Conn) error
 	// ReturnClient tells the node that client has connected to the owner of an adopted address again.

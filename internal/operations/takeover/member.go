@@ -158,7 +158,7 @@ func (m *member) limitHealth(now time.Duration, health lease.Health) lease.Healt
 	if now < time.Duration(m.backoffEnd.Load()) {
 		return lease.Health{}
 	}
-	if !m.isOwn && health.IsRunning && m.latestOrder.Load().IsServing && m.node.IsDraining() {
+	if !m.isOwn && health.IsRunning && m.latestOrder.Load().IsServing && m.node.KeepsShares() {
 		health.IsReady, health.Headroom = true, 0
 	}
 	health.IsReady, health.HasViewers = health.IsReady && m.certificateFault == "", !m.clients.IsEmpty() && m.owner.isUsed(now)

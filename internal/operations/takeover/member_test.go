@@ -10,7 +10,7 @@ import (
 
 type drainingNode struct{ Node }
 
-func (drainingNode) IsDraining() bool { return true }
+func (drainingNode) KeepsShares() bool { return true }
 
 func TestDrainingNodeKeepsOnlyItsPresentSharesUntilItsHandover(t *testing.T) {
 	draining := lease.Health{IsRunning: true, Headroom: 5}

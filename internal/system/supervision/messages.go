@@ -21,8 +21,10 @@ type Heartbeat struct {
 	IsReady bool `json:"ready,omitempty"`
 	// ReleasesAddress asks the supervisor to leave the node's service addresses to its successors.
 	ReleasesAddress bool `json:"releases_address,omitempty"`
-	// IsDraining keeps the node's shares of adopted addresses until ReleasesAddress, although it is not ready.
+	// IsDraining makes other draining nodes divide their successors' headroom with this one.
 	IsDraining bool `json:"draining,omitempty"`
+	// KeepsShares keeps the node's shares of adopted addresses until ReleasesAddress, although it is not ready.
+	KeepsShares bool `json:"keeps_shares,omitempty"`
 	// Headroom is the number of further viewers that the node can admit.
 	Headroom int `json:"headroom,omitempty"`
 	// ReloadCount counts the process's attempts to reload its configuration and secrets.

@@ -56,6 +56,8 @@ type Health struct {
 	HardwareAddress [6]byte
 	// HasViewers is set while viewers use the address on this machine. A server keeps its buckets after a return for that long.
 	HasViewers bool
+	// IsDraining is set while the node competes for the headroom of its successors. It is the last byte of a reply, which the previous version omits.
+	IsDraining bool
 }
 
 // Reply is a voter's answer.
@@ -105,7 +107,11 @@ func ParseMessage(data []byte) (*Message, error) {
 	m := &Message{}
 	length, err := binary.Decode(data, binary.BigEndian, &m.Header)
 	if err == nil {
-		_, err = binary.Decode(data[length:], binary.BigEndian, m.getBody())
+		body := data[length:]
+		if m.Kind == KindReply && len(body) == binary.Size(&m.Reply)-1 {
+			body = append(slices.Clip(body), 0) // Health.IsDraining
+		}
+		_, err = binary.Decode(body, binary.BigEndian, m.getBody())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("lease message of %d bytes: %w", len(data), err)

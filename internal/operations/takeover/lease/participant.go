@@ -51,7 +51,7 @@ type Duty struct {
 	IsReturning bool
 	// HasSuccessor is set if this machine is the holder, and the others that answer could take the address from it.
 	HasSuccessor bool
-	// SuccessorHeadroom is the sum of Health.Headroom over those others, divided among this machine and the successors that may be draining too.
+	// SuccessorHeadroom is the sum of Health.Headroom over those others, divided among this machine and the successors that are draining too.
 	SuccessorHeadroom int
 	// HasRemoteViewers is set if this machine is the holder, and another states Health.HasViewers.
 	HasRemoteViewers bool
@@ -182,10 +182,10 @@ func (p *Participant) summarizeSuccessors(now time.Duration) (headroom int, hasV
 			continue
 		}
 		health := p.getPeer(id).Health
-		if hasViewers = hasViewers || health.HasViewers; health.IsReady {
-			headroom += int(health.Headroom)
-		} else if health.IsRunning {
+		if hasViewers = hasViewers || health.HasViewers; health.IsRunning && health.IsDraining {
 			leavingCount++
+		} else if health.IsReady {
+			headroom += int(health.Headroom)
 		}
 	}
 	return headroom / leavingCount, hasViewers

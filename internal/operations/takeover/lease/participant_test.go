@@ -6,10 +6,40 @@ func TestDrainingNodesShareTheHeadroomOfTheirSuccessors(t *testing.T) {
 	p := NewParticipant(1, 1, 0, DurableState{})
 	p.claim.Membership.Current = NewGroup(1, []ID{2, 3, 4, 5}, nil)
 	ready := Health{IsRunning: true, IsReady: true, Headroom: 3}
-	for id, health := range map[ID]Health{2: ready, 3: ready, 4: {IsRunning: true, Headroom: 9, HasViewers: true}, 5: {Headroom: 9}} {
+	for id, health := range map[ID]Health{2: ready, 3: ready, 4: {IsRunning: true, IsDraining: true, Headroom: 9, HasViewers: true}, 5: {Headroom: 9}} {
 		p.peers[id] = &peer{Reply: Reply{Health: health}}
 	}
 	if headroom, hasViewers := p.summarizeSuccessors(0); headroom != 3 || !hasViewers {
 		t.Errorf("got headroom %d and hasViewers %t, expected half of 6 and true", headroom, hasViewers)
+	}
+}
+
+func TestOnlyADrainingSuccessorDividesTheHeadroom(t *testing.T) {
+	for health, expected := range map[Health]int{
+		{IsRunning: true}:  12,
+		{IsDraining: true}: 12,
+		{IsRunning: true, IsReady: true, IsDraining: true}: 6,
+	} {
+		p := NewParticipant(1, 1, 0, DurableState{})
+		p.claim.Membership.Current = NewGroup(1, []ID{2, 3}, nil)
+		p.peers[2] = &peer{Reply: Reply{Health: Health{IsRunning: true, IsReady: true, Headroom: 12}}}
+		p.peers[3] = &peer{Reply: Reply{Health: health}}
+		if headroom, _ := p.summarizeSuccessors(0); headroom != expected {
+			t.Errorf("%+v: got headroom %d, expected %d", health, headroom, expected)
+		}
+	}
+}
+
+func TestReplyOfThePreviousVersionStatesNoDrain(t *testing.T) {
+	expected := Message{Header: Header{Kind: KindReply}, Reply: Reply{Health: Health{HasViewers: true, IsDraining: true}}}
+	data := expected.AppendTo(nil)
+	for omittedLength, isDraining := range []bool{true, false} {
+		expected.Reply.Health.IsDraining = isDraining
+		if message, err := ParseMessage(data[:len(data)-omittedLength]); err != nil || *message != expected {
+			t.Errorf("without %d bytes: got %+v and error %v", omittedLength, message, err)
+		}
+	}
+	if _, err := ParseMessage(data[:len(data)-2]); err == nil {
+		t.Error("a truncated reply was accepted")
 	}
 }
