@@ -40,3 +40,7 @@ Another model tested those in turn. The first three rows were regressions:
 - **Comparing hosts** finds only a redirect loop of one edge. The count rises in every loop.
 - **Probing `/readyz`** would also move viewers away from a successor that is handing its share to another.
 - **Reserving the former viewers' slots** on a returned edge would count them twice, and refuse joins while the region has room.
+
+## Viewers did not return
+
+`TestServiceAddressOutlivesItsMachine` found that no viewer returned to an owner. The HLS handler had begun to set `Connection: close` in advance and to delete it in each route, which also deleted the header that ends a returning viewer's connection. A route now removes only the handler's own value.

@@ -179,7 +179,11 @@ func (h *Handler) fetchStatus(ctx context.Context, id wire.EdgeID) (Status, erro
 
 func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http.Request) error) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Del("Connection")
+		if header := writer.Header(); len(header["Connection"]) > 1 {
+			header["Connection"] = header["Connection"][:1]
+		} else {
+			header.Del("Connection")
+		}
 		if err := serve(writer, request); err != nil {
 			h.writeError(writer, request, err)
 		}
@@ -189,7 +193,7 @@ func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.traffic.requestCount.Add(1)
-	closeAfterResponse(writer) // Each route undoes it.
+	writer.Header().Add("Connection", "close") // Each route removes this value, and keeps one that the caller has set.
 	if !h.mayUseEdge(request, h.options.ID) {
 		h.writeError(writer, request, errOutsider)
 		return
