@@ -25,3 +25,13 @@ A model compared the dashboard with benchmark reports. A viewer without an edge 
 - Joins and routine HLS moves hide a small loss in a large audience.
 - A viewer that leaves during its failover looks frozen, so 5% of a loss is ignored. No server learns when a frozen one leaves, so we assume 2 minutes. Neither value was measured.
 - An edge that only steering has lost would look like a total freeze, so the dashboard asks such an edge itself.
+
+## A second failure, and a surge
+
+A model that used the dashboard as an operator killed two of four edges 3 to 4 s apart. 30 of 110 HLS viewers were cut off, and the headline said "80 viewers are playing smoothly". In a surge it showed 15 of 24.
+
+- **Cause.** The account moved every failover 3 s later, to allow for a player that two edges count. The first loss was then closed by the growth, and the same arrivals closed the second as failovers.
+- **Fix.** Each arrival is credited once, at its own time. Only arrivals that no earlier loss has taken can reduce a loss of the next 3 s. Each loss has two bounds: one subtracts the growth too, and one only the failovers. While the upper one is open, the headline states it.
+  The cause "no other has room" now follows the free slots, and not the refusals that a node happens to see.
+- **Not built.** Subtracting the rate of joins from before the loss would give one figure, but a surge that ends at the failure would raise a false red alarm.
+- **Tests.** `TestSecondFailureIsCountedAtAnyInterval`, and `TestAccountBoundsTheStoppedViewers`, which compares both bounds with a model's true count in 600 random schedules.

@@ -75,7 +75,7 @@ func (r *Report) buildSection() section {
 	case !r.Valid:
 		built.Status, built.Verdict = "failed", "The run is invalid, so its figures prove nothing."
 	case checks.CountViolations() > 0:
-		built.Status, built.Verdict = "failed", "A promise was violated."
+		built.Status, built.Verdict = "failed", describeViolations(checks)
 	case len(built.Findings) > 0:
 		built.Status, built.Verdict = "warning", "No promise was violated, but viewers did not get good playback."
 	default:
@@ -95,6 +95,15 @@ func (r *Report) buildSection() section {
 		built.Faults = append(built.Faults, text)
 	}
 	return built
+}
+
+func describeViolations(checks *checker.Result) (text string) {
+	for _, kind := range checker.Kinds {
+		if checks.Counts[kind] > 0 {
+			text += fmt.Sprintf(" “%s”", promiseTexts[kind])
+		}
+	}
+	return "A promise was violated:" + text
 }
 
 // buildLabelledRows adds each column's unit and each window's times to buildSummaryRows.
@@ -122,6 +131,9 @@ func (r *Report) describePromise(checks *checker.Result, kind checker.Kind) prom
 		if outcome := r.describeLateFailover(); outcome != "" && (kind == checker.Failover || kind == checker.LiveLag) {
 			result.Status, result.Result = "warning", "Kept where it applies"
 			result.Examples = append(result.Examples, "Some viewers lost their edge and "+outcome+". The promise excludes those that left first, and those for whom the cluster had no room or no stream.")
+		} else if seconds := r.countStalledSeconds(); seconds > history.FailoverLimit.Seconds() && kind == checker.LiveLag {
+			result.Status, result.Result = "warning", "Kept where it applies"
+			result.Examples = append(result.Examples, fmt.Sprintf("Viewers were stalled for %g s in a row. The promise excludes the time in which a viewer had no edge or no stream.", seconds))
 		}
 	}
 	for _, example := range checks.Examples[kind] {
@@ -142,6 +154,25 @@ func (r *Report) describeLateFailover() string {
 	}
 }
 
+// countStalledSeconds returns the longest run of seconds with a stalled viewer, or 0 if the stall ratio meets its target.
+// It does not depend on the list of faults, which a rehearsal lacks.
+func (r *Report) countStalledSeconds() (longest float64) {
+	if ratio := r.Windows[WholeRun].StallRatio; ratio == nil || *ratio <= maxGoodStallRatio {
+		return 0
+	}
+	var current float64
+	for _, count := range r.TimeSeries.StalledViewerCount {
+		if current++; count == nil || *count < 1 {
+			current = 0
+		}
+		longest = max(longest, current)
+	}
+	return longest
+}
+
+// isRehearsal reports whether the run has started no node, and so knows neither the edges' capacity nor their faults.
+func (r *Report) isRehearsal() bool { return len(r.ProcessCounts) == 0 }
+
 // ListQualityFindings describes each way in which the whole run's viewers fared badly.
 func (r *Report) ListQualityFindings() (findings []string) {
 	metrics := r.Windows[WholeRun]
@@ -152,7 +183,11 @@ func (r *Report) ListQualityFindings() (findings []string) {
 		findings = append(findings, fmt.Sprintf("Viewers were frozen or skipped media for %.3g%% of their time. The target is under %g%%.", 100**ratio, 100*maxGoodStallRatio))
 	}
 	if ratio := metrics.BitrateRatio; ratio != nil && *ratio < minGoodBitrateRatio {
-		findings = append(findings, fmt.Sprintf("Viewers got %.1f%% of the bitrate that links and capacity allowed. The target is %g%%.", 100**ratio, 100*minGoodBitrateRatio))
+		format := "Viewers got %.1f%% of the bitrate that links and capacity allowed. The target is %g%%."
+		if r.isRehearsal() {
+			format = "Viewers got %.1f%% of the bitrate that their links allowed. The target is %g%% if the edges have the capacity, which a rehearsal does not know."
+		}
+		findings = append(findings, fmt.Sprintf(format, 100**ratio, 100*minGoodBitrateRatio))
 	}
 	if ratio := metrics.CapacityRatio; ratio != nil && *ratio < minGoodBitrateRatio {
 		findings = append(findings, fmt.Sprintf("The edges had capacity for %.1f%% of the bitrate that the viewers' links allowed.", 100**ratio))
@@ -174,7 +209,7 @@ func (r *Report) ListQualityFindings() (findings []string) {
 
 func (r *Report) describeSetup() string {
 	nodes := "This is a rehearsal against a running deployment"
-	if counts := r.ProcessCounts; len(counts) > 0 {
+	if counts := r.ProcessCounts; !r.isRehearsal() {
 		nodes = fmt.Sprintf("Processes: %d origin, %d shield, %d steering, %d edge", counts["origin"], counts["shield"], counts["steering"], counts["edge"])
 	}
 	return fmt.Sprintf("%g s with up to %d viewers. %s. Seed %d. Scale factors, where 1 is the scenario as written: %s.",

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +28,14 @@ func TestPageStatesWhatViewersGot(t *testing.T) {
 		{func(r *Report) {
 			r.Unchecked, r.Windows[WholeRun].Failover = nil, &Distribution{Max: 21_000}
 		}, []string{"Kept where it applies</td><td>When an edge dies", "resumed only after up to 21.0 s", "no room"}},
-		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "Violated (2)</td><td>Segments arrive in order"}},
+		{func(r *Report) { r.Violations[checker.Order] = 2 }, []string{`verdict failed`, "violated: “Segments arrive in order", "Violated (2)</td><td>Segments arrive in order"}},
+		{func(r *Report) {
+			r.Windows[WholeRun].StallRatio, r.TimeSeries.StalledViewerCount = new(0.1), slices.Repeat([]*float64{new(30.0)}, 20)
+		}, []string{"Kept where it applies</td><td>A viewer trails", "stalled for 20 s in a row"}},
+		{func(r *Report) { r.Windows[WholeRun].BitrateRatio = new(0.101) }, []string{"10.1% of the bitrate that their links allowed"}},
+		{func(r *Report) {
+			r.ProcessCounts, r.Windows[WholeRun].BitrateRatio = map[string]int{"edge": 4}, new(0.101)
+		}, []string{"10.1% of the bitrate that links and capacity allowed"}},
 		{func(r *Report) { r.Invalidate("the generator was late") }, []string{`verdict failed`, "the generator was late"}},
 		{func(r *Report) {
 			r.Faults = []FaultMark{{AtSeconds: 1, DurationSeconds: 5, Action: scenario.ActionDropReports, Nodes: []string{"edge-3", "edge-4"}}}
@@ -60,5 +68,12 @@ func TestUnfinishedJoinIsNotDrawnAsATime(t *testing.T) {
 	drawn := layOutChart("", "", "", []line{{values: values}}, nil)
 	if path := drawn.Paths[0]; strings.Contains(path.Data, "L") || strings.Count(path.Crosses, "M") != 1 || !drawn.HasUnfinished {
 		t.Errorf("the path is %+v, expected two separate points and one cross", path)
+	}
+}
+
+func TestStalledViewersAreNotPlottedAsPlaying(t *testing.T) {
+	series := &TimeSeries{ViewerCount: []*float64{new(110.0), new(110.0)}, StalledViewerCount: []*float64{nil, new(30.0)}}
+	if counts := timePlots[0].getValues(series); *counts[0] != 110 || *counts[1] != 80 || *series.ViewerCount[1] != 110 {
+		t.Errorf("got %g and %g playing viewers, expected 110 and 80", *counts[0], *counts[1])
 	}
 }

@@ -22,7 +22,7 @@ var timePlots = []struct {
 	name, title string
 	getValues   func(*TimeSeries) []*float64
 }{
-	{"viewers", "Viewers playing", func(s *TimeSeries) []*float64 { return s.ViewerCount }},
+	{"viewers", "Viewers playing", (*TimeSeries).listPlayingCounts},
 	{"joins", "Joins per second", func(s *TimeSeries) []*float64 { return s.JoinCount }},
 	{"stalls", "Viewers stalled (mean of each second)", func(s *TimeSeries) []*float64 { return s.StalledViewerCount }},
 	{"bitrate", "Played share of the possible bitrate", func(s *TimeSeries) []*float64 { return s.BitrateRatio }},
@@ -30,6 +30,17 @@ var timePlots = []struct {
 	{"load", "Load of the fullest edge / its region's average", func(s *TimeSeries) []*float64 { return s.MaxLoadRatio }},
 	{"refusals", "Refusals per second", func(s *TimeSeries) []*float64 { return s.RefusalCount }},
 	{"moves", "Moves to another edge per second", func(s *TimeSeries) []*float64 { return s.MoveCount }},
+}
+
+// listPlayingCounts subtracts the stalled viewers from the audience of each second.
+func (s *TimeSeries) listPlayingCounts() []*float64 {
+	counts := slices.Clone(s.ViewerCount)
+	for index, stalledCount := range s.StalledViewerCount[:min(len(counts), len(s.StalledViewerCount))] {
+		if counts[index] != nil && stalledCount != nil {
+			counts[index] = new(max(*counts[index]-*stalledCount, 0))
+		}
+	}
+	return counts
 }
 
 // WriteSVGFiles writes each plot of reports, overlaid, to its own file in directory.

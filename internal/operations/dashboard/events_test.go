@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,5 +100,20 @@ func TestIncidentNamesEachLastingCause(t *testing.T) {
 	const expected = "Resolved after 40s. At the peak: No new segment of second arrives. The origin has no quorum. Later: Check the publisher and its encoder."
 	if actual := s.runPoll().Events[0].Text; actual != expected {
 		t.Errorf("got the event %q, expected %q", actual, expected)
+	}
+}
+
+func TestSecondFailureKeepsTheEventOfTheFirst(t *testing.T) {
+	s := newSimulation(1, 2)
+	s.refuseViewers(qoe.Totals{DetachedMilliseconds: 100 * qoe.Window.Milliseconds()})
+	s.runPolls(20)
+	first := s.handler.monitor.events.listEvents()[0]
+	s.stopNodesWithPrefix("origin")
+	s.runPolls(5)
+	s.editEdge = func(edge *placement.EdgeStatus) { edge.Playback[0].FrozenCount = 500 }
+	s.runPolls(5)
+	events := s.handler.monitor.events.listEvents()
+	if oldest := events[len(events)-1]; oldest != first || !strings.HasPrefix(events[0].Text, "1,300 of 2,300 viewers are frozen") {
+		t.Errorf("got the events %+v, expected the oldest to remain %+v, and the newest to have the new peak", events, first)
 	}
 }

@@ -18,10 +18,10 @@ const (
 
 // incident follows one alarm from its first poll until it is resolved.
 type incident struct {
-	// peak is the alarm at its worst, and event shows it.
-	peak     overview.Alarm
-	event    *event
-	lastTime time.Time
+	// peak is the alarm at its worst, and event shows it. A peak that follows another failure gets a new event.
+	peak                overview.Alarm
+	event               *event
+	startTime, lastTime time.Time
 	// hasExpiredLoss is set if viewers ceased to count as frozen without having resumed.
 	hasExpiredLoss bool
 	// lastText has been the same for repeatCount polls, and that of peak was for peakRepeatCount.
@@ -61,9 +61,12 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 		}
 		index := slices.IndexFunc(l.incidents, func(open *incident) bool { return open.peak.Name == alarm.Name })
 		if index < 0 {
-			index, l.incidents = len(l.incidents), append(l.incidents, &incident{peak: alarm, event: l.addEvent(now, event{})})
+			index, l.incidents = len(l.incidents), append(l.incidents, &incident{peak: alarm, event: l.addEvent(now, event{}), startTime: now, lastTime: now})
 		}
 		open := l.incidents[index]
+		if alarm.IsWorseThan(open.peak) && (now.Sub(open.lastTime) > qoe.Window || l.hasLaterFailure(open.event)) {
+			open.event = l.addEvent(now, event{})
+		}
 		open.updatePeak(alarm)
 		open.event.Severity, open.event.Text, open.event.Location, open.lastTime = open.peak.Severity, open.describePeak(), open.peak.Location, now
 		open.hasExpiredLoss = open.hasExpiredLoss || latest.HasExpiringLoss()
@@ -76,13 +79,20 @@ func (l *eventLog) updateIncidents(now time.Time, latest *overview.Overview, ver
 		if now.Sub(open.lastTime) < qoe.Window || slices.ContainsFunc(open.peak.Channels, latest.IsOffAir) {
 			return false
 		}
-		duration := open.lastTime.Sub(time.UnixMilli(open.event.UnixMilliseconds)) + pollInterval
+		duration := open.lastTime.Sub(open.startTime) + pollInterval
 		severity, format := overview.SeverityGood, "Resolved after %v. At the peak: %s"
-		if open.peak.IsAboutViewers() && (latest.MissingViewerCount > 0 || open.hasExpiredLoss) {
+		if open.peak.IsAboutViewers() && (latest.HasUnresumedViewers() || open.hasExpiredLoss) {
 			severity, format = overview.SeverityWarning, "No longer observed after %v, but viewers of missing edges may not have resumed. At the peak: %s"
 		}
 		l.addEvent(now, event{Severity: severity, Text: fmt.Sprintf(format, duration.Round(time.Second), open.describePeak()), Location: open.peak.Location})
 		return true
+	})
+}
+
+// hasLaterFailure reports whether something has failed too long after earlier to be a part of it.
+func (l *eventLog) hasLaterFailure(earlier *event) bool {
+	return slices.ContainsFunc(l.events, func(later *event) bool {
+		return later.Severity != overview.SeverityGood && later.UnixMilliseconds > earlier.UnixMilliseconds+qoe.Window.Milliseconds()
 	})
 }
 

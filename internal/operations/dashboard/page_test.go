@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering"
 	"github.com/bolero-sports/spillway/internal/steering/placement"
@@ -124,4 +125,27 @@ func TestOverviewOfAnOutageFitsAWallDisplay(t *testing.T) {
 		}
 		requireReadable(t, page, fmt.Sprint("outage-", regionCount))
 	}
+}
+
+func TestPageShowsEveryRenditionAndKeepsACountBesideItsRegion(t *testing.T) {
+	simulated := newSimulation(3, 1)
+	simulated.editEdge = func(edge *placement.EdgeStatus) { edge.RenditionViewerCounts[media.MaxRenditionCount-1] = 10 }
+	server := httptest.NewServer(simulated.handler)
+	defer server.Close()
+	simulated.runPolls(3)
+	page := browsertest.OpenPage(t, server.URL)
+	page.SetViewport(1920, 1080)
+	testutil.WaitUntil(t, "the page shows the regions", func() bool {
+		simulated.runPoll()
+		return browsertest.Evaluate[bool](page, `document.querySelector(".region") !== null`)
+	})
+	const countColors = `new Set([...document.querySelectorAll("#bitrate .legend li")].map((item) => getComputedStyle(item, "::before").backgroundColor)).size`
+	if count := browsertest.Evaluate[int](page, countColors); count != media.MaxRenditionCount {
+		t.Errorf("the legend has %d colors, expected %d", count, media.MaxRenditionCount)
+	}
+	const measureGap = `document.querySelector(".region .note").getBoundingClientRect().left - document.querySelector(".region strong").getBoundingClientRect().right`
+	if gap := browsertest.Evaluate[float64](page, measureGap); gap > 20 {
+		t.Errorf("a region's count is %.0f pixels from its name, expected at most 20", gap)
+	}
+	requireReadable(t, page, "renditions")
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/protocol/qoe"
 	"github.com/bolero-sports/spillway/internal/steering"
 )
 
@@ -15,13 +14,12 @@ const (
 	FailoverReportDelay = 5*time.Second + 2*loadreport.Interval
 	// doubleCountDuration is how long an edge still counts a stock player that has arrived at another.
 	doubleCountDuration = 3 * time.Second
-	// unknownPlayer labels the viewers that no node sees.
-	unknownPlayer = "unknown"
+	// maxRecentLossAge is the age up to which every steering node's log has the arrivals for a loss.
+	maxRecentLossAge = steering.AudienceLogDuration - 2*doubleCountDuration
 )
 
-// audienceAccount follows the viewers of failed edges through the whole deployment. No edge learns where an
-// arrival comes from, so each arrival counts as one of them, and so does any growth, because an application can join again.
-// The result is a lower bound. See journal/bug-viewers-of-dead-edges-are-not-counted.md.
+// audienceAccount follows the viewers of failed edges through the whole deployment. No edge learns where an arrival comes from,
+// so each arrival is credited to at most one loss. See journal/bug-viewers-of-dead-edges-are-not-counted.md.
 type audienceAccount struct {
 	entries []accountEntry
 	hasCDN  bool
@@ -32,8 +30,15 @@ type accountEntry struct {
 	region string
 }
 
+// audienceLoss is the last reported audience of failed edges, with bounds on the part that has not resumed.
+type audienceLoss struct {
+	accountEntry
+	// maxCount subtracts only failovers. minCount also subtracts growth, which is either a surge or applications that join again.
+	minCount, maxCount int
+}
+
 func (a *audienceAccount) addLoss(region string, age time.Duration, viewerCount int) {
-	if viewerCount > 0 && age <= steering.AudienceLogDuration-2*doubleCountDuration { // An older loss would outlast its arrivals.
+	if viewerCount > 0 {
 		a.entries = append(a.entries, accountEntry{steering.AudienceChange{Age: age, LostCount: viewerCount}, region})
 	}
 }
@@ -41,72 +46,85 @@ func (a *audienceAccount) addLoss(region string, age time.Duration, viewerCount 
 func (a *audienceAccount) addStatus(region string, status *steering.AudienceStatus) {
 	a.hasCDN = a.hasCDN || status.HasCDN
 	for _, change := range status.Changes {
-		a.entries = append(a.entries,
-			accountEntry{AudienceChange: steering.AudienceChange{Age: change.Age, GainedCount: change.GainedCount}},
-			accountEntry{AudienceChange: steering.AudienceChange{Age: change.Age - doubleCountDuration, ResumedCount: change.ResumedCount}})
-		a.addLoss(region, change.Age, change.LostCount)
+		a.entries = append(a.entries, accountEntry{change, region})
 	}
 }
 
-// listOpenLosses returns the losses, oldest first, with the viewers that have not resumed.
-func (a *audienceAccount) listOpenLosses() (losses []accountEntry) {
+// listOpenLosses returns the losses whose viewers may not all have resumed, oldest first.
+func (a *audienceAccount) listOpenLosses() (losses []audienceLoss) {
 	slices.SortStableFunc(a.entries, func(x, y accountEntry) int { return cmp.Compare(y.Age, x.Age) })
-	// These count from the first of losses.
-	var lostCount, resumedCount, gainedCount, foundCount int
-	for _, entry := range a.entries {
-		if entry.LostCount > 0 {
-			losses = append(losses, entry)
+	// These count from the first loss of the latest run. Growth includes the failovers, so only the larger one is credited.
+	var resumedCount, gainedCount, foundCount int
+	for index := range a.entries {
+		entry := &a.entries[index]
+		if entry.LostCount > 0 && entry.Age <= steering.AudienceLogDuration {
+			if len(losses) == 0 || !isSameRun(losses[len(losses)-1].Age, entry.Age) {
+				resumedCount, gainedCount, foundCount = 0, 0, 0
+			}
+			count := entry.LostCount - takeEarlyArrivals(a.entries[:index], entry)
+			losses = append(losses, audienceLoss{*entry, count, count})
 		}
-		lostCount, resumedCount, gainedCount = lostCount+entry.LostCount, resumedCount+entry.ResumedCount, gainedCount+entry.GainedCount
-		foundCount = max(foundCount, resumedCount, gainedCount)
-		// A few viewers leave during any failover.
-		if float64(lostCount-foundCount) <= frozenFractionThreshold*float64(lostCount) {
-			losses, lostCount, resumedCount, gainedCount, foundCount = nil, 0, 0, 0, 0
-		}
+		resumedCount, gainedCount = resumedCount+entry.ResumedCount, gainedCount+entry.GainedCount
+		newCount := max(resumedCount-foundCount, gainedCount-foundCount, 0)
+		foundCount += newCount
+		creditArrivals(losses, entry.Age, newCount, func(loss *audienceLoss) *int { return &loss.minCount })
+		entry.ResumedCount = creditArrivals(losses, entry.Age, entry.ResumedCount, func(loss *audienceLoss) *int { return &loss.maxCount })
 	}
-	for index := range losses {
-		count := min(foundCount, losses[index].LostCount)
-		losses[index].LostCount, foundCount = losses[index].LostCount-count, foundCount-count
-	}
-	return slices.DeleteFunc(losses, func(loss accountEntry) bool { return loss.LostCount == 0 })
-}
-
-// applyAccount counts the viewers of failed edges as missing until they resume, and as frozen once that is overdue.
-func (o *Overview) applyAccount(account *audienceAccount) {
-	overdueCounts, overdueCount, lostCount := map[string]int{}, 0, 0
-	for _, loss := range account.listOpenLosses() {
-		lostCount, o.oldestLossAge = lostCount+loss.LostCount, max(o.oldestLossAge, loss.Age)
-		if loss.Age > FailoverReportDelay && !account.hasCDN {
-			overdueCounts[loss.region] += loss.LostCount
-			overdueCount += loss.LostCount
+	for start, end := 0, 1; start < len(losses); end++ {
+		if end == len(losses) || !isSameRun(losses[end-1].Age, losses[end].Age) {
+			ignoreDepartures(losses[start:end])
+			start = end
 		}
 	}
-	o.hadDetachedViewers = o.hasDetachedViewers()
-	o.correctDetachedCount(overdueCount)
-	o.MissingViewerCount, o.movingCount = o.MissingViewerCount+lostCount, max(lostCount-o.EstimateDetachedCount(), 0)
-	for index := range o.Regions {
-		o.Regions[index].correctDetachedCount(overdueCounts[o.Regions[index].Name])
-	}
+	return slices.DeleteFunc(losses, func(loss audienceLoss) bool { return loss.maxCount == 0 || loss.Age > maxRecentLossAge })
 }
 
-// HasExpiringLoss reports whether viewers that have not resumed are about to count as having left.
-func (o *Overview) HasExpiringLoss() bool {
-	return o.oldestLossAge > steering.AudienceLogDuration-4*doubleCountDuration
+// isSameRun reports whether the failover after a loss can still be running at a later time.
+func isSameRun(lossAge, laterAge time.Duration) bool { return lossAge-laterAge <= FailoverReportDelay }
+
+// takeEarlyArrivals removes from earlier the uncredited arrivals that the last report of loss can still have counted, and returns their number.
+func takeEarlyArrivals(earlier []accountEntry, loss *accountEntry) (takenCount int) {
+	for index := len(earlier) - 1; index >= 0 && earlier[index].Age-loss.Age <= doubleCountDuration; index-- {
+		count := min(earlier[index].ResumedCount, loss.LostCount-takenCount)
+		earlier[index].ResumedCount, takenCount = earlier[index].ResumedCount-count, takenCount+count
+	}
+	return takenCount
 }
 
-// correctDetachedCount removes the viewers that have resumed from the mean over qoe.Window, and raises that to overdueCount.
-func (a *Audience) correctDetachedCount(overdueCount int) {
-	for index := range a.Groups {
-		group := &a.Groups[index]
-		resumedMilliseconds := min(group.DetachedMilliseconds, group.FailoverCount*qoe.Window.Milliseconds())
-		group.DetachedMilliseconds -= resumedMilliseconds
-		a.DetachedMilliseconds -= resumedMilliseconds
+// creditArrivals subtracts arrivalCount from the running failovers, oldest first, and then from the other losses, newest first. It returns the rest.
+func creditArrivals(losses []audienceLoss, age time.Duration, arrivalCount int, getCount func(*audienceLoss) *int) int {
+	credit := func(index int) {
+		count := getCount(&losses[index])
+		creditedCount := min(*count, arrivalCount)
+		*count, arrivalCount = *count-creditedCount, arrivalCount-creditedCount
 	}
-	if overdueCount >= minFrozenCount && overdueCount > a.EstimateDetachedCount() {
-		a.unseenCount = overdueCount - a.EstimateDetachedCount()
-		unseen := qoe.Group{Key: qoe.Key{Channel: qoe.OtherChannels, Player: unknownPlayer}}
-		unseen.DetachedMilliseconds = int64(a.unseenCount) * qoe.Window.Milliseconds()
-		a.Add(&unseen.Summary)
-		a.Groups = append(a.Groups, unseen)
+	runningIndex := len(losses)
+	for runningIndex > 0 && isSameRun(losses[runningIndex-1].Age, age) {
+		runningIndex--
+	}
+	for index := runningIndex; index < len(losses) && arrivalCount > 0; index++ {
+		credit(index)
+	}
+	for index := runningIndex - 1; index >= 0 && arrivalCount > 0; index-- {
+		credit(index)
+	}
+	return arrivalCount
+}
+
+// ignoreDepartures closes each bound of run that is as small as the number of viewers that leave during any failover.
+func ignoreDepartures(run []audienceLoss) {
+	var lostCount, minCount, maxCount int
+	for index := range run {
+		loss := &run[index]
+		loss.minCount = min(loss.minCount, loss.maxCount)
+		lostCount, minCount, maxCount = lostCount+loss.LostCount, minCount+loss.minCount, maxCount+loss.maxCount
+	}
+	for index := range run {
+		if float64(minCount) <= frozenFractionThreshold*float64(lostCount) {
+			run[index].minCount = 0
+		}
+		if float64(maxCount) <= frozenFractionThreshold*float64(lostCount) {
+			run[index].maxCount = 0
+		}
 	}
 }

@@ -113,6 +113,11 @@ func (o *Overview) Assess() Verdict {
 	hasFinding := audience != ""
 	if !hasFinding {
 		audience = o.describeAudience(verdict.Severity, isComplete)
+		if isComplete {
+			audience += o.describeUnresumedViewers(0)
+		} else {
+			audience += o.describeUnresumedViewers(o.MissingViewerCount)
+		}
 	}
 	if !isComplete && !o.IsUnknown() {
 		audience += " The figures are incomplete."

@@ -5,7 +5,7 @@
 //
 // The dashboard and status take the last reported audience of each edge that is down, has stopped or has restarted. They subtract
 // the failovers since then, or the growth of the other edges' audience if that is larger, in all regions. The rest is a lower
-// bound, which a surge can hide.
+// bound, which a surge can hide. The failovers alone give the upper bound, which the headline states if it is higher.
 //
 // From 9 s after the last report, that rest counts as frozen if it is at least 3 viewers and over 5% of the loss. Those that
 // reach no node have the player unknown. After 2 minutes they count as having left. They are not frozen while an overflow CDN

@@ -48,6 +48,9 @@ type Overview struct {
 	namesWithoutRevocations []string
 	// movingCount viewers have lost their edge, and count neither on another nor as frozen.
 	movingCount int
+	// unresumedCount is the upper bound on the viewers of failed edges that have not resumed.
+	unresumedCount int
+	freeSlotCount  int
 	// hadDetachedViewers covers all of qoe.Window, as the refusals do.
 	hadDetachedViewers bool
 	// oldestLossAge is that of the oldest failure whose viewers have not all resumed.

@@ -66,7 +66,7 @@ func (o *Overview) describeAudience(severity Severity, isComplete bool) string {
 		return "No edge reports a viewer yet."
 	case viewerCount == 0:
 		return "No viewer is connected."
-	case severity == SeverityCritical || o.WatchMilliseconds == 0:
+	case severity == SeverityCritical || o.WatchMilliseconds == 0 || o.unresumedCount >= minFrozenCount:
 		return formatViewerSubject(viewerCount) + " connected."
 	default:
 		return formatViewerSubject(viewerCount) + " playing smoothly."
@@ -120,7 +120,7 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 	}
 	switch count := o.EstimateDetachedCount(); {
 	case count == 0:
-	case 2*o.unseenCount > count:
+	case 2*o.unseenCount > count && o.freeSlotCount >= count:
 		text += fmt.Sprintf("About %s lost their edge, and have not resumed.", FormatCount(count))
 	// Steering then names its dead edges as a last resort, and no node counts the stock players that wait for those.
 	case o.MissingViewerCount > count && slices.ContainsFunc(o.Regions, func(region Region) bool { return region.IsUnknown() }):
@@ -128,7 +128,7 @@ func (o *Overview) describeFrozenViewers(names []string) (text string) {
 	default:
 		text += fmt.Sprintf("About %s lost their edge, and no other has room.", FormatCount(count))
 	}
-	return text
+	return text + o.describeUnresumedViewers(o.EstimateDetachedCount()+o.movingCount)
 }
 
 // listOverloadedRegions returns the regions whose edges cannot grant their viewers' demand, and that demand over their capacity.
