@@ -102,3 +102,13 @@ func (a *account) measureStalledLength(now time.Time, info *unix.TCPInfo) int {
 	}
 	return 0
 }
+
+// getStallDuration returns for how long the peer has acknowledged nothing of the pending data, as of measureStalledLength.
+func (a *account) getStallDuration(now time.Time) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.progressTime.IsZero() {
+		return 0
+	}
+	return now.Sub(a.progressTime)
+}

@@ -23,7 +23,8 @@ func getConnection(request *http.Request) *viewerConnection {
 
 // SetOwner counts the connection of an authenticated request for subject instead of for its address.
 func SetOwner(request *http.Request, subject string) {
-	if connection, ok := httpsconn.GetConnection(request).(*viewerConnection); ok {
+	if connection, ok := httpsconn.GetConnection(request).(*viewerConnection); ok && !connection.isAuthenticated.Load() {
+		connection.isAuthenticated.Store(true)
 		connection.Conn.(*connlimit.Conn).SetOwner(subject)
 	}
 }
@@ -36,6 +37,12 @@ type viewerListener struct {
 	tuning        *tuningMetrics
 	continuations *prometheus.CounterVec
 	bursts        burstSetting
+	lingering     lingerSet
+}
+
+func (l *viewerListener) Close() error {
+	l.lingering.releaseAll()
+	return l.Listener.Close()
 }
 
 func (l *viewerListener) Accept() (net.Conn, error) {
@@ -44,7 +51,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter, use: &connectionUse{}}
-	connection.bursts = l.bursts.newBurstState()
+	connection.bursts, connection.lingering = l.bursts.newBurstState(), &l.lingering
 	if continued, isContinued := accepted.(*connlimit.Conn).Conn.(*continuedConn); isContinued {
 		return l.continueConnection(connection, continued), nil
 	}
@@ -70,6 +77,10 @@ type viewerConnection struct {
 	duplication duplicationState
 	use         *connectionUse
 	bursts      *burstState
+	// lingering is nil for a connection of TrackPeer.
+	lingering *lingerSet
+	// isAuthenticated is set by SetOwner.
+	isAuthenticated atomic.Bool
 	// framedLength counts the handshake and the HTTP/2 frames, including those that the kernel has yet to get. It omits the records' overhead.
 	framedLength atomic.Uint64
 
@@ -143,7 +154,18 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 }
 
 func (c *viewerConnection) Close() error {
-	c.use.isClosed.Store(true)
+	if c.use.isClosed.Swap(true) {
+		return net.ErrClosed
+	}
+	if c.meter != nil && c.isAuthenticated.Load() && c.lingering.addConnection(c) {
+		c.meter.markActive(c)
+		return nil
+	}
+	return c.releaseSocket()
+}
+
+// releaseSocket closes the descriptor.
+func (c *viewerConnection) releaseSocket() error {
 	if c.meter != nil {
 		c.meter.reconcileClosing(c)
 	}

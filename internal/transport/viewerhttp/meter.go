@@ -149,6 +149,9 @@ func (m *Meter) reconcileActive() {
 			addedLength += chargedLength
 		}
 		connection.reportPath(now, &info, m.getUnchargedFraction())
+		if connection.lingering != nil && connection.use.isClosed.Load() {
+			connection.lingering.releaseIfDone(connection, now, !each.isIdle && info.State != unix.BPF_TCP_CLOSE)
+		}
 		if !each.isIdle {
 			m.markActive(connection)
 		}
@@ -167,7 +170,8 @@ func (m *Meter) reconcileActive() {
 // reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.
 func (m *Meter) reconcileClosing(connection *viewerConnection) {
 	info := connection.getTCPInfo()
-	if info.State != unix.BPF_TCP_CLOSE { // After a reset, it discards them.
+	if info.State != unix.BPF_TCP_CLOSE && info.Snd_mss > 0 { // After a reset, it discards them.
+		info.Segs_out += info.Notsent_bytes / info.Snd_mss
 		info.Bytes_sent += uint64(info.Notsent_bytes)
 		info.Bytes_acked += uint64(info.Notsent_bytes)
 	}
