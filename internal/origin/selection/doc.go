@@ -13,8 +13,8 @@
 //     (journal/bug-standby-ends-running-stream.md).
 //
 // Shared timestamps align encoders whose delays differ by up to 30 s, also across the 33-bit wrap of MPEG-TS and a reset of their
-// input's timestamps. A stopping encoder's short last segment yields to a standby's whole one. If an unknown standby's arrives over
-// 5 s later, it becomes missed media. So does audio that only the standby has for saved pictures. Without shared timestamps, those pictures are
+// input's timestamps. A stopping encoder's short last segment yields to a standby's whole one. If an unknown standby's arrives after
+// the end of the stream, it becomes missed media. So does audio that only the standby has for saved pictures. Without shared timestamps, those pictures are
 // repeated if over half a segment lacks it.
 //
 // Equal timestamps within 30 s mean equal frames, so a new encoder with the channel's recent timestamps is a delayed standby. It

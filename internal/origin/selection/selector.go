@@ -37,8 +37,8 @@ type Selector struct {
 	InputStart, InputDrift time.Duration
 	// InputFollowsJump means that those pictures were not the first of their session.
 	InputFollowsJump bool
-	// IsVersion7 is set by EnableVersion7.
-	IsVersion7 bool
+	// IsVersion7 and IsVersion8 are set by EnableVersion.
+	IsVersion7, IsVersion8 bool
 	// Spans describes the appended pictures, oldest first. IsSpanOpen means that no gap or end has followed the last.
 	Spans      []Span
 	IsSpanOpen bool

@@ -80,9 +80,7 @@ func (s *Selector) isTruncated(session *EncoderSession, clock time.Duration) boo
 	if !next.hasPictures() || next.Shortfall <= maxTimestampError || session.findLastPictures() > 0 {
 		return false
 	}
-	// A standby that the origin does not know yet can begin with that segment.
-	if s.IsVersion7 && next.HasTimestamp && next.HasEndList && clock < next.SaveClock+reconnectTimeout &&
-		!slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool { return other != session && other.holdsMedia() }) {
+	if s.awaitsUnknownStandby(session, clock) {
 		return true
 	}
 	isWhole := func(held Candidate) bool {
@@ -91,4 +89,18 @@ func (s *Selector) isTruncated(session *EncoderSession, clock time.Duration) boo
 	return slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return next.isAlignedWith(&other.Last) && !other.IsRewound && (other.IsLive(clock) && other.Last.MinEnd < next.getExpiryTime() || slices.ContainsFunc(other.Held, isWhole))
 	})
+}
+
+// awaitsUnknownStandby reports whether the next candidate of session, which is short, waits for a standby that has not uploaded yet and can
+// begin with its whole. Such a standby continues the stream until its end is due, so the candidate waits for that end.
+func (s *Selector) awaitsUnknownStandby(session *EncoderSession, clock time.Duration) bool {
+	next, timeout := &session.Held[0], reconnectTimeout
+	isEnding := func(other *EncoderSession) bool {
+		return len(other.Held) > 0 && other.Last.Kind == upload.KindEnd && (other == session || other.Last.IsOperatorEnd)
+	}
+	if s.IsVersion8 && !slices.ContainsFunc(s.Sessions, isEnding) {
+		timeout = maxEncoderSkew + next.TargetDuration + leaseMargin
+	}
+	return s.IsVersion7 && next.HasTimestamp && next.HasEndList && clock < next.SaveClock+timeout &&
+		!slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool { return other != session && other.holdsMedia() })
 }

@@ -3,14 +3,17 @@ package selection
 import "time"
 
 // A replica replays its log by the rules under which it was written, and an upgraded replica runs beside older ones.
-// So the rules of command version 6 apply until EnableVersion7, and leave the fields that version 7 has added at zero.
+// So the rules of command version 6 apply until EnableVersion, and leave the fields that later versions have added at zero.
 
-// EnableVersion7 switches to the current rules: those of proof.go and input.go, and the bounded wait for a backlog.
-func (s *Selector) EnableVersion7() {
-	s.IsVersion7 = true
-	for _, session := range s.Sessions {
-		session.OffsetClock, session.OffsetEnd = session.Last.SaveClock, session.Last.MinEnd
+// EnableVersion switches to the rules of the command version, which never decreases.
+// Version 7 has those of proof.go and input.go, and the bounded wait for a backlog. Version 8 extends awaitsUnknownStandby.
+func (s *Selector) EnableVersion(version int) {
+	if version >= 7 && !s.IsVersion7 {
+		for _, session := range s.Sessions {
+			session.OffsetClock, session.OffsetEnd = session.Last.SaveClock, session.Last.MinEnd
+		}
 	}
+	s.IsVersion7, s.IsVersion8 = version >= 7, version >= 8
 }
 
 // selectTimestampOffset is selectInput of version 6. It returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.

@@ -154,9 +154,7 @@ func (s *State) addSelection(name string, channel *Channel, command *Command) {
 		s.Selections = make(map[string]*Selection)
 	}
 	s.Selections[name] = &Selection{Selector: selection.Selector{IsOpen: s.Channels[name] != nil && channel.StreamEndSequence != channel.LastSequence}}
-	if s.CommonVersion >= proofCommandVersion {
-		s.Selections[name].EnableVersion7()
-	}
+	s.Selections[name].EnableVersion(s.CommonVersion)
 	s.recordNumberedEntry(name, channel, command)
 }
 

@@ -38,11 +38,3 @@ func TestSkewOfATakeoverRaisesNoAlarm(t *testing.T) {
 	l.uploadAt(l.now, l.newCandidate("a3", withAge(l.now-6*second)))
 	testutil.ExpectFailure(t, "skew-raises-missed-media-alarm", "a3 is missed", func() error { return l.checkState("a3", upload.StateCovered) })
 }
-
-func TestUnknownLockedStandbyWithALongDelayReplacesAShortSegment(t *testing.T) {
-	l := newTestLog(t)
-	primary := l.scheduleRun("a", 1, 2, 0, lockTo(0))
-	primary[1].entry.Duration, primary[1].entry.Candidate.HasEndList = 800*millisecond, true
-	l.uploadRuns(primary, l.scheduleRun("b", 2, 3, 8*second, lockTo(0)))
-	testutil.ExpectFailure(t, "late-standby-misses-short-segment", "b2 is missed", func() error { return l.checkState("b2", upload.StateAppended) })
-}

@@ -239,6 +239,35 @@ func TestShortLastSegmentWaitsForAnUnknownLockedStandby(t *testing.T) {
 	l.requireLabels(missedName, "")
 }
 
+// scheduleShortEnding returns a locked run whose second segment is short, and ends at 2.8 s.
+func (l *testLog) scheduleShortEnding() []scheduledUpload {
+	primary := l.scheduleRun("a", 1, 2, 0, lockTo(0))
+	primary[1].time, primary[1].entry.Duration, primary[1].entry.Candidate.HasEndList = 2800*millisecond, 800*millisecond, true
+	return append(primary, scheduledUpload{5800 * millisecond, l.newCandidate("a2", makeIdle)})
+}
+
+func TestUnknownLockedStandbyWithALongDelayReplacesAShortSegment(t *testing.T) {
+	for _, delay := range []time.Duration{5 * second, 8 * second, 10 * second, 20 * second, 29 * second} {
+		l := newTestLog(t)
+		end := scheduledUpload{4*second + delay + 500*millisecond, l.newCandidate("a3", makeEnd, withAge(delay+1700*millisecond))}
+		l.uploadRuns(l.scheduleShortEnding(), []scheduledUpload{end}, l.scheduleRun("b", 2, 4, delay, lockTo(0)))
+		l.requireExactTimeline("a1 | b2 b3 b4")
+	}
+}
+
+func TestShortLastSegmentWaitsOnlyForTheEnd(t *testing.T) {
+	for label, change := range map[string]func(*upload.Entry){"a3": makeEnd, "o1": makeOperatorEnd} {
+		l := newTestLog(t)
+		l.uploadRuns(l.scheduleShortEnding(), []scheduledUpload{{14800 * millisecond, l.newCandidate(label, change, usePublisher('a')(0))}})
+		l.requireLabels("match", "a1 a2 end")
+	}
+	// The publisher has failed before the end.
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleShortEnding())
+	l.advanceTo(36 * second)
+	l.requireLabels("match", "a1 a2")
+}
+
 func TestBacklogFollowsItsSpoolsEarlierUploadsAfterAStepOfTheClock(t *testing.T) {
 	const clockStep = 45 * second
 	l := newTestLog(t)

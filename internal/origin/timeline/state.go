@@ -23,9 +23,8 @@ const (
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
 	// Version 5 has the rules of reservation.go, gives gaps to a lost channel, and numbers renamed tracks by language.
-	// Version 6 has candidates. Version 7 has the rules of selection.Selector.EnableVersion7, which follow State.CommonVersion.
-	CommandVersion      = 7
-	proofCommandVersion = 7
+	// Version 6 has candidates. Versions 7 and 8 have the rules of selection.Selector.EnableVersion, which follow State.CommonVersion.
+	CommandVersion = 8
 	// CandidateCommandVersion is also that of the oldest release whose replicas may run beside this one.
 	CandidateCommandVersion   = 6
 	reservationCommandVersion = 5
@@ -252,12 +251,12 @@ func (s *State) Apply(command *Command) Change {
 
 // raiseCommonVersion changes the rules of all selections at one index of the log, and only once every replica has them.
 func (s *State) raiseCommonVersion(version int) {
-	if s.CommonVersion < proofCommandVersion && version >= proofCommandVersion {
+	if version > s.CommonVersion {
+		s.CommonVersion = version
 		for _, selected := range s.Selections {
-			selected.EnableVersion7()
+			selected.EnableVersion(version)
 		}
 	}
-	s.CommonVersion = max(s.CommonVersion, version)
 }
 
 func (s *State) saveNumberedEntries(command *Command, change *Change) {

@@ -62,17 +62,26 @@ func (l *testLog) drawUploads(seed uint64) map[time.Duration]upload.Entry {
 var zeroFieldPattern = regexp.MustCompile(`"\w+":(0|false|null)\b,?|,`)
 
 // The digest is that of release 0.6.0, whose logs are replayed and whose replicas run beside these in an upgrade. Never change it.
-// It has the decisions, the entries, and the selection after every tenth upload. Fields that are zero are left out, as in a snapshot.
 func TestCommandsOfVersion6KeepTheirOutcomes(t *testing.T) {
 	t.Parallel()
-	const expectedDigest = "ed02b4295c5cd9fb24ce53dc24257ef8f29a49ea9e0e4c50b40336c88bc5320e"
+	checkOutcomeDigest(t, 6, "ed02b4295c5cd9fb24ce53dc24257ef8f29a49ea9e0e4c50b40336c88bc5320e")
+}
+
+// The digest is that of commit 182b8b98. Never change it.
+func TestCommandsOfVersion7KeepTheirOutcomes(t *testing.T) {
+	t.Parallel()
+	checkOutcomeDigest(t, 7, "9424bcad43e9722880d8bf5392f9221f6ab403c5e8a83d7edae18eafa50a6489")
+}
+
+// checkOutcomeDigest hashes the decisions, the entries, and the selection after every tenth upload. Fields that are zero are left out, as in a snapshot.
+func checkOutcomeDigest(t *testing.T, version int, expectedDigest string) {
 	digest := sha256.New()
 	for seed := range uint64(16) {
 		l := newTestLog(t)
 		uploads := l.drawUploads(seed)
 		for index, now := range slices.Sorted(maps.Keys(uploads)) {
 			l.advanceTo(now)
-			result := l.applyCommand(Command{ID: 1, Version: 6, CommonVersion: 6, Entries: []upload.Entry{uploads[now]}, SavedAt: l.getWallTime(), Retention: l.retention})
+			result := l.applyCommand(Command{ID: 1, Version: version, CommonVersion: version, Entries: []upload.Entry{uploads[now]}, SavedAt: l.getWallTime(), Retention: l.retention})
 			if fmt.Fprint(digest, result.Decisions); index%10 == 0 {
 				digest.Write(zeroFieldPattern.ReplaceAll(testutil.RequireValue(json.Marshal(&l.Selections["match"].Selector)), nil))
 			}
@@ -96,10 +105,10 @@ func TestUpgradeInMidStreamDecidesOnEveryCandidate(t *testing.T) {
 		uploads := l.drawUploads(seed)
 		for index, now := range slices.Sorted(maps.Keys(uploads)) {
 			l.advanceTo(now)
-			version := min(CommandVersion, CandidateCommandVersion+index/90)
+			version := min(CommandVersion, CandidateCommandVersion+index/60)
 			l.applyCommand(Command{ID: 1, Version: version, CommonVersion: version, Entries: []upload.Entry{uploads[now]}, SavedAt: l.getWallTime(), Retention: l.retention})
 		}
-		if l.advanceTo(l.now + 2*time.Minute); len(l.Selections["match"].Held) > 0 || !l.Selections["match"].IsVersion7 {
+		if l.advanceTo(l.now + 2*time.Minute); len(l.Selections["match"].Held) > 0 || !l.Selections["match"].IsVersion8 {
 			t.Errorf("seed %d: expected the current rules and no undecided candidate, got %+v", seed, l.Selections["match"])
 		}
 	}
