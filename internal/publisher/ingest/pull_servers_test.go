@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -137,4 +138,34 @@ func TestPullLeavesABackupThatIsNoLongerListed(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		pullRuns(t, origin, 0, 0).expectPulledSegments(pulledTracks, 0, 20)
 	})
+}
+
+func TestPullSavesASkippedSegmentOnceTheOriginServesIt(t *testing.T) {
+	// Segment 8 is listed at 18 s, and segment 18 at 38 s.
+	for _, testCase := range []struct {
+		failingPath string
+		repairTime  time.Duration
+	}{
+		{"/live/high/8.m4s", 23 * time.Second}, {"/live/high/8.m4s", 25500 * time.Millisecond}, {"/live/audio/8.m4s", 24 * time.Second},
+		{"/8.m4s", 24 * time.Second}, {"/live/low/18.m4s", 45 * time.Second},
+	} {
+		for _, hasBackup := range []bool{false, true} {
+			t.Run(fmt.Sprint(testCase, hasBackup), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					origin := newRedundantOrigin(originView{}, func(_ bool, path string, elapsed time.Duration) bool {
+						return strings.HasSuffix(path, testCase.failingPath) && elapsed < testCase.repairTime
+					})
+					if !hasBackup {
+						origin.getMultivariant = func() string { return pulledMultivariant }
+					}
+					time.Sleep(3 * time.Second)
+					p := pullRuns(t, origin, 0, 0)
+					p.expectPulledSegments(pulledTracks, 0, 20)
+					if status := p.getChannelStatus(); status.UnplacedCount > 0 || p.sink.countEnds() != 1 {
+						t.Errorf("got %d unplaced segments and %d ends, expected none and one", status.UnplacedCount, p.sink.countEnds())
+					}
+				})
+			})
+		}
+	}
 }

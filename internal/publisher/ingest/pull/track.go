@@ -46,6 +46,7 @@ type track struct {
 	sightings map[int]sighting
 	// failureTime is when the next segment first failed, or zero. reportTime is that of the last report of a stall, or of the start.
 	failureTime, reportTime time.Time
+	skipped                 []skippedSegment
 }
 
 func (t *track) getPlaylistPath() string { return t.directory + "/" + playlistName }
@@ -127,13 +128,14 @@ func (t *track) pollPlaylist(ctx context.Context) (interval time.Duration, err e
 		t.IsEnded = true
 		return interval, t.addFiles(translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, lastIndex, t.getLast().Number)})
 	case playlist.isEnded:
-		return playlist.targetDuration / 2, nil
+		interval = playlist.targetDuration / 2
 	case firstIndex == lastIndex:
 		// After a backlog or a first poll, the age of the newest segment is unknown.
-		return max(interval, time.Duration(firstPollFraction*float64(playlist.getNewest().duration))), nil
-	default:
+		interval = max(interval, time.Duration(firstPollFraction*float64(playlist.getNewest().duration)))
+	case firstIndex > lastIndex:
 		return interval, nil
 	}
+	return interval, t.retrySkippedSegments(ctx, playlist, pollTime)
 }
 
 // cursor is the next segment of a playlist that was requested at pollTime.
@@ -275,7 +277,9 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(fetched.content) {
 		t.Records = nil // The encoder repeats its bytes, which would all look stale.
 	}
-	next.isRestart = false
+	if next.isRestart = false; err != nil && backlog > 0 {
+		t.recordSkip(listed, next.number)
+	}
 	t.addRecord(record{fetched.content, next.number, listed.name, listed.sequence, listed.duration, listed.date})
 	t.Host, t.LiveTime, t.failureTime = t.address.Host, next.pollTime.Add(-backlog), time.Time{}
 	t.IsEnded = playlist.isEnded && next.index == len(playlist.segments)-1
