@@ -168,11 +168,13 @@ type RenditionChange struct {
 	PreviousBitrate, Bitrate int64
 }
 
-// RetryAfter reports that no edge has room. The stream tries again by itself after Delay.
+// RetryAfter reports that no edge has room, or that the channel has not started. The stream tries again by itself after Delay.
 type RetryAfter struct {
 	Delay time.Duration
 	// Cause is ErrExpiredToken if the stream waits for Options.RefreshToken instead, and otherwise nil.
 	Cause error
+	// IsChannelUnknown is set if an edge has refused because the channel has no segment yet.
+	IsChannelUnknown bool
 }
 
 // StreamLate reports that segment Sequence is overdue. Cause is ErrSourceLate,
@@ -252,7 +254,7 @@ func convertEvent(event *viewer.Event, epoch time.Time) Event {
 	case viewer.EventRenditionChange:
 		return RenditionChange{PreviousBitrate: event.PreviousBitrate, Bitrate: event.Bitrate}
 	case viewer.EventRetryAfter:
-		return RetryAfter{Delay: event.Duration, Cause: event.Err}
+		return RetryAfter{Delay: event.Duration, Cause: event.Err, IsChannelUnknown: event.IsChannelUnknown}
 	case viewer.EventStreamLate:
 		return StreamLate{Sequence: event.Sequence, Cause: event.Err}
 	default:

@@ -45,7 +45,15 @@ func preferFamily(addresses []netip.AddrPort, family string) []netip.AddrPort {
 
 // newTunnelClient dials with the bound family of the token first.
 func newTunnelClient(options *Options) *http.Client {
-	httpClient := tunnel.NewClient(options.TLSConfig)
+	tlsConfig := options.TLSConfig
+	if options.LoadTLSConfig != nil {
+		if loaded, err := options.LoadTLSConfig(); err == nil {
+			tlsConfig = loaded
+		} else {
+			options.Logger.Warn("LoadTLSConfig failed, so the tunnel uses TLSConfig", "error", err)
+		}
+	}
+	httpClient := tunnel.NewClient(tlsConfig)
 	family := findBoundFamily(options.Token)
 	httpClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if target, _ := ctx.Value(dialTargetKey{}).(dialTarget); target.hostPort == address { // A proxy has another address.

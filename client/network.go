@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -32,10 +31,10 @@ type network struct {
 	evidence   udpEvidence
 	probes     probeSchedule
 	// isProbing sends feedback over UDP although the tunnel is in use.
-	isProbing  bool
-	httpClient *http.Client
-	peers      *peerTable
-	tunnels    map[netip.AddrPort]*tunnelWriter
+	isProbing bool
+	options   *Options
+	peers     *peerTable
+	tunnels   map[netip.AddrPort]*tunnelWriter
 
 	// configured is Options.Transport, and reported the transport that the application last heard of.
 	configured, reported Transport
@@ -45,7 +44,7 @@ type network struct {
 
 func openNetwork(stream *Stream, options *Options, peers *peerTable, openSocket socketOpener) (*network, error) {
 	n := &network{
-		stream: stream, logger: options.Logger, httpClient: newTunnelClient(options),
+		stream: stream, logger: options.Logger, options: new(*options),
 		peers: peers, tunnels: map[netip.AddrPort]*tunnelWriter{},
 		configured: options.Transport, reported: TransportUDP, active: cmp.Or(options.Transport, TransportUDP), viewerPath: TransportUDP,
 		openSocket: func() (socket, error) { return openSocket(options.LocalAddress, options.Logger) },

@@ -86,6 +86,8 @@ type Options struct {
 	LocalAddress netip.Addr
 	// TLSConfig verifies the servers of TransportHTTPS; nil uses the system's authorities.
 	TLSConfig *tls.Config
+	// LoadTLSConfig, if not nil, is called for each tunnel, so that a stream outlasts a change of the authorities. After an error, TLSConfig applies.
+	LoadTLSConfig func() (*tls.Config, error)
 	// Logger receives warnings about sockets and tunnels; nil discards them.
 	Logger *slog.Logger
 

@@ -80,7 +80,7 @@ func (n *network) startTunnel(server *peer) *tunnelWriter {
 func (n *network) runTunnel(ctx context.Context, writer *tunnelWriter, address netip.AddrPort, hostPort string) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	connection, err := tunnel.Dial(dialContext, n.httpClient, hostPort)
+	connection, err := tunnel.Dial(dialContext, newTunnelClient(n.options), hostPort)
 	if err != nil {
 		return err
 	}

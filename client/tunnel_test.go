@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,4 +45,35 @@ func TestSilentTunnelIsReplaced(t *testing.T) {
 	}
 	defer stream.Close()
 	testutil.WaitUntil(t, "the client opens a second tunnel", func() bool { return tunnelCount.Load() >= 2 })
+}
+
+func TestTunnelUsesTheCurrentAuthorities(t *testing.T) {
+	cluster := startCluster(t)
+	current, loadCount := cluster.options.TLSConfig, new(atomic.Int32)
+	cluster.options.Transport, cluster.options.TLSConfig = TransportHTTPS, &tls.Config{RootCAs: x509.NewCertPool()}
+	cluster.options.LoadTLSConfig = func() (*tls.Config, error) {
+		if loadCount.Add(1) == 1 {
+			return nil, os.ErrNotExist
+		}
+		return current, nil
+	}
+	cluster.openViewer(passAll).readSegments(2)
+}
+
+func TestRefusalOfAChannelWithoutSegmentsSaysSo(t *testing.T) {
+	cluster := startCluster(t)
+	cluster.options.Channel, cluster.options.ReplayOffset = "later", 0
+	cluster.options.Token = testutil.RequireValue(auth.MintToken(cluster.tokenKey, auth.Claims{
+		Audience: auth.AudienceUDP, Channels: []string{"later"}, ExpiresAt: time.Now().Add(time.Hour),
+	}))
+	viewer := cluster.openViewer(passAll)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	for {
+		event, err := viewer.ReadEvent(ctx)
+		testutil.RequireSuccess(t, err)
+		if refusal, _ := event.(RetryAfter); refusal.IsChannelUnknown {
+			return
+		}
+	}
 }

@@ -109,6 +109,19 @@ func TestRefusedPlayerIsRedirectedToTheOverflowURL(t *testing.T) {
 	f.expectFile("index.m3u8?overflow=index.m3u8", http.StatusBadRequest, "https://")
 }
 
+func TestPlayerWaitsForAChannelDespiteAnOverflowURL(t *testing.T) {
+	f := startFixture(t, client.Options{}, []any{client.RetryAfter{Delay: time.Second, IsChannelUnknown: true}})
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	request := testutil.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, f.GetURL()+"?overflow=https://localhost/index.m3u8", nil))
+	if response, err := http.DefaultTransport.RoundTrip(request); err == nil {
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("got status %d, expected the gateway to hold the request", response.StatusCode)
+		}
+	}
+}
+
 func TestPlaylistMarksSkipsRenditionChangesAndTheEnd(t *testing.T) {
 	first, second := newSegment(7), newSegment(20)
 	first.Container, first.InitLength = client.ContainerFMP4, 2

@@ -115,7 +115,9 @@ func (g *Gateway) readMultivariant(request *http.Request) ([]byte, *httpError) {
 	selected.player = hlsformat.ClassifyPlayer(request.Header)
 	p := g.selectPlayback(selected)
 	p.keepStreaming()
-	mustOverflow := func() bool { return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil }
+	mustOverflow := func() bool {
+		return overflowURL != "" && p.retryAfter.Delay > 0 && p.retryAfter.Cause == nil && !p.retryAfter.IsChannelUnknown
+	}
 	g.waitUntil(request.Context(), p, func() bool {
 		return p.getEntryCount() > 0 && p.retryAfter.Cause == nil || mustOverflow()
 	})

@@ -80,7 +80,7 @@ func addStreamFlags(command *cobra.Command) *watchFlags {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.steering, "steering", nil, "steering nodes of one region, as `[REGION=]HOST:PORT,...`; repeat it for each region")
 	flags.StringVar(&f.tokenPath, "token-file", "", "`file` with the playback token")
-	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's")
+	flags.StringVar(&f.caPath, "ca-file", "", "PEM `file` of the authorities to trust for HTTPS, besides the system's; it is read for each connection")
 	flags.Var(&f.maxBitrate, "max-bitrate", "highest rendition to play, such as 2.5Mbps")
 	flags.StringSliceVar(&f.options.Codecs, "codecs", nil, "what the player decodes besides H.264 and AAC, in order of preference, such as hvc1,ec-3")
 	flags.StringVar(&f.options.Audio, "audio", "", "language or name of the audio track; by default the encoder's choice")
@@ -162,23 +162,27 @@ func (f *watchFlags) readDeployment() error {
 	return err
 }
 
-func (f *watchFlags) readAuthorities() error {
-	if f.caPath == "" {
-		return nil
+func (f *watchFlags) readAuthorities() (err error) {
+	if f.caPath != "" {
+		f.options.LoadTLSConfig = f.loadTLSConfig
+		f.options.TLSConfig, err = f.loadTLSConfig()
 	}
+	return err
+}
+
+func (f *watchFlags) loadTLSConfig() (*tls.Config, error) {
 	text, err := os.ReadFile(f.caPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	authorities, err := x509.SystemCertPool()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !authorities.AppendCertsFromPEM(text) {
-		return fmt.Errorf("--ca-file %s contains no PEM certificate", f.caPath)
+		return nil, fmt.Errorf("--ca-file %s contains no PEM certificate", f.caPath)
 	}
-	f.options.TLSConfig = &tls.Config{RootCAs: authorities}
-	return nil
+	return &tls.Config{RootCAs: authorities}, nil
 }
 
 func (f *watchFlags) runWatch(command *cobra.Command) (err error) {

@@ -70,6 +70,8 @@ type handshake struct {
 	hasRefused [wire.MaxCandidateCount]bool
 	// retryAfter is the shortest delay among the refusals.
 	retryAfter time.Duration
+	// isChannelUnknown is set if a candidate has no segment of the channel.
+	isChannelUnknown bool
 	// log holds the symbols that logPeer, the first candidate to send any, sends before its Announcement arrives.
 	log     *linkmeter.Log
 	logPeer PeerID
@@ -177,7 +179,7 @@ func (v *Viewer) handleAttachRefusal(now time.Duration, candidate int, refusal *
 	case !slices.Contains(a.hasRefused[:], true) || refusal.RetryAfter < a.retryAfter:
 		a.retryAfter = refusal.RetryAfter
 	}
-	a.hasRefused[candidate] = true
+	a.hasRefused[candidate], a.isChannelUnknown = true, a.isChannelUnknown || refusal.Reason == wire.RefusalUnknownChannel
 	if candidate == a.askedCount-1 {
 		a.hedgeTime = now
 		v.continueAttach(now)

@@ -88,6 +88,8 @@ type Event struct {
 	SkipReason   SkipReason
 	// HasRestarted says that a later stream already follows an EventEnd.
 	HasRestarted bool
+	// IsChannelUnknown says that the refusal of an EventRetryAfter is not for lack of room: the channel has no segment yet.
+	IsChannelUnknown bool
 	// Duration is the media duration of a segment, skip or jump, or the delay of EventRetryAfter.
 	Duration time.Duration
 	// SeekDuration is the part of a jump that lies in delivered media, without skips, gaps and waits.

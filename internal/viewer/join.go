@@ -50,6 +50,8 @@ type search struct {
 	startTime  time.Duration
 	excluded   []wire.EdgeID
 	wasRefused bool
+	// isChannelUnknown describes the latest refusal.
+	isChannelUnknown bool
 	// hasAnswer is set by the first reply of a steering node or a candidate.
 	hasAnswer bool
 	// closed is the session that Select or an outage has ended, or nil. The search holds its ID. With keepsEdge, its edge is asked before steering.
@@ -300,13 +302,13 @@ func (v *Viewer) waitForRetry(now, delay time.Duration) {
 		return
 	}
 	v.search.retryTime, v.search.unreachableTime = now+max(delay, minRetryDelay), NoDeadline
-	v.search.excluded, v.search.wasRefused = nil, true
+	v.search.excluded, v.search.wasRefused, v.search.isChannelUnknown = nil, true, v.attempt.isChannelUnknown
 	v.setPhase(now, phaseWaiting)
 	v.reportRefusal(now)
 }
 
 func (v *Viewer) reportRefusal(now time.Duration) {
-	event := Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now}
+	event := Event{Kind: EventRetryAfter, Duration: v.search.retryTime - now, IsChannelUnknown: v.search.isChannelUnknown}
 	if now >= v.token.expiryTime {
 		event.Err = auth.ErrExpiredToken
 	}
