@@ -32,6 +32,14 @@ func (r *Relay) GetSegment(ctx context.Context, entry *media.Entry, renditionInd
 	return r.GetRequestedSegment(ctx, feed.NewSegmentRequest(entry, renditionIndex, priority))
 }
 
+// PeekSegment returns the result of GetSegment if it is cached, and otherwise nil. It does not block.
+func (r *Relay) PeekSegment(entry *media.Entry, renditionIndex int) []byte {
+	if isGap(entry, renditionIndex) {
+		return nil
+	}
+	return r.peekSegment(entry.GetSegment(renditionIndex).Digest)
+}
+
 // GetRequestedSegment is GetSegment for the whole of the segment that request names.
 func (r *Relay) GetRequestedSegment(ctx context.Context, request feed.SegmentRequest) ([]byte, error) {
 	return r.getSegment(ctx, request, ComputeSegmentKey(request.Channel, request.Index))

@@ -134,6 +134,11 @@ type Ledger struct {
 	// observedSessions have a sample in the current interval.
 	observedSessions []*Session
 	controlByteCount atomic.Int64
+	evictionCount    atomic.Uint64
+	// hlsShare is nil after a change of the totals or the limits. It changes only under mutex.
+	hlsShare atomic.Pointer[HLSShare]
+	// hasEndedSessions is set once endedSessions has a key.
+	hasEndedSessions atomic.Bool
 	// deliveredTime is a time.Duration.
 	deliveredTime atomic.Int64
 }
@@ -167,6 +172,7 @@ func (l *Ledger) SetUncutCapacity(capacity float64) {
 }
 
 func (l *Ledger) setCapacity(capacity float64) {
+	l.hlsShare.Store(nil)
 	l.load.Capacity = capacity
 	l.load.FloorCapacity = l.computeFloorCapacity(capacity)
 	if l.load.Granted > overcommitFraction*capacity {
@@ -367,6 +373,30 @@ func (l *Ledger) GetLoad() Load {
 	return load
 }
 
+// HLSShare is the part of the link that the HLS viewers have. It is zero while they have no grants.
+type HLSShare struct {
+	// Capacity divides the link's capacity by the grants, and SpareRate what is not granted by the HLS viewers.
+	Capacity, SpareRate float64
+}
+
+// GetHLSShare takes no lock unless the Ledger has changed since the previous call.
+func (l *Ledger) GetHLSShare() HLSShare {
+	if share := l.hlsShare.Load(); share != nil {
+		return *share
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	load, share := &l.load, &HLSShare{}
+	if granted := load.TransportGranted[TransportHLS]; granted > 0 {
+		*share = HLSShare{load.LinkCapacity * granted / load.Granted, (load.LinkCapacity - load.Granted) / float64(max(1, load.TransportViewerCounts[TransportHLS]))}
+	}
+	l.hlsShare.Store(share)
+	return *share
+}
+
+// GetEvictionCount returns the number of evictions so far. It takes no lock.
+func (l *Ledger) GetEvictionCount() uint64 { return l.evictionCount.Load() }
+
 // GetExcess returns the fraction of the viewers that must leave, because the
 // limits fell or repair grew until their floors or their number no longer fit.
 func (l *Ledger) GetExcess() float64 {
@@ -380,6 +410,7 @@ func (l *Ledger) accountSession(s *Session, sign int) {
 	if s.isVacant {
 		return
 	}
+	l.hlsShare.Store(nil)
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
 	floor, demand, grant := math.Round(s.floor), math.Round(s.demand), math.Round(s.grant)

@@ -49,7 +49,7 @@ func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.A
 		return wire.DenialRevoked
 	case !ticket.ClientPrefixes.AllowsAddress(address):
 		return wire.DenialAddress
-	case ticket.MaxSessions == 0:
+	case ticket.MaxSessions == 0 || !l.hasEndedSessions.Load():
 		return 0
 	}
 	l.mutex.Lock()
@@ -73,8 +73,8 @@ func (l *Ledger) SetRenewalSubject(s *Session, subject string) {
 // A suspended edge or a partition may have delayed the request while its viewer began another session,
 // so it extends the interval to at most sessioncount.MinOverlap after the previous one.
 func (l *Ledger) RecordActivity(now time.Duration, s *Session, segmentDuration time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	s.activityMutex.Lock()
+	defer s.activityMutex.Unlock()
 	a := &s.activity
 	switch gap := now - a.latestTime; {
 	case *a == activity{} || gap > segmentDuration+sessioncount.MinOverlap:
@@ -87,12 +87,21 @@ func (l *Ledger) RecordActivity(now time.Duration, s *Session, segmentDuration t
 	a.latestTime = now
 }
 
+func (s *Session) getActivity() activity {
+	s.activityMutex.Lock()
+	defer s.activityMutex.Unlock()
+	return s.activity
+}
+
 // AppendSessionRecords appends a record, without its Edge, of each session that can count at now, which is wallTime on the wall clock.
 func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Duration, wallTime time.Time, includesUnlimited bool) []sessioncount.Record {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
-		if a := s.activity; (s.maxSessions > 0 || includesUnlimited) && a.endTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
+		if s.maxSessions == 0 && !includesUnlimited {
+			continue
+		}
+		if a := s.getActivity(); a.endTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
 			seniority := wallTime.Add(a.startTime - now + s.priorPlayTime).Sub(s.ticketTime)
 			records = append(records, sessioncount.Record{
 				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.endTime,
@@ -110,6 +119,7 @@ func (l *Ledger) ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sess
 	defer l.mutex.Unlock()
 	for _, verdict := range verdicts {
 		l.endedSessions.addKey(sessionKey{strings.Clone(verdict.Subject), verdict.Session})
+		l.hasEndedSessions.Store(true)
 	}
 	// Backwards, because an eviction moves the last session.
 	for _, s := range slices.Backward(l.sessions) {

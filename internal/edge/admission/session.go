@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -105,12 +106,15 @@ type Session struct {
 	// admissionTime is a value of the Ledger's elapsedTime.
 	admissionTime   time.Duration
 	admissionNumber uint64
-	activity        activity
 	index           int
 	subjectEntry    owners.Entry[*Session]
 	// pausedEntry is valid while isPaused is set.
 	pausedEntry owners.Entry[*Session]
 	isPaused    bool
+
+	// activityMutex guards activity.
+	activityMutex sync.Mutex
+	activity      activity
 
 	// The Ledger's observationMutex guards path.
 	path sessionPath
@@ -324,6 +328,7 @@ func (l *Ledger) EvictSession(s *Session, reason wire.RefusalReason) {
 
 func (l *Ledger) evictSession(s *Session, reason wire.RefusalReason) {
 	s.eviction.Store(uint32(reason))
+	l.evictionCount.Add(1)
 	l.closeSession(s)
 }
 

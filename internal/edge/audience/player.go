@@ -2,6 +2,7 @@ package audience
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,9 @@ const (
 //
 // The model advances only while a request shows that the player is there, so one that has left does not look frozen.
 type StockPlayer struct {
+	// These say which parts of the session's Client are known.
+	hasUserAgent, hasSessionID atomic.Bool
+
 	mutex   sync.Mutex
 	session *Session
 	report  wire.PlaybackReport
@@ -88,11 +92,16 @@ func NewStockPlayer(session *Session, reason wire.JoinReason) *StockPlayer {
 	}
 }
 
-// SetClient is that of the Session. It returns the session's counter of sent bytes.
-func (p *StockPlayer) SetClient(client Client) *atomic.Int64 {
+// DescribeClient passes the sender of request, whose CMCD is data, to Session.SetClient. It returns the session's counter of sent bytes.
+func (p *StockPlayer) DescribeClient(request *http.Request, data *CMCD) *atomic.Int64 {
+	if p.hasUserAgent.Load() && (data.SessionID == "" || p.hasSessionID.Load()) {
+		return &p.session.SentBytes
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.session.SetClient(client)
+	p.session.SetClient(NewClient("hls", request))
+	p.hasUserAgent.Store(p.session.record.UserAgent != "")
+	p.hasSessionID.Store(p.session.record.CMCDSessionID != "")
 	return &p.session.SentBytes
 }
 

@@ -103,7 +103,9 @@ func (s *Session) AddReport(now time.Duration, report *wire.PlaybackReport, maxB
 		change.FrozenCount = countIf(report.IsFrozen) - countIf(s.record.IsFrozen)
 	}
 	s.record.IsFrozen = report.IsFrozen
-	s.collector.Add(now, s.key, &change)
+	if change != (qoe.Summary{}) {
+		s.collector.Add(now, s.key, &change)
+	}
 }
 
 // acceptFirstReport takes the kind of player and the reason, which later reports cannot change.

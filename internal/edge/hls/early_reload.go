@@ -20,7 +20,7 @@ const (
 // up to a target duration after its save, and have that much less time for a download during which its link slows (journal/hls-deadlines.md).
 func (h *Handler) holdEarlyReload(ctx context.Context, r *mediaRequest) {
 	newest := r.getNewestEntry()
-	delay := time.Until(h.options.Timeline.GetDueTime(newest).Add(newest.TargetDuration))
+	delay := time.Until(h.getDueTime(r, newest).Add(newest.TargetDuration))
 	switch {
 	case r.file.Playlist != hlsformat.LivePlaylist || newest.IsEnd:
 		return

@@ -99,7 +99,10 @@ func (s *session) grantPlaylist(playlist *hlsformat.MediaPlaylist, maxIndex int,
 		maxIndex = min(maxIndex, shareIndex)
 	}
 	plan := s.planDownloads(window[len(window)-1])
-	l := &s.listings[variantIndex]
+	if s.listings[variantIndex] == nil {
+		s.listings[variantIndex] = &listing{}
+	}
+	l := s.listings[variantIndex]
 	playlist.Substitutes = make([]uint8, len(window))
 	for index, entry := range window {
 		slot := entry.Sequence % maxLiveWindowLength
@@ -140,9 +143,9 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 		s.renewGrant(entry, renditionIndex)
 	}
 	grantedIndex = s.grantedIndex
-	for index := range s.listings {
+	for _, l := range &s.listings {
 		// A listing expires with its entry, so that a viewer cannot use one old grant for ever.
-		if l := &s.listings[index]; l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
+		if l != nil && l.newestSequence-entry.Sequence < feed.WindowLength && entry.Sequence+feed.WindowLength > newestSequence {
 			grantedIndex = max(grantedIndex, int(l.grants[entry.Sequence%maxLiveWindowLength]))
 		}
 	}

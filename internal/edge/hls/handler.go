@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -110,6 +108,8 @@ type Handler struct {
 	options      Options
 	mux          *http.ServeMux
 	store        *store
+	requests     requestCache
+	tickets      atomic.Pointer[ticketCache]
 	sessions     sessionTable
 	peers        peerTable
 	redirects    redirectTable
@@ -158,11 +158,14 @@ func NewHandler(options Options) *Handler {
 	h.peers = peerTable{fetchStatus: h.fetchStatus, lifetime: h.lifetime, peers: map[wire.EdgeID]*peer{}}
 	h.updateSessionStatus(time.Now())
 	h.metrics = newMetrics(options.Metrics, options.Ledger)
-	h.store = &store{timeline: options.Timeline, renders: h.metrics.playlistRenders}
-	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, h.serveSteeringManifest)
+	h.requests = newRequestCache()
+	h.store = &store{timeline: options.Timeline, getRetention: options.GetRetention, renders: h.metrics.playlistRenders}
+	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+hlsformat.SteeringFileName, func(writer http.ResponseWriter, request *http.Request) error {
+		return h.serveSteeringManifest(writer, request, request.PathValue("ticket"))
+	})
 	h.addRoute(hlsformat.FirstManifestPattern, h.serveFirstManifest)
-	h.addRoute(hlsformat.MediaPattern, h.serveMedia)
-	h.addRoute(dashformat.FilePattern, h.serveMedia)
+	h.addRoute(hlsformat.MediaPattern, h.serveNewPath)
+	h.addRoute(dashformat.FilePattern, h.serveNewPath)
 	h.addRoute("GET "+hlsformat.PathPrefix+"{ticket}/"+dashformat.TimeFileName, h.serveTime)
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{rendition}/{file}", h.servePull)
@@ -193,12 +196,36 @@ func (h *Handler) addRoute(pattern string, serve func(http.ResponseWriter, *http
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.traffic.requestCount.Add(1)
+	mayUseEdge := h.mayUseEdge(request, h.options.ID)
+	if mayUseEdge && h.serveKnownPath(writer, request) {
+		return
+	}
 	writer.Header().Add("Connection", "close") // Each route removes this value, and keeps one that the caller has set.
-	if !h.mayUseEdge(request, h.options.ID) {
+	if !mayUseEdge {
 		h.writeError(writer, request, errOutsider)
 		return
 	}
 	h.mux.ServeHTTP(writer, request)
+}
+
+// serveKnownPath answers request and returns true if its route is known without the mux.
+func (h *Handler) serveKnownPath(writer http.ResponseWriter, request *http.Request) bool {
+	ticketText, rest, isPlain := splitPath(request)
+	if !isPlain {
+		return false
+	}
+	var err error
+	if rest == hlsformat.SteeringFileName {
+		err = h.serveSteeringManifest(writer, request, ticketText)
+	} else if path := h.requests.paths.GetValue(rest); path != nil {
+		err = h.serveMedia(writer, request, ticketText, path)
+	} else {
+		return false
+	}
+	if err != nil {
+		h.writeError(writer, request, err)
+	}
+	return true
 }
 
 // mayUseEdge is false if the edge with id is in a region that is restricted to other clients than the sender of request.
@@ -239,179 +266,6 @@ func (h *Handler) ResetTimeline(now time.Time) {
 	h.resetTime.Store(new(now.Truncate(time.Millisecond)))
 	h.store.clearHistories()
 	h.sessions.closeAllSessions()
-}
-
-// mediaRequest is a request of an admitted viewer for a playlist, segment or initialization section. That of the CDN has no session.
-type mediaRequest struct {
-	*http.Request
-	writer  http.ResponseWriter
-	session *session
-	file    hlsformat.File
-	dash    dashFile
-	player  hlsformat.Player
-	// recent is the channel's newest entries on arrival.
-	recent []*media.Entry
-	// delivery is set once a segment has been sent, and isAborted by a failed write.
-	delivery  *audience.Delivery
-	isAborted bool
-	// wasHeld is set by holdLateReload.
-	wasHeld bool
-}
-
-func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
-
-// needsGrant reports whether r is a viewer's request for a rendition's segment.
-func (r *mediaRequest) needsGrant() bool {
-	return r.session != nil && r.file.IsRenditionSegment()
-}
-
-// beginSegment does nothing unless r is a viewer's request for a rendition's segment or its keyframe.
-func (r *mediaRequest) beginSegment() error {
-	if !r.needsGrant() && (r.session == nil || !r.file.IsKeyframes() || r.file.Playlist != "") {
-		return nil
-	}
-	r.session.recordActivity(r.getNewestEntry().TargetDuration)
-	return r.withholdBacklog()
-}
-
-// recordTrackRequest notes the request for a segment of a track. One of DASH has no number before resolveDASHSegment.
-func (r *mediaRequest) recordTrackRequest() {
-	if r.file.IsAudio() { // A player can take only the sound.
-		r.session.recordActivity(r.getNewestEntry().TargetDuration)
-	}
-	if r.session.hasRequestedTrack.Store(true); r.file.IsAudio() && r.file.Number != 0 {
-		r.session.requestedAudio.Store(new(r.file))
-	}
-}
-
-func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request) (err error) {
-	file, dash, isValid := parseRequestFile(request)
-	if !isValid {
-		closeAfterResponse(writer)
-		return errNotFound
-	}
-	// An open session ends too when its ticket's key is retired.
-	ticket, err := h.openRequestTicket(request)
-	if err != nil {
-		return err
-	}
-	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.GetPlayer(&ticket, request.Header)}
-	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
-	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
-	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket))
-	if shouldMove && h.redirectRequest(writer, request, &file, r.player) {
-		return nil
-	}
-	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
-	if r.session, err = h.openSession(&ticket, isReplay, mustStay); err != nil {
-		return err
-	}
-	if r.session == nil {
-		return h.redirectOrRefuse(r, &ticket, !mustStay && !shouldMove)
-	}
-	h.traffic.recordSessionRequest(r)
-	if isReplay || file.Playlist != "" {
-		r.session.isReplay.Store(isReplay)
-		r.session.canRewind.Store(file.Playlist == hlsformat.RewindPlaylist)
-	}
-	if mustStay {
-		r.session.markImmovable()
-	}
-	defer r.session.beginResponse(request)()
-	h.bindConnection(r)
-	if r.recent, err = h.store.listRecent(r.session.ticket.Channel); err != nil {
-		return err
-	}
-	r.session.followTargetDuration(r.getNewestEntry().TargetDuration)
-	if err := r.beginSegment(); err != nil {
-		return err
-	}
-	if h.options.Edge.ShouldViewersMove() {
-		writer.Header().Set(HeaderMove, "1")
-	}
-	if h.needsExitNotice(r.player, r.getNewestEntry().TargetDuration) {
-		return errLeaving
-	}
-	if loss, isKnown := r.session.getLoss(); isKnown {
-		writer.Header().Set(HeaderLoss, strconv.FormatFloat(loss, 'f', 3, 64))
-	}
-	limiter := r.session.trackLimiter
-	if file.TrackID == "" {
-		limiter = r.session.metadataLimiter
-		defer h.observeRequest(r, r.needsGrant())()
-	} else if file.Playlist == "" && !file.IsInit {
-		r.recordTrackRequest()
-	}
-	return h.answerRequest(r, limiter)
-}
-
-// answerRequest charges limiter for any file but a rendition's segment.
-func (h *Handler) answerRequest(r *mediaRequest, limiter *rate.Limiter) error {
-	ctx, cancel := r.newWaitContext()
-	defer cancel()
-	switch {
-	case !r.needsGrant() && limiter.Wait(ctx) != nil:
-		return errTooFast
-	case r.dash != dashFile{}:
-		return h.serveDASHFile(ctx, r)
-	case r.file.Playlist != "":
-		return h.servePlaylist(ctx, r)
-	default:
-		return h.serveFile(ctx, r)
-	}
-}
-
-// bindConnection attributes the connection of r, with its path and its bytes, to the session of r.
-func (h *Handler) bindConnection(r *mediaRequest) {
-	viewerhttp.SetOwner(r.Request, r.session.ticket.Subject)
-	h.options.Meter.SetPathObserver(r.Request, r.session)
-	viewerhttp.CountSentBytes(r.Request, r.session.player.SetClient(audience.NewClient("hls", r.Request)))
-}
-
-// openSession finds or admits the session of ticket, or returns nil if the edge has no room. Any media request can be
-// the first, because a player arrives at its backup edge in mid-stream. A leaving edge admits it only with mustStay.
-func (h *Handler) openSession(ticket *auth.Ticket, isReplay, mustStay bool) (*session, error) {
-	now := time.Now()
-	if s := h.sessions.findSession(newSessionKey(ticket), now); s != nil {
-		s.extendAdmission(ticket.GetSessionEndTime())
-		return s, nil
-	}
-	h.waitForTimeline(ticket.Channel)
-	h.AdmitInherited()
-	if h.options.Edge.ShouldViewersMove() && !mustStay {
-		return nil, errLeaving
-	}
-	recent, err := h.store.listRecent(ticket.Channel)
-	if err != nil {
-		return nil, err
-	}
-	newest := recent[len(recent)-1]
-	created := newSession(&h.options, h.pacer, ticket, newest)
-	s := h.sessions.admitSession(newSessionKey(ticket), created, newest, isReplay, now)
-	if s == created {
-		h.options.Edge.RecordArrival()
-	}
-	return s, nil
-}
-
-// waitForTimeline waits on an edge that has just started, because hls.js never retries a refused audio playlist.
-func (h *Handler) waitForTimeline(channel string) {
-	for h.options.Edge.GetTime() < startupDuration && len(h.options.Timeline.ListRecent(channel)) == 0 {
-		time.Sleep(startupDuration / 100)
-	}
-}
-
-// openTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.
-func (h *Handler) openTicket(text string) (auth.Ticket, error) {
-	ticket, err := hlsformat.OpenTicket(h.options.Edge.GetTicketCipher(), text, time.Now())
-	if errors.Is(err, auth.ErrExpiredToken) {
-		return auth.Ticket{}, errExpired
-	}
-	resetTime := h.resetTime.Load()
-	if err != nil || len(ticket.Candidates) == 0 || resetTime != nil && ticket.IssuedAt.Before(*resetTime) {
-		return auth.Ticket{}, errForbidden
-	}
-	return ticket, nil
 }
 
 // statusError is an error with its HTTP status. label is its value in metrics.

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,14 +31,14 @@ var (
 // isLateReload reports whether r would repeat a playlist of video or audio while the stream is late, for a player that has requested all of it.
 // The player would learn of a backlog only at its next reload. And if the audio has carried the playhead of hls.js
 // past the video's end, each such playlist makes it play the last segment again.
-func (h *Handler) isLateReload(r *mediaRequest, isBlocking bool) bool {
-	newest := r.findLastListedEntry(r.recent)
+func (h *Handler) isLateReload(r *mediaRequest, sequenceText string) bool {
 	if !r.file.Profile.SkipsBacklog() || !h.isStreamLate(r) || r.Method != http.MethodGet || viewerhttp.HasRange(r.Request) {
 		return false
 	}
-	if isBlocking {
+	if _, nextNumber := r.file.GetNumbers(r.getNewestEntry()); sequenceText == strconv.FormatUint(nextNumber, 10) {
 		return true
 	}
+	newest := r.findLastListedEntry(r.recent)
 	if r.file.TrackID != "" {
 		requested := r.session.requestedAudio.Load()
 		return r.session.heldReloadCount.Load() > 0 && requested != nil && requested.TrackID == r.file.TrackID && !requested.PrecedesMedia(newest)
@@ -55,7 +56,7 @@ func (h *Handler) needsBlockingReload(r *mediaRequest) bool {
 // isStreamLate reports whether the next entry of the playlist of r is overdue.
 func (h *Handler) isStreamLate(r *mediaRequest) bool {
 	newest := r.findLastListedEntry(r.recent)
-	return hlsformat.IsStreamLate(newest, time.Since(h.options.Timeline.GetSavedTime(newest)))
+	return hlsformat.IsStreamLate(newest, time.Since(h.getSavedTime(r, newest)))
 }
 
 func (r *mediaRequest) findLastListedEntry(recent []*media.Entry) *media.Entry {
@@ -73,7 +74,7 @@ func (s *session) isPollingAfter(newest *media.Entry) bool {
 }
 
 // serveLateReload completes the playlist of holdLateReload.
-func (h *Handler) serveLateReload(writer *responseWriter, route hlsformat.Route, maxIndex int) error {
+func (h *Handler) serveLateReload(writer *responseWriter, route *hlsformat.Route, maxIndex int) error {
 	encoder := viewerhttp.NewTextEncoder(writer.Header(), writer.request.Request)
 	maxHold, maxBacklogWait := maxLateReloadHold, waitSegmentCount*writer.request.getNewestEntry().TargetDuration
 	if r := writer.request; r.file.Profile == hlsformat.ProfileBuiltIn && !r.URL.Query().Has("_HLS_msn") {

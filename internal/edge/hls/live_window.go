@@ -24,18 +24,17 @@ const (
 // waitForBacklog delays a live playlist for up to timeout while a backlog is being saved, because a player that is listed its beginning plays all of it.
 // It updates r.recent.
 func (h *Handler) waitForBacklog(r *mediaRequest, timeout time.Duration) {
-	for channel, deadline := r.getNewestEntry().Channel, time.Now().Add(timeout); ; {
-		changed := h.options.Timeline.GetWindow().WatchChannel(channel)
-		if recent := h.options.Timeline.ListRecent(channel); len(recent) > 0 {
-			r.recent = recent
-		}
-		playlist := hlsformat.NewLivePlaylist(r.recent, r.file.Track, r.file.Profile)
+	for deadline := (time.Time{}); h.updateView(r) == nil; {
+		playlist := r.view.getPlaylist(r.file.Profile)
 		if playlist.DecisionDelay == 0 || r.file.Playlist != hlsformat.LivePlaylist {
 			return
 		}
-		decisionTime := h.options.Timeline.GetSavedTime(playlist.GetLastEntry()).Add(playlist.DecisionDelay + feedDelayMargin)
+		if deadline.IsZero() {
+			deadline = time.Now().Add(timeout)
+		}
+		decisionTime := h.getSavedTime(r, playlist.GetLastEntry()).Add(playlist.DecisionDelay + feedDelayMargin)
 		select {
-		case <-changed:
+		case <-r.view.changed:
 		case <-time.After(min(time.Until(decisionTime), time.Until(deadline))):
 			return
 		}
@@ -43,9 +42,12 @@ func (h *Handler) waitForBacklog(r *mediaRequest, timeout time.Duration) {
 }
 
 // buildLivePlaylist returns the live playlist of the track of r. If a lookup fails, it has fewer entries.
-func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) hlsformat.MediaPlaylist {
-	entries := h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.GetRetention(r.getNewestEntry().Channel))
-	playlist := hlsformat.NewLivePlaylist(entries, r.file.Track, r.file.Profile)
+func (h *Handler) buildLivePlaylist(ctx context.Context, r *mediaRequest) (playlist hlsformat.MediaPlaylist) {
+	entries := r.view.unexpired
+	if !r.view.hasEntries(r.recent) {
+		entries = h.options.Timeline.GetWindow().ClipExpired(r.recent, h.options.GetRetention(r.getNewestEntry().Channel))
+	}
+	r.selectLivePlaylist(&playlist, entries)
 	if len(entries) < feed.WindowLength || !playlist.NeedsEarlierEntry {
 		return playlist
 	}

@@ -33,7 +33,7 @@ const (
 // manifestRequest is one viewer's request for its steering manifest.
 type manifestRequest struct {
 	*http.Request
-	ticket auth.Ticket
+	ticket *auth.Ticket
 	route  hlsformat.Route
 	// newest is the channel's newest entry, or nil. It was due at dueTime.
 	newest  *media.Entry
@@ -90,13 +90,14 @@ func (r *manifestRequest) getHandoverDelay() time.Duration {
 	return target - age%target
 }
 
-func (h *Handler) parseManifestRequest(request *http.Request) (r *manifestRequest, err error) {
-	r = &manifestRequest{Request: request, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
-	if r.ticket, err = h.openRequestTicket(request); err != nil {
+func (h *Handler) parseManifestRequest(request *http.Request, ticketText string) (*manifestRequest, error) {
+	opened, err := h.authorizeTicket(ticketText, viewerhttp.GetRemoteAddress(request).Addr(), time.Now())
+	if err != nil {
 		return nil, err
 	}
+	r := &manifestRequest{Request: request, ticket: &opened.Ticket, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
 	query := request.URL.Query()
-	if r.route, err = hlsformat.ParseRoute(request.PathValue("ticket"), query); err != nil {
+	if r.route, err = hlsformat.ParseRoute(ticketText, query); err != nil {
 		return nil, errBadQuery
 	}
 	r.route.Secret, r.cdnPathways = r.ticket.Secret, h.rankCDNPathways(r.ticket.Session, r.route.Pathway)
@@ -127,8 +128,8 @@ func (r *manifestRequest) adoptPathway() {
 
 // serveSteeringManifest keeps a player on its primary edge for as long as that serves it, and its
 // manifest on another edge. It admits nobody: a player stops polling after one refusal.
-func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request) error {
-	r, err := h.parseManifestRequest(request)
+func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *http.Request, ticketText string) error {
+	r, err := h.parseManifestRequest(request, ticketText)
 	if err != nil {
 		return err
 	}
@@ -230,7 +231,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 		move, shouldMove := status.findMove(r.ticket.Session)
 		// A new edge would not make the player skip the backlog of a pause.
 		shouldMove = shouldMove && (move.Reason != wire.ReasonRebalance || !h.isChannelLate(r.ticket.Channel))
-		if !shouldMove && status.lacksArrival(&r.ticket) && r.isArrivalOverdue(startTime) {
+		if !shouldMove && status.lacksArrival(r.ticket) && r.isArrivalOverdue(startTime) {
 			move, shouldMove = Move{Reason: wire.ReasonFailover}, true
 		}
 		if !h.mayUseEdge(r.Request, r.route.Primary.ID) { // The viewer has left that edge's network.

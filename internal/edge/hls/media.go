@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -29,37 +30,37 @@ const (
 	spreadPerUtilization = 1.5
 )
 
-func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
-	query := r.URL.Query()
-	route, err := hlsformat.ParseRoute("", query)
-	if err != nil {
+var playlistFields = captureFields(hlsformat.SetPlaylistHeaders)
+
+func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) (err error) {
+	query := h.requests.getQuery(r)
+	if !query.isValid {
 		return errBadQuery
 	}
-	r.file.ReadLanguage(query)
-	maxIndex := r.file.RenditionIndex
-	if query.Has(interruptParameter) {
+	route, maxIndex := &query.route, r.file.RenditionIndex
+	r.file.Language = cmp.Or(query.language, r.file.Language)
+	if query.hasInterrupt {
 		if maxIndex, err = r.session.interruptPlayer(maxIndex); err != nil {
 			return err
 		}
 	}
 	r.file.Profile = r.player.GetProfile(route.IsBlocking)
-	_, nextNumber := r.file.GetNumbers(r.getNewestEntry())
-	isLateReload := !route.IsBlocking && h.isLateReload(r, query.Get("_HLS_msn") == strconv.FormatUint(nextNumber, 10))
-	if !isLateReload && (query.Has("_HLS_msn") || query.Has("_HLS_part")) && !r.session.reloads.hasListedBacklog(r.file.Track) {
-		if err := h.blockReload(ctx, r, query.Get("_HLS_msn")); err != nil {
+	isLateReload := !route.IsBlocking && h.isLateReload(r, query.sequenceText)
+	if !isLateReload && query.blocksReload && !r.session.reloads.hasListedBacklog(r.file.Track) {
+		if err := h.blockReload(ctx, r, query.sequenceText); err != nil {
 			return err
 		}
 	}
 	if r.player == hlsformat.PlayerChromium {
-		h.waitForPlayhead(ctx, r, route)
+		h.waitForPlayhead(ctx, r, *route)
 		h.waitForNewEntry(r)
 	}
 	h.detectFailover(r)
-	if query.Get(hlsformat.PathwayParameter) == hlsformat.StartPathwayID {
+	if query.isStepUp {
 		r.session.isSteppingUp.Store(true)
 	}
 	h.holdEarlyReload(ctx, r)
-	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: r.file.Playlist != hlsformat.ReplayPlaylist}
+	writer := h.prepareResponse(r, r.file.Playlist != hlsformat.ReplayPlaylist)
 	if isLateReload {
 		if h.serveLateReload(writer, route, maxIndex) != nil {
 			panic(http.ErrAbortHandler) // Status 200 has been sent.
@@ -71,7 +72,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 	if err != nil {
 		return err
 	}
-	hlsformat.SetPlaylistHeaders(writer.Header())
+	playlistFields.copyTo(writer.Header())
 	if r.player == hlsformat.PlayerChromium {
 		// The reload at the start of playback must reach waitForNewEntry, and not the browser's cache (journal/stock-players.md).
 		writer.Header().Set("Cache-Control", "no-store")
@@ -85,7 +86,7 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) error {
 }
 
 // renderPlaylist returns the playlist after its first line, as the viewer's own tags and the shared text. It sets the headers that describe it.
-func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
+func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route *hlsformat.Route, maxIndex int) (prefix string, text viewerhttp.Text, err error) {
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
@@ -94,7 +95,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
 		if playlist.Kind == hlsformat.LivePlaylist {
-			h.getStartTag(r, &playlist, route) // The grant plans from the start position.
+			h.getStartTag(r, &playlist, *route) // The grant plans from the start position.
 		}
 		h.applyGrant(r, &playlist, maxIndex)
 		h.setAgeHeader(r)
@@ -108,11 +109,11 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 	// A blocked reload occupies a connection, so a player gets it only if it asks (journal/hls-join.md), or must not miss a backlog.
 	offersBlocking := route.ReplayOffset == 0 && (route.IsBlocking || hasBacklog && r.wasHeld || playlist.Kind == hlsformat.LivePlaylist && h.needsBlockingReload(r))
 	if playlist.Kind == hlsformat.ReplayPlaylist {
-		if playlist, err = h.buildReplayPlaylist(ctx, r, route); err != nil {
+		if playlist, err = h.buildReplayPlaylist(ctx, r, *route); err != nil {
 			return "", text, err
 		}
 		if r.player.IsPinned() && route.LiveEnd > 0 {
-			r.clipToPlayhead(&playlist, route)
+			r.clipToPlayhead(&playlist, *route)
 		} else {
 			playlist.Reload = h.buildReload(r, offersBlocking)
 		}
@@ -121,13 +122,13 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 		playlist.Reload = h.buildReload(r, offersBlocking)
 		text, err = h.getRewindPlaylist(ctx, r, &playlist)
 		r.session.recordListing(&playlist)
-		return h.getStartTag(r, &playlist, route), text, err
+		return h.getStartTag(r, &playlist, *route), text, err
 	}
 	r.session.recordListing(&playlist)
-	if text, err = h.store.getPlaylist(newest, &playlist); err != nil {
+	if text, err = h.store.getViewerPlaylist(r, &playlist); err != nil {
 		return "", text, err
 	}
-	prefix = h.getStartTag(r, &playlist, route)
+	prefix = h.getStartTag(r, &playlist, *route)
 	if offersBlocking && !playlist.OffersDelta {
 		prefix += hlsplaylist.BlockingReloadTag
 	}
@@ -135,7 +136,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route hls
 }
 
 func (h *Handler) setAgeHeader(r *mediaRequest) {
-	r.writer.Header().Set(hlsformat.HeaderAge, strconv.FormatInt(time.Since(h.options.Timeline.GetSavedTime(r.getNewestEntry())).Milliseconds(), 10))
+	r.writer.Header()[hlsformat.HeaderAge] = []string{strconv.FormatInt(time.Since(h.getSavedTime(r, r.getNewestEntry())).Milliseconds(), 10)}
 }
 
 // applyGrant limits a rendition's playlist to the viewer's share.
@@ -224,10 +225,15 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	}
 	r.file.ReadVersion(r.URL)
 	entry = r.file.SelectRevision(entry)
-	location, isFound := r.file.Locate(entry)
-	if !isFound || r.session == nil && r.dash.duration == 0 && r.PathValue("file") != r.file.FormatName(entry) {
+	priority := feed.Live
+	if entry.Sequence < r.recent[0].Sequence {
+		priority = feed.Replay
+	}
+	stored := h.requests.getFile(&r.file, entry, priority)
+	if stored == nil || r.session == nil && r.dash.duration == 0 && r.PathValue("file") != r.file.FormatName(entry) {
 		return errNotFound
 	}
+	location := stored.Location
 	if location.IsGap() && r.needsGapPadding(entry, location) {
 		hlsformat.WriteGapPadding(r.writer)
 		return nil
@@ -241,11 +247,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 			return err
 		}
 	}
-	priority := feed.Live
-	if entry.Sequence < r.recent[0].Sequence {
-		priority = feed.Replay
-	}
-	writer := &responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: priority == feed.Live}
+	writer := h.prepareResponse(r, priority == feed.Live)
 	if r.file.IsKeyframes() && !r.file.IsInit {
 		return h.serveKeyframe(ctx, writer, entry, location, priority)
 	}
@@ -258,7 +260,7 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 	if err != nil {
 		return err
 	}
-	location.SetHeaders(r.writer.Header())
+	stored.fields.copyTo(r.writer.Header())
 	if r.session == nil && r.file.IsInit {
 		// A restored origin can reuse the discontinuity number, and no version is common to all entries that have it.
 		r.writer.Header().Set("Cache-Control", "max-age=1")
@@ -268,10 +270,12 @@ func (h *Handler) serveFile(ctx context.Context, r *mediaRequest) error {
 		h.sendWebVTTFragment(ctx, writer, converted, entry, priority)
 		return nil
 	}
-	source := feed.NewSegmentRequest(entry, location.SegmentIndex, priority)
-	source.Start, source.End = location.Start, location.End
-	writer.bodyName = source.FormatName()
-	h.sendBody(writer, segment[source.Start:source.End])
+	if location == stored.Location {
+		writer.bodyName, writer.contentLength = stored.name, stored.contentLength
+	} else {
+		writer.bodyName = formatBodyName(entry, location, priority)
+	}
+	h.sendBody(writer, segment[location.Start:location.End])
 	if r.needsGrant() && r.Method != http.MethodHead {
 		r.recordDelivery(entry, entry.Renditions[location.SegmentIndex].Bitrate)
 	}
@@ -308,6 +312,9 @@ func (w *responseWriter) chargeSegment(ctx context.Context, entry *media.Entry, 
 		if entry.Sequence < r.recent[0].Sequence {
 			return r.session.chargeFetch(ctx, entry.Renditions[renditionIndex].Digest, int(milliseconds))
 		}
+		return nil
+	}
+	if r.session.mediaLimiter.AllowN(time.Now(), int(milliseconds)) {
 		return nil
 	}
 	reservation := r.session.mediaLimiter.ReserveN(time.Now(), int(milliseconds))
@@ -348,7 +355,11 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 }
 
 func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(r.Context(), waitSegmentCount*r.getNewestEntry().TargetDuration)
+	return context.WithDeadline(r.Context(), r.getWaitDeadline())
+}
+
+func (r *mediaRequest) getWaitDeadline() time.Time {
+	return time.Now().Add(waitSegmentCount * r.getNewestEntry().TargetDuration)
 }
 
 // getEntry waits for an entry that is not saved yet.

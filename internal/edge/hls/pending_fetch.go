@@ -20,6 +20,9 @@ var errFetchPending = &statusError{http.StatusServiceUnavailable, "leaving", "th
 
 // getSegment is Timeline.GetSegment, except that a script player stops waiting once the edge is leaving. The fetch itself continues.
 func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.Entry, segmentIndex int, priority feed.Priority) ([]byte, error) {
+	if segment := h.options.Timeline.PeekSegment(entry, segmentIndex); segment != nil {
+		return segment, nil
+	}
 	if r.session == nil || !viewerhttp.IsFromScript(r.Request) {
 		return h.options.Timeline.GetSegment(ctx, entry, segmentIndex, priority)
 	}

@@ -28,17 +28,22 @@ func (s *session) openPlayback(now time.Time) {
 	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(s.options.Edge.GetTime(), &s.ticket, wire.PlayerHLS), reason)
 }
 
-// observeRequest tells the session's player model about r. The caller must call the result when r ends.
-func (h *Handler) observeRequest(r *mediaRequest, isSegment bool) (endRequest func()) {
-	request := audience.Request{CMCD: audience.ParseCMCD(r.Request), Newest: r.getNewestEntry(), IsSegment: isSegment}
-	player := r.session.player
-	player.BeginRequest(h.options.Edge.GetTime(), &request)
-	return func() {
-		if player.EndRequest(h.options.Edge.GetTime(), &request, r.delivery) {
-			viewerhttp.MeasureStart(r.Request, r.session.ticket.GetJoinTime(), func(startTime time.Duration) {
-				player.SetStartTime(h.options.Edge.GetTime(), startTime)
-			})
-		}
+// beginObservation tells the session's player model about r, and returns that model for endObservation.
+func (h *Handler) beginObservation(r *mediaRequest) *audience.StockPlayer {
+	r.observed.Newest, r.observed.IsSegment = r.getNewestEntry(), r.needsGrant()
+	r.session.player.BeginRequest(h.options.Edge.GetTime(), &r.observed)
+	return r.session.player
+}
+
+func (h *Handler) endObservation(r *mediaRequest, player *audience.StockPlayer) {
+	var delivery *audience.Delivery
+	if r.hasDelivery {
+		delivery = &r.delivery
+	}
+	if player.EndRequest(h.options.Edge.GetTime(), &r.observed, delivery) {
+		viewerhttp.MeasureStart(r.Request, r.session.ticket.GetJoinTime(), func(startTime time.Duration) {
+			player.SetStartTime(h.options.Edge.GetTime(), startTime)
+		})
 	}
 }
 
@@ -49,7 +54,8 @@ func (r *mediaRequest) recordDelivery(entry *media.Entry, bitrate int64) {
 	}
 	r.session.options.Ledger.RecordDelivery(entry.Duration)
 	r.session.extendBuffer(entry.Duration)
-	r.delivery = &audience.Delivery{Entry: entry, Bitrate: bitrate, IsReplay: r.session.isReplay.Load() || r.session.canRewind.Load()}
+	r.hasDelivery = true
+	r.delivery = audience.Delivery{Entry: entry, Bitrate: bitrate, IsReplay: r.session.isReplay.Load() || r.session.canRewind.Load()}
 	if r.session.player.NeedsFirstSegment() {
 		r.delivery.IsContinuation, r.delivery.NewestAge = r.hasStartedElsewhere(entry), time.Since(r.session.options.Timeline.GetSavedTime(r.getNewestEntry()))
 	}

@@ -25,17 +25,18 @@ func (p *presence) hasClosedConnection() bool {
 	return p.isConnectionClosed != nil && p.isConnectionClosed()
 }
 
-// beginResponse counts request as active until the caller calls endResponse.
-func (s *session) beginResponse(request *http.Request) (endResponse func()) {
+// beginResponse counts a request as active until endResponse.
+func (s *session) beginResponse() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount+1, time.Now()
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.activeRequestCount, s.lastRequestTime = s.activeRequestCount-1, time.Now()
-		s.presence.isConnectionClosed = viewerhttp.WatchReusedConnection(request, uint64(s.ticket.Session), s.idleTimeout/idleSegmentCount)
-	}
+}
+
+func (s *session) endResponse(request *http.Request) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount-1, time.Now()
+	s.presence.isConnectionClosed = viewerhttp.WatchReusedConnection(request, uint64(s.ticket.Session), s.idleTimeout/idleSegmentCount)
 }
 
 // vacateIfDeparted requires s.mutex.

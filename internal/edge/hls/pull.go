@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
@@ -67,7 +68,11 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 		return errNotFound
 	}
 	r := &mediaRequest{Request: request, writer: writer, file: file, dash: dash, player: hlsformat.ClassifyPlayer(request.Header)}
-	if r.recent, err = h.store.listRecent(channel); err != nil {
+	if _, err := h.store.listRecent(channel); err != nil { // The store keeps no views of invented channels.
+		return err
+	}
+	r.views = h.store.getViews(strings.Clone(channel))
+	if err := h.updateView(r); err != nil {
 		return err
 	}
 	ctx, cancel := r.newWaitContext()

@@ -110,15 +110,16 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
 // A segment can begin a move too, because a player never reloads a playlist that has ended.
-func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Request, file *hlsformat.File, player hlsformat.Player) bool {
+func (h *Handler) redirectRequest(source *mediaRequest) bool {
+	writer, request, file, player := source.writer, source.Request, &source.file, source.player
 	ctx, cancel := context.WithTimeout(request.Context(), redirectTimeout)
 	defer cancel()
-	r, err := h.parseManifestRequest(request.WithContext(ctx))
+	r, err := h.parseManifestRequest(request.WithContext(ctx), source.ticket.text)
 	if err != nil {
 		return false
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
-	s := h.sessions.getSession(newSessionKey(&r.ticket))
+	s := h.sessions.getSession(newSessionKey(r.ticket))
 	target, isFound := h.redirects.findRedirect(r.ticket.Session)
 	if timeoutTime := h.redirects.timeoutTime.Load(); !isFound && file.Playlist == "" && s != nil && s.hasSlot() && timeoutTime != nil && time.Since(*timeoutTime) < segmentSearchInterval {
 		return false
@@ -135,7 +136,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	h.redirects.extendRedirect(r.ticket.Session, target.expiryTime)
 	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
 	if player != hlsformat.PlayerChromium {
-		h.sessions.releaseSession(newSessionKey(&r.ticket))
+		h.sessions.releaseSession(newSessionKey(r.ticket))
 	}
 	query := request.URL.Query()
 	query.Set(moveCountParameter, strconv.Itoa(getMoveCount(request)+1))
@@ -145,7 +146,7 @@ func (h *Handler) redirectRequest(writer http.ResponseWriter, request *http.Requ
 	if file.Playlist == "" && s != nil && s.isReplay.Load() {
 		query.Set(replaySegmentParameter, "1")
 	}
-	if position := h.sessions.getMaxPlayhead(newSessionKey(&r.ticket)); position != 0 {
+	if position := h.sessions.getMaxPlayhead(newSessionKey(r.ticket)); position != 0 {
 		query.Set(maxPlayheadParameter, position.String())
 	}
 	writer.Header().Set("Cache-Control", "private, max-age=86400")

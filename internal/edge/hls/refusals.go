@@ -26,7 +26,7 @@ type refusalPeriod struct{ firstTime, lastTime time.Time }
 func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
 	// The edge's previous process may have had the session.
 	isEvictedAndPinned := r.player.IsPinned() && (h.sessions.getSession(newSessionKey(ticket)) != nil || time.Since(ticket.IssuedAt) > maxJoinTicketAge)
-	if mayRedirect && (isEvictedAndPinned || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r.writer, r.Request, &r.file, r.player) {
+	if mayRedirect && (isEvictedAndPinned || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r) {
 		return nil
 	}
 	h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)

@@ -42,6 +42,16 @@ type responseWriter struct {
 	bodyDelay time.Duration
 	// bodyName is set for a body from the cache, which a checkpoint then need not copy.
 	bodyName string
+	// contentLength, unless nil, is the value of that field for the whole body.
+	contentLength []string
+}
+
+var acceptedRanges = []string{"bytes"}
+
+// prepareResponse returns the writer that r contains.
+func (h *Handler) prepareResponse(r *mediaRequest, hasPriority bool) *responseWriter {
+	r.response = responseWriter{ResponseWriter: r.writer, handler: h, request: r, hasPriority: hasPriority}
+	return &r.response
 }
 
 // sendBody sends a successful response, or the requested ranges of it. After an error
@@ -75,7 +85,10 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 		return
 	}
 	header := writer.Header()
-	header["Accept-Ranges"], header["Content-Length"] = []string{"bytes"}, []string{strconv.Itoa(len(body))}
+	if writer.contentLength == nil {
+		writer.contentLength = []string{strconv.Itoa(len(body))}
+	}
+	header["Accept-Ranges"], header["Content-Length"] = acceptedRanges, writer.contentLength
 	if r.Method == http.MethodHead {
 		return
 	}
@@ -92,10 +105,9 @@ func (h *Handler) sendBody(writer *responseWriter, body []byte) {
 
 // followLoad sets the HLS viewers' part of the link's capacity, and what the connection of request may hold unsent.
 func (h *Handler) followLoad(request *http.Request) {
-	if load := h.options.Ledger.GetLoad(); load.TransportGranted[admission.TransportHLS] > 0 {
-		h.pacer.SetCapacity(load.LinkCapacity * load.TransportGranted[admission.TransportHLS] / load.Granted)
-		spareLength := (load.LinkCapacity - load.Granted) / 8 * capacityWindow.Seconds()
-		h.options.Meter.SetUnsentLimit(request, int(spareLength)/max(1, load.TransportViewerCounts[admission.TransportHLS]))
+	if share := h.options.Ledger.GetHLSShare(); share.Capacity > 0 {
+		h.pacer.SetCapacity(share.Capacity)
+		h.options.Meter.SetUnsentLimit(request, int(share.SpareRate/8*capacityWindow.Seconds()))
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *store) listLiveHistory(ctx context.Context, recent []*media.Entry) (ent
 	channel := recent[0].Channel
 	h := s.getHistory(channel)
 	if known := h.known.Load(); known != nil && known.epoch == s.timeline.GetRevisions(channel).Epoch && known.entries[len(known.entries)-1].Sequence >= recent[0].Sequence {
-		if refreshed := s.refreshHistory(ctx, h, channel); refreshed != nil && time.Since(known.lookupTime) > 2*recent[len(recent)-1].TargetDuration {
+		if refreshed := s.refreshHistory(h, channel); refreshed != nil && time.Since(known.lookupTime) > 2*recent[len(recent)-1].TargetDuration {
 			select {
 			case <-refreshed:
 			case <-time.After(expiryLookupTimeout):
@@ -132,11 +132,11 @@ func (s *store) listLiveHistory(ctx context.Context, recent []*media.Entry) (ent
 }
 
 // refreshHistory starts listHistory, and returns a channel that is closed at its end. It returns nil if a refresh is in progress.
-func (s *store) refreshHistory(ctx context.Context, h *history, channel string) <-chan struct{} {
+func (s *store) refreshHistory(h *history, channel string) <-chan struct{} {
 	if !h.isRefreshing.CompareAndSwap(false, true) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), historyRefreshTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), historyRefreshTimeout)
 	go func() {
 		defer cancel()
 		defer h.isRefreshing.Store(false)

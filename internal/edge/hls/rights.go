@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -9,20 +10,25 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
-// openRequestTicket returns the ticket in the path of request. The error is that of openTicket, or a wire.Denial.
-func (h *Handler) openRequestTicket(request *http.Request) (auth.Ticket, error) {
-	ticket, err := h.openTicket(request.PathValue("ticket"))
+// authorizeTicket returns the ticket with text if its holder may play from address. The error is that of getTicket, or a wire.Denial.
+func (h *Handler) authorizeTicket(text string, address netip.Addr, now time.Time) (*openedTicket, error) {
+	opened, err := h.getTicket(text, now)
 	if err != nil {
-		return ticket, err
+		return nil, err
 	}
-	address := viewerhttp.GetRemoteAddress(request).Addr()
-	if clients := h.options.Edge.GetClientMap(); clients != nil && !clients.MayWatchChannel(ticket.Channel, address) {
-		return ticket, wire.DenialCountry
+	if clients := h.options.Edge.GetClientMap(); clients != nil && !clients.MayWatchChannel(opened.Channel, address) {
+		return opened, wire.DenialCountry
 	}
-	if denial := h.options.Ledger.CheckRights(time.Now(), &ticket, address); denial != 0 {
-		return ticket, denial
+	if denial := h.options.Ledger.CheckRights(now, &opened.Ticket, address); denial != 0 {
+		return opened, denial
 	}
-	return ticket, nil
+	return opened, nil
+}
+
+// openRequestTicket is authorizeTicket for a request that the mux has routed. The caller may modify the result.
+func (h *Handler) openRequestTicket(request *http.Request) (auth.Ticket, error) {
+	opened, err := h.authorizeTicket(request.PathValue("ticket"), viewerhttp.GetRemoteAddress(request).Addr(), time.Now())
+	return opened.copyTicket(), err
 }
 
 // recordActivity counts a request for a segment of video or audio toward the subject's session limit.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
@@ -32,13 +33,13 @@ type savedSession struct {
 	maxPlayhead, stoppedDuration time.Duration
 	startTags                    [2]startTag
 	latestPlaylists              [2]playlistVersion
-	listings                     [media.MaxRenditionCount]listing
+	listings                     [media.MaxRenditionCount]*listing
 }
 
 // appendSession appends the savedSession of r to data.
 func (r *mediaRequest) appendSession(data []byte) []byte {
 	s := r.session
-	saved := savedSession{version: savedSessionVersion, ticket: r.PathValue("ticket"), savedAtUnixMilli: time.Now().UnixMilli(), isReplay: s.isReplay.Load()}
+	saved := savedSession{version: savedSessionVersion, ticket: r.ticket.text, savedAtUnixMilli: time.Now().UnixMilli(), isReplay: s.isReplay.Load()}
 	for index, tag := range [...]*startTag{s.startTag.Load(), s.trackStartTag.Load()} {
 		if tag != nil {
 			saved.startTags[index] = *tag
@@ -48,10 +49,10 @@ func (r *mediaRequest) appendSession(data []byte) []byte {
 	saved.maxPlayhead, saved.stoppedDuration = s.replayClock.maxPlayhead, s.replayClock.stoppedDuration
 	s.replayClock.mutex.Unlock()
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	saved.playlistIndex, saved.segmentIndex, saved.requestedSequence, saved.segmentBitrate = s.playlistIndex, s.segmentIndex, s.requestedSequence, s.segmentBitrate
 	saved.latestPlaylists, saved.listings, saved.isPinned, saved.canSubstitute = s.latestPlaylists, s.listings, s.isPinned, s.canSubstitute
 	saved.goodput, saved.deliveredLength = int(s.path.goodput.getRate()), s.path.goodput.totalLength
-	s.mutex.Unlock()
 	encoder := stateCodec{data: data}
 	saved.code(&encoder)
 	return encoder.data
@@ -113,7 +114,7 @@ func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 	h.waitForTimeline(inherited.ticket.Channel)
 	h.AdmitInherited()
 	if s, _ := h.admitSaved(inherited); s != nil {
-		h.bindConnection(&mediaRequest{Request: request, session: s})
+		h.bindConnection(request, s, new(audience.ParseCMCD(request)))
 	}
 }
 
@@ -124,7 +125,7 @@ func (h *Handler) admitSaved(inherited *inheritedSession) (_ *session, hasTimeli
 		return nil, false
 	}
 	newest := recent[len(recent)-1]
-	created := newSession(&h.options, h.pacer, &ticket, newest)
+	created := h.newSession(&ticket, newest)
 	if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) >= created.idleTimeout {
 		return nil, true
 	}
@@ -168,9 +169,9 @@ func (s *session) mergeSaved(saved *savedSession) {
 			s.latestPlaylists[index] = version
 		}
 	}
-	for index := range saved.listings {
-		if saved.listings[index].newestSequence > s.listings[index].newestSequence {
-			s.listings[index] = saved.listings[index]
+	for index, l := range saved.listings {
+		if l != nil && (s.listings[index] == nil || l.newestSequence > s.listings[index].newestSequence) {
+			s.listings[index] = new(*l)
 		}
 	}
 }
@@ -196,13 +197,7 @@ func (s *savedSession) code(c *stateCodec) {
 		c.codeString(&version.track.Language)
 	}
 	for index := range s.listings {
-		l := &s.listings[index]
-		codeNumbers(c, &l.newestSequence)
-		for slot := 0; slot < maxLiveWindowLength && l.newestSequence > 0; slot++ {
-			pair := l.substitutes[slot]*media.MaxRenditionCount + l.grants[slot]
-			codeNumbers(c, &pair)
-			l.substitutes[slot], l.grants[slot] = pair/media.MaxRenditionCount%media.MaxRenditionCount, pair%media.MaxRenditionCount
-		}
+		c.codeListing(&s.listings[index])
 	}
 	c.hasFailed = c.hasFailed || uint(s.playlistIndex) >= media.MaxRenditionCount || uint(s.segmentIndex) >= media.MaxRenditionCount
 }
@@ -245,5 +240,30 @@ func (c *stateCodec) codeString(value *string) {
 		*value, c.data = string(c.data[:length]), c.data[length:]
 	default:
 		c.hasFailed = true
+	}
+}
+
+// codeListing codes the newest sequence number, which is 0 for nil, and then the pair of each slot.
+func (c *stateCodec) codeListing(target **listing) {
+	l, newestSequence := *target, uint64(0)
+	if l != nil {
+		newestSequence = l.newestSequence
+	}
+	switch codeNumbers(c, &newestSequence); {
+	case newestSequence == 0:
+	case c.isDecoding:
+		l = &listing{newestSequence: newestSequence}
+		for slot := range l.grants {
+			var pair uint8
+			codeNumbers(c, &pair)
+			l.substitutes[slot], l.grants[slot] = pair/media.MaxRenditionCount%media.MaxRenditionCount, pair%media.MaxRenditionCount
+		}
+		*target = l
+	default:
+		data := c.data
+		for slot := range l.grants {
+			data = binary.AppendUvarint(data, uint64(l.substitutes[slot]*media.MaxRenditionCount+l.grants[slot]))
+		}
+		c.data = data
 	}
 }

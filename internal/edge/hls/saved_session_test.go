@@ -3,6 +3,7 @@ package hls
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,8 +16,8 @@ import (
 
 func (e *testEdge) saveSession(ticketText string) []byte {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
-	request.SetPathValue("ticket", ticketText)
-	r := &mediaRequest{Request: request, session: e.sessions.getSession(newSessionKey(new(testutil.RequireValue(e.openTicket(ticketText)))))}
+	opened := testutil.RequireValue(e.getTicket(ticketText, time.Now()))
+	r := &mediaRequest{Request: request, ticket: opened, session: e.sessions.getSession(newSessionKey(&opened.Ticket))}
 	return r.appendSession(nil)
 }
 
@@ -102,4 +103,20 @@ func TestNewViewerDoesNotTakeTheSlotOfAnInheritedSession(t *testing.T) {
 		next.expectStatus(former.issueTicket(), "0/live.m3u8", http.StatusTooManyRequests)
 		next.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
 	})
+}
+
+func TestSavedListingKeepsTheFormatOfVersion1(t *testing.T) {
+	saved := &listing{newestSequence: 300}
+	saved.substitutes[0], saved.grants[0], saved.substitutes[1], saved.grants[1] = 2, 3, 9, 1
+	expected := append([]byte{0, 0xac, 2, 0x23, 0x91, 1}, make([]byte, maxLiveWindowLength-2)...)
+	var absent, decoded *listing
+	var encoder stateCodec
+	encoder.codeListing(&absent)
+	encoder.codeListing(&saved)
+	decoder := stateCodec{data: expected, isDecoding: true}
+	decoder.codeListing(&absent)
+	decoder.codeListing(&decoded)
+	if !slices.Equal(encoder.data, expected) || decoder.hasFailed || absent != nil || *decoded != *saved {
+		t.Errorf("encoded %x and decoded %v, expected %x and %v", encoder.data, decoded, expected, saved)
+	}
 }

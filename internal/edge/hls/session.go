@@ -51,19 +51,20 @@ const (
 type session struct {
 	options      *Options
 	pacer        *pacing.Pacer
+	views        *channelViews
 	ticket       auth.Ticket
 	idleTimeout  time.Duration
 	variantCount int
 	creationTime time.Time
 	// mediaLimiter has one token per millisecond of media.
-	mediaLimiter *rate.Limiter
+	mediaLimiter rate.Limiter
 	// fetchLimiter is the same for the whole replay segments that the edge fetches to answer ranges.
-	fetchLimiter  *rate.Limiter
+	fetchLimiter  rate.Limiter
 	chargedDigest atomic.Value
 	// metadataLimiter has one token per playlist or initialization section.
-	metadataLimiter *rate.Limiter
+	metadataLimiter rate.Limiter
 	// trackLimiter has one token per file of an audio or subtitle track.
-	trackLimiter *rate.Limiter
+	trackLimiter rate.Limiter
 	// hasRequestedTrack is set by the first request for a segment of a track.
 	hasRequestedTrack atomic.Bool
 	// requestedAudio is the latest requested segment of an audio track, or nil.
@@ -113,6 +114,7 @@ type session struct {
 	// activeRequestCount requests are being answered.
 	activeRequestCount int
 	presence           presence
+	addressRecord      addressRecord
 	// playlistIndex and segmentIndex are the renditions of the latest requests. The higher one is the viewer's demand.
 	playlistIndex, segmentIndex int
 	// grantedIndex is the highest rendition that the viewer may fetch.
@@ -133,8 +135,9 @@ type session struct {
 	isIdle bool
 	// segmentBitrate is 0 before the first segment.
 	segmentBitrate int64
-	listings       [media.MaxRenditionCount]listing
-	path           PathEstimator
+	// listings has nil for a variant without a live playlist so far.
+	listings [media.MaxRenditionCount]*listing
+	path     PathEstimator
 	// latestPlaylists holds the latest playlist of a rendition, and of a track.
 	latestPlaylists [2]playlistVersion
 }
@@ -144,7 +147,7 @@ type playlistVersion struct {
 	newestSequence uint64
 }
 
-func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, newest *media.Entry) *session {
+func (h *Handler) newSession(ticket *auth.Ticket, newest *media.Entry) *session {
 	targetDuration, variantCount := newest.TargetDuration, 0
 	for index := range newest.Renditions {
 		variantCount += len(newest.Renditions[index].ListAudioGroups())
@@ -152,10 +155,11 @@ func newSession(options *Options, pacer *pacing.Pacer, ticket *auth.Ticket, newe
 	variantCount = max(variantCount, minVariantCount)
 	metadataCount := metadataRequestCount * variantCount
 	return &session{
-		options: options, pacer: pacer, ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true, creationTime: time.Now(), variantCount: variantCount,
-		mediaLimiter: newMediaLimiter(targetDuration, variantCount), fetchLimiter: newMediaLimiter(targetDuration, variantCount),
-		metadataLimiter: rate.NewLimiter(rate.Every(targetDuration/time.Duration(metadataCount)), 2*metadataCount),
-		trackLimiter:    rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
+		options: &h.options, pacer: h.pacer, views: h.store.getViews(ticket.Channel),
+		ticket: *ticket, idleTimeout: idleSegmentCount * targetDuration, isIdle: true, creationTime: time.Now(), variantCount: variantCount,
+		mediaLimiter: *newMediaLimiter(targetDuration, variantCount), fetchLimiter: *newMediaLimiter(targetDuration, variantCount),
+		metadataLimiter: *rate.NewLimiter(rate.Every(targetDuration/time.Duration(metadataCount)), 2*metadataCount),
+		trackLimiter:    *rate.NewLimiter(rate.Every(targetDuration/trackRequestCount), 2*trackRequestCount),
 	}
 }
 

@@ -25,14 +25,16 @@ type Timeline interface {
 	GetDueTime(entry *media.Entry) time.Time
 	GetEntry(ctx context.Context, channel string, sequence uint64) (*media.Entry, error)
 	ListEntries(ctx context.Context, channel string, from uint64, count int) ([]*media.Entry, error)
+	PeekSegment(entry *media.Entry, renditionIndex int) []byte
 	GetSegment(ctx context.Context, entry *media.Entry, renditionIndex int, priority feed.Priority) ([]byte, error)
 }
 
 // store renders each playlist once per timeline change and set of substitutes, on the first request for it.
 type store struct {
-	timeline  Timeline
-	renders   prometheus.Counter
-	playlists hlsformat.Cache[viewerhttp.Text]
+	timeline     Timeline
+	getRetention func(channel string) time.Duration
+	renders      prometheus.Counter
+	playlists    hlsformat.Cache[viewerhttp.Text]
 	// mpds, initDescriptions and eventStreams are for DASH.
 	mpds             hlsformat.Cache[mpdText]
 	initDescriptions initDescriptionTable
@@ -40,6 +42,7 @@ type store struct {
 
 	mutex     sync.Mutex
 	histories map[string]*history
+	views     map[string]*channelViews
 }
 
 func (s *store) getHistory(channel string) *history {
@@ -82,6 +85,22 @@ func (s *store) getAbsenceError() error {
 // getPlaylist returns the text of playlist after its header. newest is the channel's newest entry.
 func (s *store) getPlaylist(newest *media.Entry, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
 	return s.playlists.GetValue(newest, playlist.ComputeVersion(), func() (viewerhttp.Text, error) { return s.renderText(playlist), nil })
+}
+
+// getViewerPlaylist is getPlaylist for the playlist of r.
+func (s *store) getViewerPlaylist(r *mediaRequest, playlist *hlsformat.MediaPlaylist) (viewerhttp.Text, error) {
+	if playlist.Kind != hlsformat.LivePlaylist || !r.view.hasEntries(r.recent) {
+		return s.getPlaylist(r.getNewestEntry(), playlist)
+	}
+	version := playlist.ComputeVersion()
+	if text := r.view.texts.GetValue(version); text != nil {
+		return *text, nil
+	}
+	text, err := s.getPlaylist(r.getNewestEntry(), playlist)
+	if err == nil {
+		r.view.texts.SetValue(version, text)
+	}
+	return text, err
 }
 
 func (s *store) renderText(playlist *hlsformat.MediaPlaylist) viewerhttp.Text {

@@ -24,6 +24,8 @@ const (
 	promptRefusalDuration, repeatedRefusalSlack = 200 * time.Millisecond, 3 * time.Second
 	// An address counts as a viewer's for viewerAddressLifetime after its last request, which covers the longest target duration.
 	viewerAddressLifetime, maxViewerAddressCount = 15 * time.Second, 1 << 18
+	// A session renews that at most once in addressRenewalInterval.
+	addressRenewalInterval = 5 * time.Second
 	// pullAddressLifetime is longer, because a CDN pulls little until the edges are full.
 	pullAddressLifetime = time.Hour
 )
@@ -32,7 +34,7 @@ const (
 type trafficState struct {
 	// TakeRequestCounts resets these three.
 	requestCount, sessionRequestCount, keepAliveCount atomic.Int64
-	// sessionsByAddress holds the admitted session that has last sent a request from each address.
+	// sessionsByAddress holds an admitted session that has recently sent a request from each address.
 	sessionsByAddress *expiring.Map[netip.Addr, *session]
 	// pullAddresses holds the senders of the CDNs' requests.
 	pullAddresses *expiring.Map[netip.Addr, struct{}]
@@ -41,13 +43,27 @@ type trafficState struct {
 }
 
 func (t *trafficState) createTables() {
-	t.sessionsByAddress = expiring.NewMap[netip.Addr, *session](viewerAddressLifetime, maxViewerAddressCount)
+	t.sessionsByAddress = expiring.NewMap[netip.Addr, *session](viewerAddressLifetime+addressRenewalInterval, maxViewerAddressCount)
 	t.pullAddresses = expiring.NewMap[netip.Addr, struct{}](pullAddressLifetime, maxViewerAddressCount)
 }
 
-func (t *trafficState) recordSessionRequest(r *mediaRequest) {
-	t.sessionRequestCount.Add(1)
-	t.sessionsByAddress.SetValue(viewerhttp.GetRemoteAddress(r.Request).Addr(), r.session)
+// addressRecord describes the latest time that a session was stored in sessionsByAddress.
+type addressRecord struct {
+	address       netip.Addr
+	time          time.Time
+	evictionCount uint64
+}
+
+// recordSessionRequest stores s under address unless it has recently done so. After any eviction, the session there may be the evicted one.
+func (h *Handler) recordSessionRequest(s *session, address netip.Addr, now time.Time) {
+	h.traffic.sessionRequestCount.Add(1)
+	evictionCount := h.options.Ledger.GetEvictionCount()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known := &s.addressRecord; known.address != address || known.evictionCount != evictionCount || now.Sub(known.time) >= addressRenewalInterval {
+		*known = addressRecord{address, now, evictionCount}
+		h.traffic.sessionsByAddress.SetValue(address, s)
+	}
 }
 
 // closeAfterResponse is for a request without a valid ticket. Its sender's next one then waits for a share of the handshakes, and not among the viewers' requests.
@@ -73,7 +89,7 @@ func (h *Handler) HasCDNAt(address netip.Addr) bool { return h.traffic.pullAddre
 func (h *Handler) SetQueueDelay(delay time.Duration) { h.traffic.queueDelay.Store(int64(delay)) }
 
 // GetPriority ranks request, whose connection has observer, among those that queue
-// for the CPU. It opens no ticket, which would take a tenth of the request's CPU time.
+// for the CPU.
 func (h *Handler) GetPriority(request *http.Request, observer viewerhttp.PathObserver) overload.Priority {
 	s, isBound := observer.(*session)
 	if !isBound {
