@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/node"
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/transport/connlimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
@@ -68,7 +69,7 @@ func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 func (w pacedWriter) Write(data []byte) (writtenLength int, err error) {
 	for chunk := range slices.Chunk(data, max(1, w.pacer.GetMaxBurstSize())) {
 		if w.socket != nil {
-			if err := pacing.WaitUntilWritable(w.socket); err != nil {
+			if err := rawsocket.WaitUntilWritable(w.socket); err != nil {
 				return writtenLength, err
 			}
 		}

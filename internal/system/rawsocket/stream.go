@@ -41,19 +41,12 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	return int(length), nil
 }
 
-func (s *stream) Write(data []byte) (writtenLength int, err error) {
-	var errno unix.Errno
-	err = s.socket.Write(func(descriptor uintptr) bool {
-		for errno = 0; writtenLength < len(data) && errno == 0; {
-			var length uintptr
-			rest := data[writtenLength:]
-			if length, _, errno = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)), unix.MSG_NOSIGNAL, 0, 0); errno == 0 {
-				writtenLength += int(length)
-			}
-		}
-		return errno != unix.EAGAIN
-	})
-	return writtenLength, s.convertError("write", err, errno)
+func (s *stream) Write(data []byte) (int, error) {
+	writtenLength, err := WriteBursts(s.socket, data, 0, 0)
+	if errno, isFailed := errors.AsType[unix.Errno](err); isFailed {
+		return writtenLength, s.convertError("write", nil, errno)
+	}
+	return writtenLength, s.convertError("write", err, 0)
 }
 
 // convertError returns the error that a net.TCPConn would have.
@@ -69,15 +62,6 @@ func (s *stream) convertError(operation string, pollErr error, errno unix.Errno)
 
 // SyscallConn implements syscall.Conn.
 func (s *stream) SyscallConn() (syscall.RawConn, error) { return s.socket, nil }
-
-// GetTCPInfo returns the zero value for a closed socket.
-func GetTCPInfo(socket syscall.RawConn) (info unix.TCPInfo) {
-	_ = socket.Control(func(descriptor uintptr) {
-		length := uint32(unix.SizeofTCPInfo)
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
-	})
-	return info
-}
 
 // NewListener returns a listener whose TCP connections read and write without notifying the scheduler.
 func NewListener(listener net.Listener) net.Listener { return streamListener{listener} }

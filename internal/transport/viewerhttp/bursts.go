@@ -1,14 +1,10 @@
 package viewerhttp
 
 import (
-	"cmp"
-	"errors"
 	"math"
-	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -46,16 +42,30 @@ type burstState struct {
 	openLength int
 }
 
-// writeBursts ends each burst with MSG_EOR, across which the kernel joins no buffers. It then sends one burst at each
-// pacing timer, even if its own limit is higher. Without a Meter, the bursts are those of the kernel's default.
-func (c *viewerConnection) writeBursts(data []byte) (writtenLength int, err error) {
-	state := c.bursts
-	if state == nil || len(data) <= maxUndividedLength {
+// writeBursts makes the kernel send one burst at each pacing timer, even if its own limit is higher.
+// Without a Meter, the bursts are those of the kernel's default.
+func (c *viewerConnection) writeBursts(data []byte) (int, error) {
+	if c.duplication.writtenLength.Load() == int64(len(data)) { // The listeners below must see the handshake's first flight.
 		return c.Conn.Write(data)
 	}
+	burstLength := c.chooseBurstLength(len(data))
+	if burstLength == 0 {
+		return rawsocket.WriteBursts(c.socket, data, 0, 0)
+	}
+	writtenLength, err := rawsocket.WriteBursts(c.socket, data, burstLength, c.bursts.openLength)
+	c.bursts.openLength = (c.bursts.openLength + writtenLength) % burstLength
+	return writtenLength, err
+}
+
+// chooseBurstLength returns 0 if a write of length bytes needs no division.
+func (c *viewerConnection) chooseBurstLength(length int) int {
+	state := c.bursts
+	if state == nil || length <= maxUndividedLength {
+		return 0
+	}
 	info, maxLength := c.getTCPInfo(), 0
-	if info.Bytes_sent == 0 { // The connection is closed, or this is its handshake, which the listeners below must see.
-		return c.Conn.Write(data)
+	if info.Bytes_sent == 0 { // The connection is closed, or Linux is older than 4.19.
+		return 0
 	}
 	if c.meter != nil {
 		maxLength = c.meter.GetMaxWriteLength() / burstsPerWrite
@@ -70,29 +80,7 @@ func (c *viewerConnection) writeBursts(data []byte) (writtenLength int, err erro
 		state.openLength = 0
 	}
 	if burstLength > maxBurstLength {
-		return c.Conn.Write(data)
+		return 0
 	}
-	var sendErr error
-	err = c.socket.Write(func(descriptor uintptr) (isDone bool) {
-		var length int
-		length, sendErr = state.sendBursts(int(descriptor), data[writtenLength:], burstLength)
-		writtenLength += length
-		return !errors.Is(sendErr, unix.EAGAIN)
-	})
-	return writtenLength, cmp.Or(err, os.NewSyscallError("sendmsg", sendErr))
-}
-
-func (s *burstState) sendBursts(descriptor int, data []byte, burstLength int) (sentLength int, err error) {
-	for sentLength < len(data) {
-		burst, flags := data[sentLength:], unix.MSG_NOSIGNAL
-		if missingLength := burstLength - s.openLength; len(burst) >= missingLength {
-			burst, flags = burst[:missingLength], flags|unix.MSG_EOR
-		}
-		length, err := unix.SendmsgN(descriptor, burst, nil, nil, flags)
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return sentLength, err
-		}
-		sentLength, s.openLength = sentLength+length, (s.openLength+length)%burstLength
-	}
-	return sentLength, nil
+	return burstLength
 }

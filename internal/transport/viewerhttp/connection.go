@@ -16,6 +16,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
+// minWritableLength is what the smallest send buffer of an established connection holds while it is still writable.
+const minWritableLength = 16 << 10
+
 // getConnection returns the connection of a request that Serve received.
 func getConnection(request *http.Request) *viewerConnection {
 	return httpsconn.GetConnection(request).(*viewerConnection)
@@ -89,6 +92,8 @@ type viewerConnection struct {
 	isActive atomic.Bool
 	// unsentLimit is the socket's TCP_NOTSENT_LOWAT.
 	unsentLimit atomic.Int64
+	// queuedLength counts the bytes of the finished writes. The peer has acknowledged at least drainedLength of them.
+	queuedLength, drainedLength atomic.Int64
 	// bypassesCut is that of the latest PathLimits.
 	bypassesCut atomic.Bool
 	account     account
@@ -111,6 +116,10 @@ type pathState struct {
 	maxPacingRate int
 	// pacingRate is the kernel's, in bit/s.
 	pacingRate float64
+	// needsRestart is set if pacingRate was below the observer's MinRate at the latest request.
+	needsRestart bool
+	// algorithm is that of the congestion control, or empty before the first restart.
+	algorithm string
 	// resumeRate, in bit/s, limits the connection until the peer has acknowledged resumeEndLength bytes. It is 0 otherwise.
 	resumeRate      float64
 	resumeEndLength uint64
@@ -145,12 +154,25 @@ func (c *viewerConnection) Write(data []byte) (int, error) {
 		}
 		// The first call covers a write that blocks, and the second a reconciliation that came before the kernel had the data.
 		c.meter.markActive(c)
-		defer c.meter.markActive(c)
+		defer c.finishWrite(len(data))
 	}
 	if c.duplication.firstSegment != nil {
 		return c.writeFirstSegment(data)
 	}
 	return c.writeBursts(data)
+}
+
+func (c *viewerConnection) finishWrite(length int) {
+	c.queuedLength.Add(int64(length))
+	c.meter.markActive(c)
+}
+
+// waitUntilWritable asks the kernel only if the writes that it may still hold could fill the socket.
+func (c *viewerConnection) waitUntilWritable() error {
+	if c.queuedLength.Load()-c.drainedLength.Load() < min(c.unsentLimit.Load()/2, minWritableLength) && !c.use.isClosed.Load() {
+		return nil
+	}
+	return rawsocket.WaitUntilWritable(c.socket)
 }
 
 func (c *viewerConnection) Close() error {

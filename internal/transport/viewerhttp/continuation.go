@@ -83,6 +83,7 @@ func (l *viewerListener) continueConnection(connection *viewerConnection, contin
 	connection.account.reconcileCharges(&info)
 	connection.account.sentBytes.pendingLength = 0
 	connection.duplication.writtenLength.Store(joinLength)
+	connection.queuedLength.Store(minWritableLength) // The former process may have filled the socket.
 	connection.setPriority(0)
 	path := &connection.path
 	path.acknowledgedLength, path.retransmittedLength, path.deliveredCount, path.maxPacingRate = info.Bytes_acked, info.Bytes_retrans, info.Delivered, -1

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
@@ -49,7 +51,7 @@ func requestUnsentResponse(t *testing.T, prepare func(*viewerConnection)) *unsen
 	t.Cleanup(func() { _ = response.viewer.Close() })
 	testutil.RequireValue(io.WriteString(response.viewer, "GET / HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n"))
 	response.connection = <-connections
-	testutil.WaitUntil(t, "the server has closed the connection", response.connection.use.isClosed.Load)
+	testutil.WaitUntil(t, "the server has closed the connection", func() bool { return response.connection.getTCPInfo().State != unix.BPF_TCP_ESTABLISHED })
 	return response
 }
 

@@ -32,7 +32,10 @@ type Meter struct {
 	mutex sync.Mutex
 	// active holds the connections of the next reconciliation, which is scheduled if there are any.
 	active []*viewerConnection
-	peers  map[*connlimit.Conn]*viewerConnection
+	// The spare slices are empty ones of the previous reconciliation.
+	spareActive   []*viewerConnection
+	spareResuming []resumingConnection
+	peers         map[*connlimit.Conn]*viewerConnection
 }
 
 // MeterOptions configures NewMeter.
@@ -76,22 +79,25 @@ func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
 
 // WaitUntilWritable is the first part of WaitToWrite.
 func (m *Meter) WaitUntilWritable(request *http.Request) error {
-	return pacing.WaitUntilWritable(getConnection(request).socket)
+	return getConnection(request).waitUntilWritable()
 }
 
 // WaitToWrite waits until the request's connection has sent most of its earlier writes, and wireLength more bytes
 // fit the budget. chargeTime is when the sender of those bytes charged them itself, or zero.
-// It fails if the connection is closed or its write deadline passes.
+// It fails if the connection is closed, or if its write deadline passes during the wait for the socket.
 func (m *Meter) WaitToWrite(request *http.Request, wireLength int, chargeTime time.Time) error {
 	return m.waitToWrite(getConnection(request), wireLength, chargeTime)
 }
 
 func (m *Meter) waitToWrite(connection *viewerConnection, wireLength int, chargeTime time.Time) error {
-	if err := pacing.WaitUntilWritable(connection.socket); err != nil {
+	if err := connection.waitUntilWritable(); err != nil {
 		return err
 	}
-	if time.Since(chargeTime) > maxChargeAge {
+	if chargeTime.IsZero() || time.Since(chargeTime) > maxChargeAge {
 		time.Sleep(m.chargePacer(m.computeCharge(connection, wireLength)))
+	}
+	if wireLength > maxUndividedLength {
+		connection.restartIfNeeded()
 	}
 	connection.account.addCharge(wireLength)
 	return nil
@@ -118,7 +124,7 @@ func (m *Meter) chargePacer(byteCount int) time.Duration {
 
 // markActive includes connection in the next reconciliation.
 func (m *Meter) markActive(connection *viewerConnection) {
-	if connection.isActive.Swap(true) {
+	if connection.isActive.Load() || connection.isActive.Swap(true) {
 		return
 	}
 	m.mutex.Lock()
@@ -130,16 +136,16 @@ func (m *Meter) markActive(connection *viewerConnection) {
 
 func (m *Meter) reconcileActive() {
 	m.mutex.Lock()
-	connections := m.active
-	m.active = nil
+	connections, resuming := m.active, m.spareResuming
+	m.active, m.spareActive, m.spareResuming = m.spareActive, nil, nil
 	m.mutex.Unlock()
 
 	var total correction
-	resuming := make([]resumingConnection, 0, len(connections))
 	now, stalledLength, excessLength, addedLength := time.Now(), 0, 0, 0
 	isOvercommitted := m.options.IsOvercommitted != nil && m.options.IsOvercommitted()
 	for _, connection := range connections {
 		connection.isActive.Store(false)
+		queuedLength := connection.queuedLength.Load()
 		info, chargedLength := connection.getTCPInfo(), connection.account.getChargedLength()
 		total.add(m.reconcileConnection(connection, &info))
 		length := connection.account.measureStalledLength(now, &info)
@@ -152,7 +158,9 @@ func (m *Meter) reconcileActive() {
 		if connection.lingering != nil && connection.use.isClosed.Load() {
 			connection.lingering.releaseIfDone(connection, now, !each.isIdle && info.State != unix.BPF_TCP_CLOSE)
 		}
-		if !each.isIdle {
+		if each.isIdle {
+			connection.drainedLength.Store(queuedLength)
+		} else {
 			m.markActive(connection)
 		}
 	}
@@ -165,6 +173,11 @@ func (m *Meter) reconcileActive() {
 			each.limitRate(computeResumeRate(m.options.GetCapacity(), each.stalledLength, stalledLength))
 		}
 	}
+	clear(connections)
+	clear(resuming)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.spareActive, m.spareResuming = connections[:0], resuming[:0]
 }
 
 // reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.

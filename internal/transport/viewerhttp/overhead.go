@@ -28,13 +28,9 @@ type overheadClient struct {
 	isAuthenticated bool
 }
 
-// classifyWrite counts a write of length bytes of overhead, and returns whose it is.
-func (c *viewerConnection) classifyWrite(length int) overheadClient {
-	owner, isAuthenticated := c.Conn.(*connlimit.Conn).GetOwner()
-	if !isAuthenticated && c.hasWritten.Swap(true) && c.anonymousLength.Add(int64(length)) > maxAnonymousLength {
-		return overheadClient{}
-	}
-	return overheadClient{owner, isAuthenticated}
+// countAnonymousBytes takes length bytes of overhead before SetOwner, and reports whether the connection has exceeded maxAnonymousLength.
+func (c *viewerConnection) countAnonymousBytes(length int) bool {
+	return c.hasWritten.Swap(true) && c.anonymousLength.Add(int64(length)) > maxAnonymousLength
 }
 
 // clientLocks has a lock for each client with a write in progress. The zero value is ready for use.
@@ -73,7 +69,16 @@ func (m *Meter) waitForOverhead(connection *viewerConnection, length int) error 
 	if overheadLength == 0 {
 		return nil
 	}
-	client, deadline := connection.classifyWrite(overheadLength), time.Since(m.options.Epoch)+maxOverheadDelay
+	now := time.Since(m.options.Epoch)
+	isOverLimit := !connection.isAuthenticated.Load() && connection.countAnonymousBytes(overheadLength)
+	if m.overheadPacer.GetSendTime() <= now { // No write waits, so this one takes nobody's turn.
+		m.chargeOverhead(now, overheadLength)
+		return nil
+	}
+	client, deadline := overheadClient{}, now+maxOverheadDelay
+	if !isOverLimit {
+		client.owner, client.isAuthenticated = connection.Conn.(*connlimit.Conn).GetOwner()
+	}
 	semaphore := m.overheadLocks.addReferences(client, 1)
 	defer m.overheadLocks.addReferences(client, -1)
 	select {
@@ -85,8 +90,12 @@ func (m *Meter) waitForOverhead(connection *viewerConnection, length int) error 
 	if m.overheadPacer.GetSendTime() > deadline {
 		return errOverheadDelay
 	}
-	m.overheadPacer.SetCapacity(maxOverheadFraction * m.options.Pacer.GetCapacity())
-	now := time.Since(m.options.Epoch)
-	time.Sleep(m.overheadPacer.Charge(now, overheadLength+packetHeaderLength) - now)
+	m.chargeOverhead(time.Since(m.options.Epoch), overheadLength)
 	return nil
+}
+
+// chargeOverhead returns when a write with length bytes of overhead fits the budget.
+func (m *Meter) chargeOverhead(now time.Duration, length int) {
+	m.overheadPacer.SetCapacity(maxOverheadFraction * m.options.Pacer.GetCapacity())
+	time.Sleep(m.overheadPacer.Charge(now, length+packetHeaderLength) - now)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 )
 
 // minStallDuration without an acknowledgement, beyond two round trips, takes about five losses in a row on a working path.
@@ -56,8 +58,16 @@ func (m *Meter) SetPathObserver(request *http.Request, observer PathObserver) {
 	connection.path.mutex.Lock()
 	defer connection.path.mutex.Unlock()
 	connection.path.observer = observer
-	if limits, rate := connection.applyLimits(), connection.path.pacingRate; rate > 0 && rate < limits.MinRate {
-		connection.restartCongestionControl()
+	limits, rate := connection.applyLimits(), connection.path.pacingRate
+	connection.path.needsRestart = rate > 0 && rate < limits.MinRate
+}
+
+// restartIfNeeded precedes a write of several bursts. The kernel sends a shorter one, such as a playlist, at once at any pacing rate.
+func (c *viewerConnection) restartIfNeeded() {
+	c.path.mutex.Lock()
+	defer c.path.mutex.Unlock()
+	if c.path.needsRestart {
+		c.restartCongestionControl()
 	}
 }
 
@@ -72,14 +82,16 @@ func GetPathObserver(request *http.Request) PathObserver {
 // restartCongestionControl returns BBR to its startup. After ten round trips of playlists and audio, its estimate can be
 // a hundredth of the link's rate, and it would raise that by a quarter in eight round trips. The caller holds c.path.mutex.
 func (c *viewerConnection) restartCongestionControl() {
-	c.path.pacingRate = 0
-	_ = c.socket.Control(func(descriptor uintptr) {
-		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
-			// Every process may select Reno, and this one has selected BBR before.
-			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-		}
-	})
+	c.path.pacingRate, c.path.needsRestart = 0, false
+	if c.path.algorithm == "" {
+		_ = c.socket.Control(func(descriptor uintptr) { // Only a closed socket fails.
+			c.path.algorithm, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		})
+	}
+	// Every process may select Reno, and this one has selected BBR before.
+	if c.path.algorithm == "bbr" && rawsocket.SetCongestionControl(c.socket, "reno") {
+		rawsocket.SetCongestionControl(c.socket, c.path.algorithm)
+	}
 }
 
 // applyLimits passes the limits of the observer and the Meter to the kernel, and returns them. The caller holds c.path.mutex.
@@ -94,9 +106,7 @@ func (c *viewerConnection) applyLimits() (limits PathLimits) {
 	if byteRate := int(min(limits.MaxRate/8, math.MaxInt32)); byteRate != c.path.maxPacingRate {
 		c.path.maxPacingRate = byteRate
 		// The kernel reads -1 as no limit. Only a closed socket fails.
-		_ = c.socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(byteRate, -1))
-		})
+		rawsocket.SetOption(c.socket, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, cmp.Or(byteRate, -1))
 	}
 	return limits
 }

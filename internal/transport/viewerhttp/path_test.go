@@ -70,9 +70,11 @@ func TestObserverSetsAndLiftsThePacingLimit(t *testing.T) {
 
 func TestBBRRestartsOnlyBelowTheObserversRate(t *testing.T) {
 	t.Parallel()
+	var writeLength atomic.Int64
 	meter, observer, estimates := newTestMeter(), &summingObserver{}, make(chan *unix.TCPBBRInfo, 1)
 	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(_ http.ResponseWriter, request *http.Request) {
 		meter.SetPathObserver(request, observer)
+		testutil.RequireSuccess(t, meter.WaitToWrite(request, int(writeLength.Load()), getFreshChargeTime()))
 		_ = getConnection(request).socket.Control(func(descriptor uintptr) {
 			estimates <- testutil.RequireValue(unix.GetsockoptTCPCCBBRInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CC_INFO))
 		})
@@ -86,9 +88,13 @@ func TestBBRRestartsOnlyBelowTheObserversRate(t *testing.T) {
 		t.Skip("the test needs BBR")
 	}
 	testutil.WaitUntil(t, "the connection has been measured", func() bool { return observer.latest.Load() != nil })
-	for _, minRate := range []int64{1, math.MaxInt64} {
-		if estimate := getEstimate(minRate); (estimate.Bw_lo|estimate.Bw_hi == 0) != (minRate > 1) {
-			t.Errorf("got %+v with minRate %d, expected no bandwidth only after a restart", *estimate, minRate)
+	for _, step := range []struct {
+		minRate, writeLength int64
+		isRestart            bool
+	}{{1, maxUndividedLength + 1, false}, {math.MaxInt64, maxUndividedLength, false}, {math.MaxInt64, maxUndividedLength + 1, true}} {
+		writeLength.Store(step.writeLength)
+		if estimate := getEstimate(step.minRate); (estimate.Bw_lo|estimate.Bw_hi == 0) != step.isRestart {
+			t.Errorf("got %+v in step %+v, expected no bandwidth only after a restart", *estimate, step)
 		}
 	}
 }
