@@ -205,7 +205,7 @@ func (s *server) createWorkers(entry config.Node) error {
 		if err := sender.SetMethod(udp.SendMethod(s.env.GetConfig().Edge.SendMethod)); err != nil {
 			s.env.Logger.Warn("edge.send_method is not available; the worker copies each burst", "error", err)
 		}
-		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared))
+		s.workers = append(s.workers, newWorker(socket, s.tunnels.NewPort(socket, sender, index < workerCount), s.shared, &s.env.RequestGate))
 	}
 	return nil
 }

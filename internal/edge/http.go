@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -104,18 +105,20 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	node.RegisterHealthChecks(mux, s.env.IsReady)
 	mux.HandleFunc(addressProbePattern, s.serveAddressProbe)
 	mux.Handle(overflow.PullPrefix, s.handler)
-	mux.HandleFunc(hlsformat.PathPrefix, func(writer http.ResponseWriter, request *http.Request) {
-		s.waitAtGate(request)
-		if request.Context().Err() != nil {
-			panic(http.ErrAbortHandler) // The viewer has left meanwhile. Returning would send status 200.
-		}
-		s.handler.ServeHTTP(writer, request)
-	})
+	mux.HandleFunc(hlsformat.PathPrefix, s.servePlayback)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
 	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, IsProxy: s.handler.HasCDNAt, GetMaxCount: s.getMaxConnectionCount})
-	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(mux, s.isOverloaded), viewerhttp.Options{
+	router := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// mux would only redirect a path that is not clean, and otherwise select the same handler.
+		if path := request.URL.Path; strings.HasPrefix(path, hlsformat.PathPrefix) && request.URL.RawPath == "" && !strings.Contains(path, "//") && !strings.Contains(path, "/.") {
+			s.servePlayback(writer, request)
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	})
+	return viewerhttp.Serve(ctx, listener, s.env.ReturnViewers(router, s.isOverloaded), viewerhttp.Options{
 		TLSConfig: s.env.NewViewerTLSConfig(), Meter: s.meter, Metrics: s.env.Metrics, Logger: s.env.Logger, Checkpoints: s.newCheckpointOptions(ctx),
-		GetMaxConnectionCount: s.getMaxConnectionCount,
+		GetMaxConnectionCount: s.getMaxConnectionCount, RequestGate: &s.env.RequestGate, GetPriority: s.getPriority,
 	})
 }
 
@@ -142,11 +145,19 @@ func (s *httpsService) getMaxConnectionCount() int {
 	return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
 }
 
-// waitAtGate returns when it is the turn of request.
-func (s *httpsService) waitAtGate(request *http.Request) {
-	s.shared.QueuedRequestCount.Add(1)
-	defer s.shared.QueuedRequestCount.Add(-1)
-	s.env.RequestGate.Wait(s.handler.GetPriority(request, viewerhttp.GetPathObserver(request)))
+// getPriority puts the requests of CDNs, health checks and tunnels at the head of the queue.
+func (s *httpsService) getPriority(request *http.Request) overload.Priority {
+	if !strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) {
+		return overload.Priority{MaxQueueTime: time.Nanosecond}
+	}
+	return s.handler.GetPriority(request, viewerhttp.GetPathObserver(request))
+}
+
+func (s *httpsService) servePlayback(writer http.ResponseWriter, request *http.Request) {
+	if request.Context().Err() != nil {
+		panic(http.ErrAbortHandler) // The viewer has left while it waited. Returning would send status 200.
+	}
+	s.handler.ServeHTTP(writer, request)
 }
 
 // serveTunnel forwards datagrams that a worker has already charged to the pacer.

@@ -30,6 +30,8 @@ type worker struct {
 	engine  *delivery.Engine
 	shared  *delivery.Shared
 	yielder overload.Yielder
+	// requestGate is that of the HLS viewers.
+	requestGate *overload.Gate
 	// sliceTime is the part of timeSlice that the worker has used.
 	sliceTime time.Duration
 	// busyTime is the nanoseconds spent in steps since the supervisor last took them.
@@ -43,8 +45,8 @@ type worker struct {
 	calls []func(*delivery.Engine, time.Duration)
 }
 
-func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared) *worker {
-	return &worker{socket: socket, port: port, engine: delivery.NewEngine(shared, port), shared: shared}
+func newWorker(socket *udp.Socket, port *tunnels.Port, shared *delivery.Shared, requestGate *overload.Gate) *worker {
+	return &worker{socket: socket, port: port, engine: delivery.NewEngine(shared, port), shared: shared, requestGate: requestGate}
 }
 
 // postCall makes every worker pass its engine and the time to call.
@@ -111,10 +113,10 @@ func (w *worker) runStep(receiver, attachReceiver *udp.Receiver) error {
 	}
 }
 
-// shareProcessor follows a step. On a saturated edge, queued HLS requests get as much time, because the gate passes only one per yield.
+// shareProcessor follows a step. On a saturated edge, queued HLS requests get as much time, because the gate passes only a few per yield.
 func (w *worker) shareProcessor(stepTime time.Duration) {
 	w.sliceTime += stepTime
-	for startTime := time.Now(); w.sliceTime >= timeSlice || w.shared.IsBehind.Load() && w.shared.QueuedRequestCount.Load() > 0 && time.Since(startTime) < stepTime; w.sliceTime = 0 {
+	for startTime := time.Now(); w.sliceTime >= timeSlice || w.shared.IsBehind.Load() && w.requestGate.HasQueue() && time.Since(startTime) < stepTime; w.sliceTime = 0 {
 		w.yielder.YieldProcessor()
 	}
 }

@@ -39,9 +39,7 @@ type Shared struct {
 	IsTimelineStale atomic.Bool
 	// IsBehind is set while work queues for the CPU.
 	IsBehind atomic.Bool
-	// QueuedRequestCount requests of admitted HLS viewers wait for a processor.
-	QueuedRequestCount atomic.Int64
-	Clock              admission.Clock
+	Clock    admission.Clock
 	// utilization holds the bits of a float64.
 	utilization atomic.Uint64
 

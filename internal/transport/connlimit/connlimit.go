@@ -62,6 +62,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		victim := l.addConnection(connection)
 		if victim != nil {
 			_ = victim.Close() // The refusal has no caller to report to.
+			if victim.handleReplacement != nil {
+				victim.handleReplacement()
+			}
 		}
 		if victim != connection {
 			return connection, nil
@@ -100,6 +103,8 @@ func formatAddressOwner(address net.Addr) string {
 type Conn struct {
 	net.Conn
 	listener *limitedListener
+	// handleReplacement is optional.
+	handleReplacement func()
 	// index is nil once the connection is closed. The listener's mutex guards these fields.
 	index      *owners.Index[*Conn]
 	entry      owners.Entry[*Conn]
@@ -123,6 +128,9 @@ func (c *Conn) GetOwner() (owner string, isAuthenticated bool) {
 	defer c.listener.mutex.Unlock()
 	return c.owner, c.index == &c.listener.authenticated
 }
+
+// OnReplacement makes Accept call handle after it has closed c for a newer connection. It must be called by the goroutine that calls Accept.
+func (c *Conn) OnReplacement(handle func()) { c.handleReplacement = handle }
 
 // GetSocket returns nil if the inner listener's connections are not sockets.
 func (c *Conn) GetSocket() syscall.RawConn {

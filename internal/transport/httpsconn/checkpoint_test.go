@@ -35,16 +35,7 @@ func (s countingSocket) Write(data []byte) (int, error) {
 }
 
 func dialWithStore(t *testing.T, store functionStore, handler http.HandlerFunc) *tls.Conn {
-	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	connection := tls.Client(testutil.RequireValue(net.Dial("tcp", listener.Addr().String())), newClientConfig(0))
-	socket := countingSocket{testutil.RequireValue(listener.Accept()).(*net.TCPConn), new(atomic.Int64)}
-	server := &http.Server{Handler: handler}
-	ConfigureServer(server)
-	secure := NewServer(Options{TLSConfig: getServerConfig(), Stores: []checkpoint.Store{store}, Lifetime: t.Context()})
-	_ = server.Serve(&singleListener{connection: secure.NewConn(socket)})
-	t.Cleanup(func() { _, _ = connection.Close(), server.Close() })
-	return connection
+	return testSetup{handler: handler, store: store}.dial(t)
 }
 
 // net/http ignores an empty line after a POST (RFC 9112, section 2.2).
@@ -63,10 +54,14 @@ func TestRequestAfterAnEmptyLineLeavesTheCheckpoint(t *testing.T) {
 }
 
 func TestMultipartResponseWithTheFilesLengthIsNotReplacedByTheFile(t *testing.T) {
-	connection := dialWithStore(t, func(*checkpoint.Checkpoint) error { return nil }, func(writer http.ResponseWriter, request *http.Request) {
+	runWithEachServer(t, checkMultipartResponse)
+}
+
+func checkMultipartResponse(t *testing.T, usesLoop bool) {
+	connection := testSetup{usesLoop: usesLoop, store: ignoreCheckpoint, handler: func(writer http.ResponseWriter, request *http.Request) {
 		DeclareBody(request, "file", testFile)
 		http.ServeContent(bodyWriter{writer, request}, request, "", time.Time{}, bytes.NewReader(testFile))
-	})
+	}}.dial(t)
 	fetchRanges := func(lastIndex int) []byte {
 		return exchangeRequest(connection, fmt.Sprintf("GET / HTTP/1.1\r\nHost: server\r\nRange: bytes=0-9,20-%d\r\n\r\n", lastIndex))
 	}

@@ -74,24 +74,32 @@ type Conn struct {
 
 	readMutex sync.Mutex
 	receiver  *tlsrecord.Receiver
-	// readBuffer starts with the receiver's PartialRecord.
+	// readBuffer is that of Read.
 	readBuffer []byte
+	// isInLoop is set while a Loop serves the connection.
+	isInLoop bool
+	// maxReadDeadline, unless it is zero, limits SetReadDeadline until net/http has the header whose start a Loop has read.
+	maxReadDeadline time.Time
 
 	// writeMutex precedes stateMutex.
 	writeMutex sync.Mutex
 	sender     *checkpoint.Sender
 	writeErr   error
 	mode       writeMode
-	// pending is the collected plaintext, and skippedLength counts the bytes of modeSkip.
-	pending       []byte
-	skippedLength int
-	response      responseState
+	// pending is the collected plaintext, and sending what the sender has of it. Both may be nil. skippedLength counts the bytes of modeSkip.
+	pending, sending *outputBuffer
+	skippedLength    int
+	response         responseState
 
 	stateMutex sync.Mutex
 	state      checkpoint.Checkpoint
 	// readOffset is the part of state.Input that Read has returned, and readErr follows the rest.
 	readOffset int
 	readErr    error
+	// peekedLength bytes of state are still in the socket, because no checkpoint has them yet.
+	peekedLength int
+	// discardBytes is a closure of discardPeeked, which would otherwise be allocated for each request.
+	discardBytes func(descriptor uintptr)
 	// logs is empty if the connection cannot be continued any more. While isStreaming, they hold no checkpoint.
 	logs                  []checkpoint.Log
 	isStreaming, isClosed bool
@@ -118,7 +126,8 @@ func (c *Conn) performHandshake() error {
 	c.state.SendKeys, c.state.Receiver.Keys = handshake.SendKeys, handshake.ReceiveKeys
 	c.sender, c.receiver = checkpoint.NewSender(handshake.SendKeys, handshake.SentLength), tlsrecord.NewReceiver(&c.state.Receiver)
 	c.openLogs(c.state.Offsets)
-	return c.openRecords(handshake.Unread)
+	c.openRecords(handshake.Unread)
+	return c.saveInput()
 }
 
 // openLogs requires stateMutex.
@@ -153,7 +162,7 @@ func (c *Conn) saveCheckpoint(isBarrier bool) error {
 			return err
 		}
 	}
-	return nil
+	return c.discardPeeked()
 }
 
 // abandonLogs ends the checkpoints for good.
@@ -177,6 +186,14 @@ func (c *Conn) closeLogs() {
 		log.Close()
 	}
 	c.logs = nil
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	if !c.maxReadDeadline.IsZero() && deadline.After(c.maxReadDeadline) {
+		deadline = c.maxReadDeadline
+	}
+	return c.Conn.SetReadDeadline(deadline)
 }
 
 func (c *Conn) resetOnClose() {
@@ -225,7 +242,8 @@ func (c *Conn) Close() error {
 	_ = c.CloseWrite() // The client may have left.
 	c.stateMutex.Lock()
 	if len(c.logs) > 0 && !c.isDetached() {
-		c.sendFIN() // A store's copy of the socket would delay it.
+		_ = c.discardPeeked() // Unread bytes would turn the close into a reset.
+		c.sendFIN()           // A store's copy of the socket would delay it.
 		c.closeLogs()
 	}
 	c.isClosed = true

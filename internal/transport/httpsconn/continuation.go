@@ -67,16 +67,14 @@ func (c *Conn) restoreState(offsets checkpoint.Offsets) error {
 	if c.socket == nil || offsets.Received > c.state.Offsets.Received || peekedLength > 2*maxReadLength {
 		return fmt.Errorf("the socket has been read up to byte %d, but its checkpoint to %d", offsets.Received, c.state.Offsets.Received)
 	}
-	if peekedLength > 0 {
-		if err := c.discardReceived(make([]byte, peekedLength)); err != nil {
-			return err
-		}
+	c.peekedLength = int(peekedLength)
+	if err := c.discardPeeked(); err != nil {
+		return err
 	}
-	if len(c.state.Input) == 0 {
+	if len(c.state.Input) == 0 && !c.hasUnreadBytes() {
 		c.state.ContinuationCount = 0 // Only a request can have caused a crash.
 	}
 	c.receiver = tlsrecord.NewReceiver(&c.state.Receiver)
-	c.readBuffer = slices.Grow(slices.Clone(c.receiver.PartialRecord), minReadLength)
 	return c.saveCheckpoint(true)
 }
 

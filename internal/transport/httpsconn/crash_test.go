@@ -40,6 +40,8 @@ type crashWorld struct {
 	socket *net.TCPConn
 	// allowsLoss adds streamed responses, and stale checkpoints. The connection may then be reset.
 	allowsLoss bool
+	// usesLoop puts a Loop in front of each process's http.Server.
+	usesLoop bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -85,6 +87,13 @@ type crashProcess struct {
 	*net.TCPConn
 	lifetime context.Context
 	cancel   func()
+	// recordClose is called when the server has closed the connection.
+	recordClose func()
+}
+
+func (p *crashProcess) Close() error {
+	defer p.recordClose()
+	return p.TCPConn.Close()
 }
 
 func (p *crashProcess) Write(data []byte) (int, error) {
@@ -167,7 +176,7 @@ func (w *crashWorld) runProcess() bool {
 	file.Close()
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	defer p.cancel()
-	defer p.Close()
+	defer p.TCPConn.Close()
 	secure := NewServer(Options{TLSConfig: getServerConfig(), Stores: []checkpoint.Store{p}, Lifetime: p.lifetime})
 	secure.keyUpdateSequence = 10
 	connection := secure.NewConn(p)
@@ -182,16 +191,18 @@ func (w *crashWorld) runProcess() bool {
 		connection = secure.ContinueConn(p, saved, checkpoint.Offsets{Sent: uint64(w.sentLength), Received: w.countReadBytes()}, p)
 	}
 	hasEnded := make(chan struct{})
-	server := &http.Server{Handler: http.HandlerFunc(w.serveRequest)}
-	ConfigureServer(server)
-	handleState := server.ConnState
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if handleState(connection, state); state == http.StateClosed {
-			close(hasEnded)
-		}
+	p.recordClose = sync.OnceFunc(func() { close(hasEnded) })
+	server := newTestServer(http.HandlerFunc(w.serveRequest))
+	var listener net.Listener = newSingleListener(connection)
+	interrupt := func() {}
+	if w.usesLoop {
+		loop := testutil.RequireValue(NewLoop(server, listener, LoopOptions{Handler: http.HandlerFunc(w.serveRequest)}))
+		defer loop.CloseConnections()
+		listener, interrupt = loop, func() { wakeConnections(loop) }
 	}
-	defer context.AfterFunc(p.lifetime, func() { _ = p.Close() })()
-	_ = server.Serve(&singleListener{connection: connection})
+	defer listener.Close()
+	defer context.AfterFunc(p.lifetime, func() { _ = p.TCPConn.Close(); interrupt() })()
+	go func() { _ = server.Serve(listener) }()
 	<-hasEnded
 	return p.lifetime.Err() != nil
 }
@@ -229,20 +240,6 @@ func (w *crashWorld) replayResponses() {
 	}
 }
 
-type singleListener struct {
-	net.Listener
-	connection net.Conn
-}
-
-func (l *singleListener) Accept() (connection net.Conn, err error) {
-	if connection, l.connection = l.connection, nil; connection == nil {
-		return nil, net.ErrClosed
-	}
-	return connection, nil
-}
-
-func (*singleListener) Close() error { return nil }
-
 // fetchResponses sends requests in random pieces, and sometimes two at once. It returns the first failure of the connection.
 func (w *crashWorld) fetchResponses(connection *tls.Conn) error {
 	paths := []string{"/small", "/range", "/copied"}
@@ -258,7 +255,9 @@ func (w *crashWorld) fetchResponses(connection *tls.Conn) error {
 			if lengths[index] = 1 + w.drawNumber(len(testFile)); path == "/small" {
 				lengths[index] %= 2000
 			}
-			requests = fmt.Appendf(requests, "GET %s?length=%d HTTP/1.1\r\nHost: server\r\n\r\n", path, lengths[index])
+			// A Loop passes the connection to net/http at a request with a Content-Length.
+			field := map[bool]string{true: "Content-Length: 0\r\n"}[w.usesLoop && w.drawNumber(12) == 0]
+			requests = fmt.Appendf(requests, "GET %s?length=%d HTTP/1.1\r\nHost: server\r\n%s\r\n", path, lengths[index], field)
 		}
 		for piece := range slices.Chunk(requests, 20+w.drawNumber(100)) {
 			if _, err := connection.Write(piece); err != nil {
@@ -285,14 +284,16 @@ func (w *crashWorld) fetchResponses(connection *tls.Conn) error {
 	return nil
 }
 
-func TestNoCrashOrReplaySealsARecordTwice(t *testing.T) {
+func TestNoCrashOrReplaySealsARecordTwice(t *testing.T) { runWithEachServer(t, checkCrashes) }
+
+func checkCrashes(t *testing.T, usesLoop bool) {
 	suites := []uint16{0, tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256}
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	var processCount, resetCount int
 	for seed := range *crashSeedCount {
 		client := tls.Client(testutil.RequireValue(net.Dial("tcp", listener.Addr().String())), newClientConfig(suites[seed%len(suites)]))
-		w := &crashWorld{t: t, socket: testutil.RequireValue(listener.Accept()).(*net.TCPConn), allowsLoss: seed%2 == 1, random: rand.New(rand.NewPCG(uint64(seed), 0))}
+		w := &crashWorld{t: t, socket: testutil.RequireValue(listener.Accept()).(*net.TCPConn), allowsLoss: seed%2 == 1, usesLoop: usesLoop, random: rand.New(rand.NewPCG(uint64(seed), 0))}
 		results := make(chan error)
 		go func() {
 			err := w.fetchResponses(client)

@@ -40,9 +40,12 @@ func ConfigureServer(server *http.Server) {
 		return context.WithValue(ctx, connectionKey{}, unwrapConn(connection))
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if c := unwrapConn(connection); state == http.StateHijacked {
+		switch c := unwrapConn(connection); {
+		case state == http.StateActive && !c.maxReadDeadline.IsZero():
+			c.maxReadDeadline = time.Time{}
+		case state == http.StateHijacked:
 			c.abandonLogs()
-		} else if state == http.StateIdle && c.isEstablished.Load() && c.socket != nil {
+		case state == http.StateIdle && c.isEstablished.Load() && c.socket != nil:
 			c.finishResponse()
 		}
 	}
@@ -56,14 +59,19 @@ func ConfigureServer(server *http.Server) {
 			c.abandonLogs()
 		}
 		handler.ServeHTTP(writer, request)
-		c.writeMutex.Lock()
-		defer c.writeMutex.Unlock()
-		if c.response.hasHandler = true; c.socket == nil {
-			c.response = responseState{}
-		} else if request.ContentLength == 0 {
-			c.mode = modeFinish
-		}
+		c.endHandler(c.socket != nil && request.ContentLength == 0)
 	})
+}
+
+// endHandler follows a handler. With collectsRest, finishResponse or Close sends the rest of the response with one checkpoint.
+func (c *Conn) endHandler(collectsRest bool) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.response.hasHandler = true; collectsRest {
+		c.mode = modeFinish
+	} else if c.socket == nil {
+		c.response = responseState{}
+	}
 }
 
 func unwrapConn(connection net.Conn) *Conn {
@@ -91,14 +99,14 @@ func GetConnection(request *http.Request) net.Conn {
 	return nil
 }
 
-// finishResponse sends the end of a response after which the connection stays open.
-func (c *Conn) finishResponse() {
+// finishResponse sends the end of a response after which the connection stays open. It reports whether all of the response has been sent.
+func (c *Conn) finishResponse() bool {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if !c.response.hasHandler {
 		c.abandonLogs() // net/http has answered by itself, and the request may have had a body.
 	}
-	if c.mode == modeFinish && !c.response.isSaved {
+	if c.mode == modeFinish && !c.response.isSaved && (c.pending != nil || c.socket != nil) {
 		_ = c.SetWriteDeadline(time.Now().Add(finishTimeout)) // The write reports a closed connection.
 		if c.sendOutputs(c.takePending(nil), nil, true) != nil {
 			_ = c.Conn.Close() // net/http then fails to read, and calls Close.
@@ -106,6 +114,7 @@ func (c *Conn) finishResponse() {
 		_ = c.SetWriteDeadline(time.Time{})
 	}
 	c.mode, c.response = modeSend, responseState{}
+	return c.writeErr == nil
 }
 
 // DeclareBody announces that the calls of Write for request will pass file, or the range of it in the Content-Range header.
@@ -132,6 +141,9 @@ func SetSession(request *http.Request, appendState func([]byte) []byte) {
 // The header shares a full record with the start of the body. A player takes the arrival of the header as the start of
 // the download, so it counts one round trip less of TCP's slow start against its link's rate (journal/hls-join.md).
 func Write(writer http.ResponseWriter, request *http.Request, data []byte) error {
+	if own, isOwn := writer.(*exchange); isOwn {
+		return own.WriteAndFlush(data)
+	}
 	controller := http.NewResponseController(writer)
 	write := func() error {
 		if _, err := writer.Write(data); err != nil {
@@ -140,7 +152,7 @@ func Write(writer http.ResponseWriter, request *http.Request, data []byte) error
 		return controller.Flush()
 	}
 	c := findHTTP1Conn(request)
-	if c == nil {
+	if c == nil || c.isInLoop {
 		return write()
 	}
 	defer c.setMode(modeSend)
@@ -156,7 +168,9 @@ func Write(writer http.ResponseWriter, request *http.Request, data []byte) error
 	if err := write(); err != nil {
 		return err
 	}
-	return c.sendBody(writer.Header(), contentLength, data)
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.sendBody(writer.Header(), contentLength, data[:min(c.skippedLength, len(data))])
 }
 
 func (c *Conn) setMode(mode writeMode) {
@@ -167,11 +181,7 @@ func (c *Conn) setMode(mode writeMode) {
 
 // writeChunk sends the output of write, to which net/http adds its own framing.
 func (c *Conn) writeChunk(write func() error) error {
-	buffer := buffers.Get().(*[bufferLength]byte)
-	defer buffers.Put(buffer)
-	c.writeMutex.Lock()
-	c.mode, c.pending = modeCollect, append(buffer[:0], c.pending...)
-	c.writeMutex.Unlock()
+	c.setMode(modeCollect)
 	err := write()
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
@@ -181,12 +191,10 @@ func (c *Conn) writeChunk(write func() error) error {
 	return err
 }
 
-// sendBody sends the pending header, and the part of data that net/http has passed on.
+// sendBody sends the pending header, and data. It requires writeMutex.
 func (c *Conn) sendBody(header http.Header, contentLength int, data []byte) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
 	response := &c.response
-	if data = data[:min(c.skippedLength, len(data))]; !response.hasWritten && len(data) > 0 {
+	if !response.hasWritten && len(data) > 0 {
 		response.hasWritten = true
 		if response.file == nil {
 			response.file = data
@@ -206,22 +214,23 @@ func (c *Conn) sendBody(header http.Header, contentLength int, data []byte) erro
 func (c *Conn) beginBody(header http.Header, contentLength int, firstData []byte) error {
 	response := &c.response
 	body := checkpoint.Body{Name: response.name, End: len(response.file)}
-	if contentRange := header.Get("Content-Range"); contentRange != "" {
-		var lastIndex, fileLength int
-		if _, _ = fmt.Sscanf(contentRange, "bytes %d-%d/%d", &body.Start, &lastIndex, &fileLength); fileLength != body.End || lastIndex >= fileLength {
+	if contentRange := header["Content-Range"]; len(contentRange) > 0 {
+		var firstIndex, lastIndex, fileLength int
+		if _, _ = fmt.Sscanf(contentRange[0], "bytes %d-%d/%d", &firstIndex, &lastIndex, &fileLength); fileLength != body.End || lastIndex >= fileLength {
 			return nil
 		}
-		body.End = lastIndex + 1
+		body.Start, body.End = firstIndex, lastIndex+1
 	}
 	if body.End-body.Start != contentLength || body.Name == "" && (c.socket == nil || contentLength > maxCopiedLength) {
 		return nil
 	}
-	content, firstRecordLength := response.file[body.Start:body.End], min(len(c.pending)+len(firstData), tlsrecord.MaxContentLength)
+	content, firstRecordLength := response.file[body.Start:body.End], min(c.appendPending(nil)+len(firstData), tlsrecord.MaxContentLength)
 	if !bytes.HasPrefix(content, firstData) { // A multipart body can have the file's length.
 		return nil
 	}
 	if body.Name == "" {
-		c.pending, content, body = append(c.pending, content...), nil, checkpoint.Body{}
+		c.appendPending(content)
+		content, body = nil, checkpoint.Body{}
 	}
 	outputs := c.takePending(content)
 	outputs[0].Body, outputs[0].FirstRecordLength, response.heldLength = body, firstRecordLength, contentLength

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,25 +46,69 @@ func (c *Conn) takeInput(buffer []byte) (int, error) {
 	return 0, c.readErr
 }
 
-// receiveRecords reads once. With a socket, the bytes leave the kernel only after a checkpoint has them.
+// receiveRecords waits for one read.
 func (c *Conn) receiveRecords() error {
-	spare := c.readBuffer[len(c.readBuffer):cap(c.readBuffer)]
 	read := c.Conn.Read
 	if c.socket != nil {
 		read = c.peekSocket
 	}
-	length, err := read(spare)
+	c.readBuffer = slices.Grow(c.readBuffer, max(minReadLength, len(c.receiver.PartialRecord)+1))
+	isFull, err := c.receiveInto(c.readBuffer[:cap(c.readBuffer)], read)
+	if isFull && cap(c.readBuffer) < maxReadLength {
+		c.readBuffer = make([]byte, 0, min(2*cap(c.readBuffer), maxReadLength))
+	}
+	return err
+}
+
+// receiveInto calls read once, with what buffer has beyond the receiver's PartialRecord. With a socket, read must only peek.
+// The bytes leave the kernel once a checkpoint has them, which is usually that of their response.
+func (c *Conn) receiveInto(buffer []byte, read func([]byte) (int, error)) (isFull bool, err error) {
+	c.stateMutex.Lock()
+	if c.peekedLength > 0 {
+		err = c.saveInput()
+	}
+	if c.stateMutex.Unlock(); err != nil {
+		return false, err
+	}
+	partialLength := copy(buffer, c.receiver.PartialRecord)
+	length, err := read(buffer[partialLength:])
 	if length == 0 {
-		if errors.Is(err, io.EOF) && len(c.readBuffer) > 0 {
-			return io.ErrUnexpectedEOF
+		if errors.Is(err, io.EOF) && partialLength > 0 {
+			return false, io.ErrUnexpectedEOF
 		}
-		return err
+		return false, err
 	}
 	c.stateMutex.Lock()
 	defer c.stateMutex.Unlock()
-	c.state.Offsets.Received += uint64(length)
-	if err = c.openRecords(c.readBuffer[:len(c.readBuffer)+length]); err == nil && c.socket != nil {
-		err = c.discardReceived(spare[:length])
+	if c.state.Offsets.Received += uint64(length); c.socket != nil {
+		c.peekedLength = length
+	}
+	if c.openRecords(buffer[:partialLength+length]); !c.needsInputSaved() {
+		err = c.saveInput()
+	}
+	return partialLength+length == len(buffer), err
+}
+
+// openRecords requires stateMutex. stream starts with the receiver's PartialRecord, and is not retained.
+func (c *Conn) openRecords(stream []byte) {
+	partialRecord := c.receiver.PartialRecord[:0]
+	c.state.Input, c.readErr = c.receiver.OpenRecords(c.state.Input, stream)
+	if len(c.receiver.PartialRecord) == 0 || c.readErr != nil {
+		c.receiver.PartialRecord = nil
+	} else {
+		c.receiver.PartialRecord = append(partialRecord, c.receiver.PartialRecord...)
+	}
+}
+
+// needsInputSaved requires stateMutex. After an error, the socket gets ahead of the checkpoint, which prevents a continuation.
+func (c *Conn) needsInputSaved() bool { return len(c.logs) > 0 && !c.isStreaming && c.readErr == nil }
+
+// saveInput requires stateMutex. Its error is final.
+func (c *Conn) saveInput() (err error) {
+	if c.needsInputSaved() {
+		err = c.saveCheckpoint(false)
+	} else {
+		err = c.discardPeeked()
 	}
 	if err != nil {
 		c.readErr = err
@@ -72,51 +116,57 @@ func (c *Conn) receiveRecords() error {
 	return err
 }
 
-// openRecords requires stateMutex. stream starts with the receiver's PartialRecord.
-func (c *Conn) openRecords(stream []byte) error {
-	c.state.Input, c.readErr = c.receiver.OpenRecords(c.state.Input, stream)
-	capacity := max(cap(c.readBuffer), minReadLength, len(c.receiver.PartialRecord)+1)
-	if len(stream) == capacity {
-		capacity = max(capacity, min(2*capacity, maxReadLength))
-	}
-	c.readBuffer = append(slices.Grow(c.readBuffer[:0], capacity), c.receiver.PartialRecord...)
-	c.receiver.PartialRecord = c.readBuffer
-	// After an error, the socket is ahead of the checkpoint, which prevents a continuation.
-	if len(c.logs) == 0 || c.isStreaming || c.readErr != nil {
-		return nil
-	}
-	return c.saveCheckpoint(false)
-}
-
 func (c *Conn) peekSocket(buffer []byte) (length int, err error) {
 	var receiveErr error
-	err = c.socket.Read(func(descriptor uintptr) bool {
-		length, _, receiveErr = unix.Recvfrom(int(descriptor), buffer, unix.MSG_PEEK)
+	if err = c.socket.Read(func(descriptor uintptr) bool {
+		length, receiveErr = receiveFrom(descriptor, buffer, unix.MSG_PEEK)
 		return !errors.Is(receiveErr, unix.EAGAIN)
-	})
-	switch {
-	case err != nil:
-		err = errors.Unwrap(err) // net/http expects the operation "read".
-	case receiveErr != nil:
-		err = os.NewSyscallError("recvfrom", receiveErr)
-	case length == 0:
-		return 0, io.EOF
-	default:
-		return length, nil
+	}); err != nil {
+		receiveErr = errors.Unwrap(err) // net/http expects the operation "read".
 	}
-	return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
+	if receiveErr != nil && !errors.Is(receiveErr, io.EOF) {
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: receiveErr}
+	}
+	return length, receiveErr
 }
 
-// discardReceived removes len(buffer) bytes that the socket has already received. It does not write to buffer.
-func (c *Conn) discardReceived(buffer []byte) error {
-	length := 0
-	if err := c.socket.Control(func(descriptor uintptr) { length, _, _ = unix.Recvfrom(int(descriptor), buffer, unix.MSG_TRUNC) }); err != nil {
+// receiveFrom does not wait. Its error is io.EOF or a unix.Errno.
+func receiveFrom(descriptor uintptr, buffer []byte, flags uintptr) (int, error) {
+	length, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags|unix.MSG_DONTWAIT, 0, 0)
+	switch {
+	case errno != 0:
+		return 0, errno
+	case length == 0:
+		return 0, io.EOF
+	}
+	return int(length), nil
+}
+
+// discardBuffer is only a length: with MSG_TRUNC, TCP writes nothing.
+var discardBuffer [2 * maxReadLength]byte
+
+// discardPeeked removes peekedLength bytes from the socket. It requires stateMutex.
+func (c *Conn) discardPeeked() error {
+	if c.peekedLength == 0 {
+		return nil
+	}
+	if c.discardBytes == nil {
+		c.discardBytes = func(descriptor uintptr) {
+			length, _ := receiveFrom(descriptor, discardBuffer[:c.peekedLength], unix.MSG_TRUNC)
+			c.peekedLength -= length
+		}
+	}
+	if err := c.socket.Control(c.discardBytes); err != nil || c.peekedLength == 0 {
 		return err
 	}
-	if length != len(buffer) {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
+	return io.ErrUnexpectedEOF
+}
+
+// hasUnreadBytes reports whether the kernel holds received bytes.
+func (c *Conn) hasUnreadBytes() bool {
+	length := 0
+	_ = c.socket.Control(func(descriptor uintptr) { length, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // A closed socket has none.
+	return length > 0
 }
 
 // removeRequest removes the first request, which has no body, from the checkpoint. It requires stateMutex.

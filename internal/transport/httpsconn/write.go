@@ -27,6 +27,16 @@ var (
 	errUnfinishedResponse = errors.New("the declared body of the response has not been written completely")
 )
 
+// outputBuffer holds collected plaintext, and the outputs that refer to it.
+type outputBuffer struct {
+	content []byte
+	// outputs has room for a KeyUpdate, the content and an alert.
+	outputs [3]checkpoint.Output
+}
+
+// outputBuffers gets a buffer back only when neither a sender nor a checkpoint refers to it, because its bytes may have to be sealed again.
+var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
+
 // writeMode is what Conn.Write does with the output of net/http.
 type writeMode uint8
 
@@ -57,7 +67,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	case modeSend:
 		_ = c.sendOutputs(c.takePending(data), data, false) // It sets writeErr.
 	case modeCollect, modeFinish:
-		c.pending = append(c.pending, data...)
+		c.appendPending(data)
 	case modeSkip:
 		c.skippedLength += len(data)
 	}
@@ -69,13 +79,25 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // The remaining methods require writeMutex.
 
+// appendPending returns the length of the collected plaintext.
+func (c *Conn) appendPending(data []byte) int {
+	if c.pending == nil {
+		c.pending = outputBuffers.Get().(*outputBuffer)
+	}
+	c.pending.content = append(c.pending.content, data...)
+	return len(c.pending.content)
+}
+
 // takePending returns the output for pending and then body, unless both are empty. No later write can change it.
 func (c *Conn) takePending(body []byte) []checkpoint.Output {
-	output := newOutput(tlsrecord.TypeApplicationData, c.pending)
-	if c.pending, output.Body.End = nil, len(body); len(output.Prefix)+len(body) == 0 {
+	if c.pending == nil && len(body) == 0 || c.appendPending(nil)+len(body) == 0 {
 		return nil
 	}
-	return []checkpoint.Output{output}
+	buffer := c.pending
+	c.pending, c.sending = nil, buffer
+	buffer.outputs[0] = newOutput(tlsrecord.TypeApplicationData, buffer.content)
+	buffer.outputs[0].Body.End = len(body)
+	return buffer.outputs[:1]
 }
 
 func (c *Conn) sendOutputs(outputs []checkpoint.Output, body []byte, endsResponse bool) error {
@@ -129,6 +151,11 @@ func (c *Conn) sendRecords(heldLength int) error {
 		defer c.stateMutex.Unlock()
 		c.state.SendKeys, c.state.Offsets.Sent = c.sender.GetState()
 		c.state.Outputs = nil
+		if c.sending != nil && cap(c.sending.content) <= bufferLength {
+			*c.sending = outputBuffer{content: c.sending.content[:0]}
+			outputBuffers.Put(c.sending)
+		}
+		c.sending = nil
 	}
 	return c.writeErr
 }

@@ -59,7 +59,7 @@ type Gate struct {
 	// TakeUsage resets these four. maxDelay and maxLateness are durations.
 	passedCount, maxDelay, maxLateness atomic.Int64
 	wasEmpty                           atomic.Bool
-	// waitingCount callers are in Wait.
+	// waitingCount counts the callers in Wait, and the shards of a Dispatcher that have a backlog.
 	waitingCount atomic.Int64
 	// servedRank is the rank of the latest to pass, as a time since processStartTime.
 	servedRank atomic.Int64
@@ -98,26 +98,38 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 	return true
 }
 
-// recordPassage requires the turn at g.
 func (g *Gate) recordPassage(arrivalTime time.Time, slack time.Duration) {
 	g.passedCount.Add(1)
-	delay := time.Since(arrivalTime)
-	g.maxDelay.Store(max(g.maxDelay.Load(), int64(delay)))
-	g.maxLateness.Store(max(g.maxLateness.Load(), int64(delay-slack)))
+	g.recordDelay(time.Since(arrivalTime), slack)
+}
+
+func (g *Gate) recordDelay(delay, slack time.Duration) {
+	raiseMaximum(&g.maxDelay, delay)
+	raiseMaximum(&g.maxLateness, delay-slack)
+}
+
+func raiseMaximum(maximum *atomic.Int64, value time.Duration) {
+	for current := maximum.Load(); int64(value) > current && !maximum.CompareAndSwap(current, int64(value)); {
+		current = maximum.Load()
+	}
 }
 
 // Usage describes the callers that have passed a Gate in an interval.
 type Usage struct {
+	// PassedCount omits the turns of a Dispatcher.
 	PassedCount int64
 	// MaxDelay is the longest wait, and MaxLateness the longest beyond its Slack.
 	MaxDelay, MaxLateness time.Duration
-	// WasBusy is set if a caller was in Wait throughout.
+	// WasBusy is set if HasQueue was true throughout.
 	WasBusy bool
 }
 
+// HasQueue reports whether requests wait for a processor.
+func (g *Gate) HasQueue() bool { return g.waitingCount.Load() > 0 }
+
 // TakeUsage describes the interval since its previous call.
 func (g *Gate) TakeUsage() Usage {
-	isEmpty := g.waitingCount.Load() == 0
+	isEmpty := !g.HasQueue()
 	return Usage{g.passedCount.Swap(0), time.Duration(g.maxDelay.Swap(0)), time.Duration(g.maxLateness.Swap(0)), !g.wasEmpty.Swap(isEmpty) && !isEmpty}
 }
 
@@ -145,22 +157,32 @@ type Priority struct {
 	MaxQueueTime time.Duration
 }
 
+// computeRank returns the position in the order of arrival that a request takes. headRank is that of the queue's head.
+func (p Priority) computeRank(arrivalTime, headRank time.Duration) time.Duration {
+	if p.MaxQueueTime > 0 {
+		return min(arrivalTime+p.Slack, headRank+p.MaxQueueTime)
+	}
+	return arrivalTime + p.Slack
+}
+
 // Wait is Admit for a request, which is never refused. Without it, thousands of requests would be runnable at once, and delay
 // each step of the node's own work by seconds. A Gate serves either Admit or Wait.
 func (g *Gate) Wait(priority Priority) {
 	arrivalTime := time.Now()
-	rank := arrivalTime.Sub(processStartTime) + priority.Slack
 	if g.waitingCount.Add(1) == 1 {
 		g.servedRank.Store(int64(arrivalTime.Sub(processStartTime)))
-	} else if priority.MaxQueueTime > 0 {
-		rank = min(rank, time.Duration(g.servedRank.Load())+priority.MaxQueueTime)
 	}
+	rank := priority.computeRank(arrivalTime.Sub(processStartTime), time.Duration(g.servedRank.Load()))
 	g.turnsOnce.Do(func() { g.turns.Capacity = 1 })
 	release, _ := g.turns.Acquire(context.Background(), 1, int64(rank)) // The context never ends.
 	defer release()
 	g.servedRank.Store(int64(min(rank, time.Since(processStartTime))))
 	g.yielder.YieldProcessor()
 	g.recordPassage(arrivalTime, priority.Slack)
+	g.endWait()
+}
+
+func (g *Gate) endWait() {
 	if g.waitingCount.Add(-1) == 0 {
 		g.wasEmpty.Store(true)
 	}

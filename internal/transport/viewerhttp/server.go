@@ -20,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 	"github.com/bolero-sports/spillway/internal/transport/httplimit"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
+	"github.com/bolero-sports/spillway/internal/transport/overload"
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
@@ -58,6 +59,9 @@ type Options struct {
 	Meter *Meter
 	// Checkpoints is optional. It requires a Meter, and excludes ReceivesJoins.
 	Checkpoints CheckpointOptions
+	// RequestGate and GetPriority order the requests that wait for a processor. They are optional, and exclude ReceivesJoins.
+	RequestGate *overload.Gate
+	GetPriority func(*http.Request) overload.Priority
 	Logger      *slog.Logger
 }
 
@@ -108,8 +112,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLifetime()
+	loopOptions := httpsconn.LoopOptions{Handler: httpcall.AllowCrossOrigin(handler), Gate: options.RequestGate, GetPriority: options.GetPriority}
 	server := &http.Server{
-		Handler:      handler,
+		Handler:      loopOptions.WaitAtGate(handler),
 		ReadTimeout:  readTimeout,
 		WriteTimeout: writeTimeout,
 		IdleTimeout:  idleTimeout,
@@ -131,6 +136,15 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		Listener: connlimit.NewFairListener(listener, options.GetMaxConnectionCount), options: options, secure: secure,
 		tuning: newTuningMetrics(options.Metrics), continuations: newContinuationCounter(options),
 	}
+	if !options.ReceivesJoins {
+		loop, err := httpsconn.NewLoop(server, listener, loopOptions)
+		if err != nil {
+			_ = listener.Close() // err is the cause.
+			return fmt.Errorf("serve HTTPS viewers: %w", err)
+		}
+		defer loop.CloseConnections()
+		listener = loop
+	}
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	err := server.Serve(listener)
 	// Further connections wait in the backlog of the supervisor's listener.
@@ -142,6 +156,11 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, opt
 		return fmt.Errorf("serve HTTPS viewers: %w", err)
 	}
 	return nil
+}
+
+// OnReplacement implements httpsconn.Replaceable.
+func (c *viewerConnection) OnReplacement(handle func()) {
+	c.Conn.(*connlimit.Conn).OnReplacement(handle)
 }
 
 // newFailureReporter logs only at the debug level, because failed handshakes are routine on a public port.
