@@ -56,11 +56,11 @@ func (h *Handler) rankCDNPathways(session wire.SessionID, pathway string) []stri
 }
 
 // addCDNPathways returns priority, which holds edges, with the CDNs. The failed ones are last, because they may work for this player.
-func (h *Handler) addCDNPathways(r *manifestRequest, priority []string) []string {
-	if r.isOnWorkingCDN() {
-		priority = slices.Concat(r.cdnPathways, priority)
+func (c *manifestChoice) addCDNPathways(priority []string) []string {
+	if slices.Contains(c.workingCDNs, c.pathway) {
+		priority = slices.Concat(c.workingCDNs, priority)
 	}
-	for _, id := range slices.Concat(r.cdnPathways, h.options.Edge.ListCDNs().RankCDNs(r.ticket.Session).ListPathwayIDs()) {
+	for _, id := range slices.Concat(c.workingCDNs, c.allCDNs) {
 		if !slices.Contains(priority, id) {
 			priority = append(priority, id)
 		}

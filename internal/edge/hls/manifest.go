@@ -33,7 +33,10 @@ const (
 // manifestRequest is one viewer's request for its steering manifest.
 type manifestRequest struct {
 	*http.Request
+	opened *openedTicket
 	ticket *auth.Ticket
+	// cached has the query of the request, or is nil. Its body is nil unless it has been answered before.
+	cached *cachedManifest
 	route  hlsformat.Route
 	// newest is the channel's newest entry, or nil. It was due at dueTime.
 	newest  *media.Entry
@@ -95,15 +98,11 @@ func (h *Handler) parseManifestRequest(request *http.Request, ticketText string)
 	if err != nil {
 		return nil, err
 	}
-	r := &manifestRequest{Request: request, ticket: &opened.Ticket, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
-	query := request.URL.Query()
-	if r.route, err = hlsformat.ParseRoute(ticketText, query); err != nil {
-		return nil, errBadQuery
+	r := &manifestRequest{Request: request, opened: opened, ticket: &opened.Ticket, self: wire.Candidate{ID: h.options.ID, HTTPSHost: request.Host}}
+	if err := r.readRoute(); err != nil {
+		return nil, err
 	}
-	r.route.Secret, r.cdnPathways = r.ticket.Secret, h.rankCDNPathways(r.ticket.Session, r.route.Pathway)
-	if !r.route.ReadPrimary(query) {
-		return nil, errForbidden
-	}
+	r.cdnPathways = h.rankCDNPathways(r.ticket.Session, r.route.Pathway)
 	if recent := h.options.Timeline.ListRecent(r.ticket.Channel); len(recent) > 0 {
 		r.newest = recent[len(recent)-1]
 		r.dueTime = h.options.Timeline.GetDueTime(r.newest)
@@ -167,21 +166,30 @@ func (h *Handler) serveSteeringManifest(writer http.ResponseWriter, request *htt
 	} else if r.server.ID == r.self.ID {
 		h.lastManifestTime.Store(int64(h.options.Edge.GetTime()))
 	}
-	// The player has the renditions of its join, which can be more than those of the newest entry.
-	renditionCount, tracks := media.MaxRenditionCount, []media.Track(nil)
+	choice := manifestChoice{edges: h.rankEdges(r), workingCDNs: r.cdnPathways, allCDNs: h.options.Edge.ListCDNs().RankCDNs(r.ticket.Session).ListPathwayIDs()}
+	choice.manifestSettings = manifestSettings{
+		primary: r.route.Primary, pathway: r.route.Pathway, serverHost: serverHost, ttl: ttl, renditionCount: media.MaxRenditionCount, ignoresClones: r.route.IgnoresClones, isStarting: isStarting,
+		hasInterrupt: r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) && !r.route.IsDASH,
+	}
 	if r.newest != nil {
-		renditionCount, tracks = max(minVariantCount, len(r.newest.Renditions)), r.newest.Tracks
+		// The player has the renditions of its join, which can be more than those of the newest entry.
+		choice.renditionCount, choice.tracks = max(minVariantCount, len(r.newest.Renditions)), r.newest.Tracks
 	}
-	manifest := r.route.BuildManifest(h.rankEdges(r), serverHost, r.ticket.Candidates, renditionCount, tracks, ttl)
-	if r.moveReason == wire.ReasonFailover && r.route.Primary.HTTPSHost != "" && viewerhttp.IsFromScript(request) && !r.route.IsDASH {
-		addInterruptPathway(manifest, r, renditionCount, tracks)
+	h.sendManifest(writer, r, &choice)
+	return nil
+}
+
+// buildManifest may read only choice, and what follows from the ticket and the query of r.
+func (r *manifestRequest) buildManifest(choice *manifestChoice) *hlsformat.Manifest {
+	manifest := r.route.BuildManifest(choice.edges, choice.serverHost, r.ticket.Candidates, choice.renditionCount, choice.tracks, choice.ttl)
+	if choice.hasInterrupt {
+		addInterruptPathway(manifest, r, choice.renditionCount, choice.tracks)
 	}
-	manifest.Priority = h.addCDNPathways(r, manifest.Priority)
-	if isStarting {
+	manifest.Priority = choice.addCDNPathways(manifest.Priority)
+	if choice.isStarting {
 		manifest.Priority = slices.Insert(manifest.Priority, 0, hlsformat.StartPathwayID)
 	}
-	manifest.WriteResponse(writer)
-	return nil
+	return manifest
 }
 
 // rankEdges returns the primary edge, and then those to which the player may change by itself: the ones with room, the full ones and the failed ones.
@@ -227,7 +235,15 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 	} else if !isFirst && !overflow.IsPathwayID(r.route.Pathway) {
 		holdDuration = manifestHoldDuration
 	}
-	for status := h.peers.waitForCurrentStatus(r.Context(), r.route.Primary.ID); ; status = h.peers.waitForStatus(ctx, r.route.Primary.ID, status.pollTime) {
+	mustEnd := func() bool {
+		return h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) >= holdDuration
+	}
+	// The request stays asleep through the polls that can neither move its viewer nor end its hold.
+	isRelevant := func(status *polledStatus) bool {
+		_, mayMove := status.findMove(r.ticket.Session)
+		return mayMove || status.lacksArrival(r.ticket) || !h.mayUseEdge(r.Request, r.route.Primary.ID) || mustEnd()
+	}
+	for status := h.peers.waitForCurrentStatus(r.Context(), r.route.Primary.ID); ; status = h.peers.waitForRelevantStatus(ctx, r.route.Primary.ID, status.pollTime, isRelevant) {
 		move, shouldMove := status.findMove(r.ticket.Session)
 		// A new edge would not make the player skip the backlog of a pause.
 		shouldMove = shouldMove && (move.Reason != wire.ReasonRebalance || !h.isChannelLate(r.ticket.Channel))
@@ -246,7 +262,7 @@ func (h *Handler) updatePrimary(r *manifestRequest, isFirst bool) {
 			}
 			break
 		}
-		if ctx.Err() != nil || h.needsOtherServer(r) && len(r.ticket.Candidates) > 1 || time.Since(startTime) >= holdDuration {
+		if ctx.Err() != nil || mustEnd() {
 			break
 		}
 	}

@@ -355,11 +355,11 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 }
 
 func (r *mediaRequest) newWaitContext() (context.Context, context.CancelFunc) {
-	return context.WithDeadline(r.Context(), r.getWaitDeadline())
+	return context.WithTimeout(r.Context(), r.getMaxWait())
 }
 
-func (r *mediaRequest) getWaitDeadline() time.Time {
-	return time.Now().Add(waitSegmentCount * r.getNewestEntry().TargetDuration)
+func (r *mediaRequest) getMaxWait() time.Duration {
+	return waitSegmentCount * r.getNewestEntry().TargetDuration
 }
 
 // getEntry waits for an entry that is not saved yet.

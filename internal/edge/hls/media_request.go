@@ -177,10 +177,10 @@ func formatLoss(loss float64) []string {
 
 // answerRequest charges limiter for any file but a rendition's segment.
 func (h *Handler) answerRequest(r *mediaRequest, limiter *rate.Limiter) error {
-	ctx := &r.timeout
-	ctx.Reset(r.Context(), r.getWaitDeadline())
+	ctx, now := &r.timeout, time.Now()
+	ctx.Reset(r.Context(), now.Add(r.getMaxWait()))
 	switch {
-	case !r.needsGrant() && !limiter.Allow() && limiter.Wait(ctx) != nil:
+	case !r.needsGrant() && !limiter.AllowN(now, 1) && limiter.Wait(ctx) != nil:
 		return errTooFast
 	case r.dash != dashFile{}:
 		return h.serveDASHFile(ctx, r)

@@ -149,6 +149,11 @@ func (s *polledStatus) getSilenceTime() time.Time {
 	return time.Time{}
 }
 
+// isFailedOrAfter reports whether s, which may be nil, is a failure or from a poll that began after pollTime.
+func (s *polledStatus) isFailedOrAfter(pollTime time.Time) bool {
+	return s != nil && (s.pollTime.After(pollTime) || s.Reason == wire.ReasonFailover)
+}
+
 type peer struct {
 	// status is nil until the first poll ends. changed is closed and replaced after each poll.
 	status      *polledStatus
@@ -157,12 +162,26 @@ type peer struct {
 	// statusTime is the end of the last poll. A value in pollRequests starts the next one of a failed edge without recheckSlot.
 	statusTime   time.Time
 	pollRequests chan struct{}
+	waiters      []*statusWaiter
+}
+
+// statusWaiter is a call of waitForRelevantStatus.
+type statusWaiter struct {
+	// isRelevant is nil once the call has been cancelled.
+	isRelevant func(*polledStatus) bool
+	statuses   chan *polledStatus
 }
 
 // watchPeer returns the latest status of the edge with id, or nil, and a channel that is closed when there is another.
 func (t *peerTable) watchPeer(id wire.EdgeID) (*polledStatus, <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	p := t.usePeer(id)
+	return p.status, p.changed
+}
+
+// usePeer starts or continues the polls of the edge with id. The caller holds t.mutex.
+func (t *peerTable) usePeer(id wire.EdgeID) *peer {
 	p := t.peers[id]
 	if p == nil {
 		p = &peer{changed: make(chan struct{}), pollRequests: make(chan struct{}, 1)}
@@ -170,7 +189,7 @@ func (t *peerTable) watchPeer(id wire.EdgeID) (*polledStatus, <-chan struct{}) {
 		go t.pollPeer(id, p)
 	}
 	p.lastUseTime = time.Now()
-	return p.status, p.changed
+	return p
 }
 
 // waitForCurrentStatus is waitForStatus for a decision that a past failure would make wrong: it repeats a poll that failed over failureLifetime ago.
@@ -218,7 +237,7 @@ func (t *peerTable) waitForRecheck(p *peer) {
 func (t *peerTable) waitForStatus(ctx context.Context, id wire.EdgeID, pollTime time.Time) *polledStatus {
 	for {
 		status, changed := t.watchPeer(id)
-		if status != nil && (status.pollTime.After(pollTime) || status.Reason == wire.ReasonFailover) {
+		if status.isFailedOrAfter(pollTime) {
 			return status
 		}
 		select {
@@ -227,6 +246,42 @@ func (t *peerTable) waitForStatus(ctx context.Context, id wire.EdgeID, pollTime 
 			return &polledStatus{}
 		}
 	}
+}
+
+// waitForRelevantStatus is waitForStatus, but it may skip polls for which isRelevant is false. That runs under t.mutex.
+func (t *peerTable) waitForRelevantStatus(ctx context.Context, id wire.EdgeID, pollTime time.Time, isRelevant func(*polledStatus) bool) *polledStatus {
+	t.mutex.Lock()
+	p := t.usePeer(id)
+	if status := p.status; status.isFailedOrAfter(pollTime) {
+		t.mutex.Unlock()
+		return status
+	}
+	waiter := &statusWaiter{isRelevant, make(chan *polledStatus, 1)}
+	p.waiters = append(p.waiters, waiter)
+	t.mutex.Unlock()
+	select {
+	case status := <-waiter.statuses:
+		return status
+	case <-ctx.Done():
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		waiter.isRelevant = nil
+		return &polledStatus{}
+	}
+}
+
+// wakeWaiters passes p.status to the waiters for which it is relevant, and drops the cancelled ones. The caller holds the table's mutex.
+func (p *peer) wakeWaiters() {
+	if len(p.waiters) > 0 {
+		p.lastUseTime = time.Now()
+	}
+	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *statusWaiter) bool {
+		if waiter.isRelevant != nil && !waiter.isRelevant(p.status) {
+			return false
+		}
+		waiter.statuses <- p.status
+		return true
+	})
 }
 
 func (t *peerTable) pollPeer(id wire.EdgeID, p *peer) {
@@ -272,7 +327,7 @@ func (t *peerTable) storeStatus(id wire.EdgeID, p *peer, status *polledStatus) b
 	if len(p.pollRequests) > 0 {
 		<-p.pollRequests
 	}
-	if time.Since(p.lastUseTime) > peerIdleTimeout {
+	if p.wakeWaiters(); time.Since(p.lastUseTime) > peerIdleTimeout {
 		delete(t.peers, id)
 		return false
 	}

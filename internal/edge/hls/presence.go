@@ -29,7 +29,7 @@ func (p *presence) hasClosedConnection() bool {
 func (s *session) beginResponse() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.activeRequestCount, s.lastRequestTime = s.activeRequestCount+1, time.Now()
+	s.activeRequestCount++
 }
 
 func (s *session) endResponse(request *http.Request) {

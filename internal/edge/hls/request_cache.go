@@ -52,7 +52,10 @@ func (c *requestCache) addPath(request *http.Request, path mediaPath) {
 	}
 }
 
-type playlistQueryKey struct{ trackID, text string }
+type playlistQueryKey struct {
+	trackID string
+	partialQuery
+}
 
 // playlistQuery is what the query of a media playlist says.
 type playlistQuery struct {
@@ -65,7 +68,7 @@ type playlistQuery struct {
 }
 
 func parsePlaylistQuery(key playlistQueryKey) playlistQuery {
-	values, _ := url.ParseQuery(key.text) // As in URL.Query, malformed pairs are ignored.
+	values, _ := url.ParseQuery(key.before + key.after) // As in URL.Query, malformed pairs are ignored.
 	route, err := hlsformat.ParseRoute("", values)
 	var file hlsformat.File
 	file.TrackID = key.trackID
@@ -77,23 +80,28 @@ func parsePlaylistQuery(key playlistQueryKey) playlistQuery {
 }
 
 func (c *requestCache) getQuery(r *mediaRequest) *playlistQuery {
-	key := playlistQueryKey{r.file.TrackID, removeCMCD(r.URL.RawQuery)}
-	if len(key.text) > maxCachedTextLength {
+	key := playlistQueryKey{r.file.TrackID, removeParameter(r.URL.RawQuery, "CMCD=")} // CMCD differs in every request.
+	if len(key.before)+len(key.after) > maxCachedTextLength {
 		return new(parsePlaylistQuery(key))
 	}
 	if query := c.queries.GetValue(key); query != nil {
 		return query
 	}
-	key = playlistQueryKey{strings.Clone(key.trackID), strings.Clone(key.text)}
+	key = playlistQueryKey{strings.Clone(key.trackID), partialQuery{strings.Clone(key.before), strings.Clone(key.after)}}
 	return c.queries.SetValue(key, parsePlaylistQuery(key))
 }
 
-// removeCMCD removes a last parameter CMCD, which differs in every request.
-func removeCMCD(query string) string {
-	if start := strings.LastIndexByte(query, '&') + 1; strings.HasPrefix(query[start:], "CMCD=") {
-		return query[:start]
+// partialQuery is the text before and after one parameter of a query.
+type partialQuery struct{ before, after string }
+
+// removeParameter removes the first parameter that begins with prefix, unless prefix occurs earlier within another.
+func removeParameter(query, prefix string) partialQuery {
+	index := strings.Index(query, prefix)
+	if index < 0 || index > 0 && query[index-1] != '&' {
+		return partialQuery{before: query}
 	}
-	return query
+	_, after, _ := strings.Cut(query[index:], "&")
+	return partialQuery{query[:index], after}
 }
 
 // fileKey has all from which hlsformat.File.Locate finds a file. A revision is another entry.
@@ -148,9 +156,13 @@ type headerField struct {
 }
 
 // captureFields returns the fields that setFields adds to a header.
-func captureFields(setFields func(http.Header)) (fields headerFields) {
+func captureFields(setFields func(http.Header)) headerFields {
 	header := http.Header{}
 	setFields(header)
+	return listFields(header)
+}
+
+func listFields(header http.Header) (fields headerFields) {
 	for name, values := range header {
 		fields = append(fields, headerField{name, slices.Clip(values)})
 	}

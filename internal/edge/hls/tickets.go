@@ -12,14 +12,15 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 )
 
-// A ticketCache is replaced after ticketCacheLifetime, or when it has maxCachedTicketCount tickets.
-const ticketCacheLifetime, maxCachedTicketCount = time.Minute, 1 << 16
+// A ticketCache is replaced after ticketCacheLifetime, or when it holds maxTicketCacheSize bytes. A ticket takes about openedTicketSize.
+const ticketCacheLifetime, maxTicketCacheSize, openedTicketSize = time.Minute, 64 << 20, 1 << 10
 
-// openedTicket is an authentic ticket. Only session changes.
+// openedTicket is an authentic ticket. Only its atomic fields change.
 type openedTicket struct {
 	text string
 	// session has last been admitted for the ticket, and may have ended since.
-	session atomic.Pointer[session]
+	session  atomic.Pointer[session]
+	manifest atomic.Pointer[cachedManifest]
 	auth.Ticket
 }
 
@@ -29,14 +30,14 @@ type ticketCache struct {
 	cipher *auth.TicketCipher
 	// endTime has no monotonic reading, because tickets expire by the wall clock.
 	endTime time.Time
-	count   atomic.Int32
+	size    atomic.Int64
 	// tickets maps a text to its *openedTicket.
 	tickets sync.Map
 }
 
 func (h *Handler) getTicketCache(now time.Time) *ticketCache {
 	cache, cipher := h.tickets.Load(), h.options.Edge.GetTicketCipher()
-	if cache == nil || cache.cipher != cipher || now.After(cache.endTime) || cache.count.Load() >= maxCachedTicketCount {
+	if cache == nil || cache.cipher != cipher || now.After(cache.endTime) || cache.size.Load() >= maxTicketCacheSize {
 		cache = &ticketCache{cipher: cipher, endTime: now.Round(0).Add(ticketCacheLifetime)}
 		h.tickets.Store(cache)
 	}
@@ -59,7 +60,7 @@ func (c *ticketCache) getTicket(text string, now time.Time) (*openedTicket, erro
 	opened := &openedTicket{text: strings.Clone(text), Ticket: ticket}
 	if !expiresSoon {
 		c.tickets.Store(opened.text, opened)
-		c.count.Add(1)
+		c.size.Add(openedTicketSize)
 	}
 	return opened, nil
 }
