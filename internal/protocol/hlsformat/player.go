@@ -9,9 +9,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 )
 
-// libavformatAgents matches ffmpeg, mpv and Kodi.
-var libavformatAgents = regexp.MustCompile(`^(Lavf|(lib)?mpv|Kodi/)`)
-
 // media3Agents matches Android's default, which Media3 leaves in place, and the one that its Util.getUserAgent builds.
 var media3Agents = regexp.MustCompile(`^Dalvik/|\b(ExoPlayerLib|AndroidXMedia3)/`)
 
@@ -56,7 +53,7 @@ func ClassifyPlayer(header http.Header) Player {
 		return PlayerVLC
 	case strings.Contains(agent, "GStreamer"):
 		return PlayerGStreamer
-	case libavformatAgents.MatchString(agent):
+	case strings.HasPrefix(agent, "Lavf"), strings.HasPrefix(agent, "mpv"), strings.HasPrefix(agent, "libmpv"), strings.HasPrefix(agent, "Kodi/"):
 		return PlayerLibavformat
 	case isApple && isBrowser:
 		return PlayerSafari
