@@ -239,9 +239,7 @@ func (a *Agent) handleMirroredPacket(packet *dataplane.Packet) {
 func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload []byte, source netip.AddrPort) {
 	switch datagramType {
 	case datagramConnections:
-		for ; len(payload) >= recordLength; payload = payload[recordLength:] {
-			a.requests.addConnection(parseRecord([recordLength]byte(payload)))
-		}
+		a.requests.addRecords(payload)
 	case datagramOpening:
 		a.openings.addDatagram(payload)
 	case datagramLease:

@@ -21,40 +21,67 @@ const (
 	maxConnectionCount = 1 << 19
 
 	// A record is the two IPv6 or IPv4-mapped addresses, the client's port and the two sequence numbers.
-	recordLength = 16 + 16 + 2 + 4 + 4
+	keyLength    = 16 + 16 + 2
+	recordLength = keyLength + 4 + 4
 	// maxBatchLength bytes of records fit in a datagram.
 	maxBatchLength = (maxDatagramLength - 1 - tagLength) / recordLength * recordLength
 )
 
-type connectionKey struct {
-	server netip.Addr
-	client netip.AddrPort
+// connectionKey is the start of a record. It has no pointer, so the garbage collector skips the tables.
+type connectionKey [keyLength]byte
+
+func newConnectionKey(connection dataplane.Connection) (key connectionKey) {
+	server, client := connection.Server.As16(), connection.Client.Addr().As16()
+	copy(key[:], server[:])
+	copy(key[len(server):], client[:])
+	binary.BigEndian.PutUint16(key[len(server)+len(client):], connection.Client.Port())
+	return key
 }
 
+// connectionTable maps the start of a record to its rest.
 type connectionTable struct {
-	*expiring.Map[connectionKey, dataplane.Connection]
+	*expiring.Map[connectionKey, [recordLength - keyLength]byte]
 }
 
 func newConnectionTable(lifetime time.Duration) connectionTable {
-	return connectionTable{expiring.NewMap[connectionKey, dataplane.Connection](lifetime, maxConnectionCount)}
+	return connectionTable{expiring.NewMap[connectionKey, [recordLength - keyLength]byte](lifetime, maxConnectionCount)}
 }
 
 func (t connectionTable) addConnection(connection dataplane.Connection) {
-	t.SetValue(connectionKey{connection.Server, connection.Client}, connection)
+	t.addRecords(appendRecord(make([]byte, 0, recordLength), connection))
+}
+
+func (t connectionTable) addRecords(records []byte) {
+	t.SetValues(func(yield func(connectionKey, [recordLength - keyLength]byte) bool) {
+		for len(records) >= recordLength && yield(connectionKey(records), [recordLength - keyLength]byte(records[keyLength:])) {
+			records = records[recordLength:]
+		}
+	})
+}
+
+// listConnections returns the connections to server.
+func (t connectionTable) listConnections(server netip.Addr) (connections []dataplane.Connection) {
+	prefix := server.As16()
+	for key, numbers := range t.CopyElements() {
+		if [len(prefix)]byte(key[:]) == prefix {
+			connections = append(connections, parseRecord([recordLength]byte(append(key[:], numbers[:]...))))
+		}
+	}
+	return connections
 }
 
 // listConnections returns each known connection to server once, with its latest record.
 func (a *Agent) listConnections(server netip.Addr) []dataplane.Connection {
-	handshakes := slices.DeleteFunc(a.handshakes.ListValues(), func(c dataplane.Connection) bool {
-		request, isKnown := a.requests.GetValue(connectionKey{c.Server, c.Client})
-		return isKnown && request.ServerSequence-c.ServerSequence < maxHandshakeDistance
+	handshakes := slices.DeleteFunc(a.handshakes.listConnections(server), func(c dataplane.Connection) bool {
+		numbers, isKnown := a.requests.GetValue(newConnectionKey(c))
+		return isKnown && binary.BigEndian.Uint32(numbers[:])-c.ServerSequence < maxHandshakeDistance
 	})
-	return slices.DeleteFunc(slices.Concat(a.requests.ListValues(), handshakes), func(c dataplane.Connection) bool { return c.Server != server })
+	return append(a.requests.listConnections(server), handshakes...)
 }
 
 func appendRecord(data []byte, connection dataplane.Connection) []byte {
-	server, client := connection.Server.As16(), connection.Client.Addr().As16()
-	data = binary.BigEndian.AppendUint16(append(append(data, server[:]...), client[:]...), connection.Client.Port())
+	key := newConnectionKey(connection)
+	data = append(data, key[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, connection.ServerSequence), connection.ClientSequence)
 }
 

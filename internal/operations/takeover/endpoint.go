@@ -8,19 +8,20 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
-	"github.com/bolero-sports/spillway/internal/system/timerfd"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (
 	// replicationInterval is the longest that a record waits for others to share its datagram.
 	replicationInterval = 20 * time.Millisecond
-	// maxPendingRecordCount per replicationInterval keeps a flood of forged packets from displacing the replicas' renewals.
-	maxPendingRecordCount = 2048
-	acceptRetryInterval   = 100 * time.Millisecond
+	// maxRecordRate, per second, keeps a flood of forged packets from displacing the replicas' renewals.
+	maxRecordRate, maxRecordBurst = 100_000, 2048
+	acceptRetryInterval           = 100 * time.Millisecond
 )
 
 // Announcements and probes are repeated after each of these pauses, for lost packets and for servers that were not yet prepared.
@@ -64,24 +65,7 @@ func (e *endpoint) open() (err error) {
 		return err
 	}
 	context.AfterFunc(ctx, func() { capture.Close() })
-	timer, err := timerfd.New()
-	if err != nil {
-		return err
-	}
-	records := make(chan dataplane.Connection, maxPendingRecordCount)
-	m.receivers.Go(func() {
-		capture.ReadPackets(func(packet *dataplane.Packet) {
-			connection := packet.GetConnection()
-			if !m.isOwn {
-				m.clients.SetValue(connection.Client.Addr(), struct{}{})
-			}
-			select {
-			case records <- connection:
-			default: // The connection's next request makes up for it.
-			}
-		})
-	})
-	e.tasks.Go(func() { e.replicateConnections(ctx, records, timer) })
+	m.receivers.Go(func() { e.replicateConnections(ctx, capture) })
 	return nil
 }
 
@@ -186,24 +170,29 @@ func (e *endpoint) passConnections(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (e *endpoint) replicateConnections(ctx context.Context, records <-chan dataplane.Connection, timer *timerfd.Timer) {
-	defer timer.Close()
-	for {
-		var pending []byte
-		select {
-		case connection := <-records:
-			pending = appendRecord(nil, connection)
-		case <-ctx.Done():
-			return
+// replicateConnections returns when capture is closed. It is no part of open, which would wait for the kernel to set up the capture's memory.
+func (e *endpoint) replicateConnections(ctx context.Context, capture *dataplane.Capture) {
+	m, limiter := e.member, rate.NewLimiter(maxRecordRate, maxRecordBurst)
+	var records []byte
+	replicate := func(connections []dataplane.Connection) {
+		if !m.isOwn {
+			for _, connection := range connections {
+				m.clients.SetValue(connection.Client.Addr(), struct{}{})
+			}
 		}
-		_ = timer.SleepUntil(time.Now().Add(replicationInterval)) // It fails only after Close.
-		for range len(records) {
-			pending = appendRecord(pending, <-records)
+		// A connection's next request makes up for a record that is dropped.
+		connections, records = connections[max(len(connections)-int(limiter.Tokens()), 0):], records[:0]
+		limiter.AllowN(time.Now(), len(connections))
+		for _, connection := range connections {
+			records = appendRecord(records, connection)
 		}
 		var replicas []lease.ID
-		for _, replica := range e.member.latestOrder.Load().replicas {
+		for _, replica := range m.latestOrder.Load().replicas {
 			replicas = append(replicas, replica.ID)
 		}
-		e.sendRecords(pending, e.member.findPeerAddresses(ctx, replicas))
+		e.sendRecords(records, m.findPeerAddresses(ctx, replicas))
+	}
+	if err := capture.ReadConnections(replicationInterval, replicate); err != nil {
+		m.logger.Error("cannot read the requests to a service address, so its successors will not probe their connections", "address", e.address, "error", err)
 	}
 }

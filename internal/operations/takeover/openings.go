@@ -89,7 +89,7 @@ func (t *openingTable) addPacket(packet *dataplane.Packet) {
 	t.updateMutex.Lock()
 	defer t.updateMutex.Unlock()
 	connection := packet.GetConnection()
-	key := connectionKey{connection.Server, connection.Client}
+	key := newConnectionKey(connection)
 	known, isKnown := t.openings.GetValue(key)
 	switch {
 	case packet.IsFromServer():
@@ -118,7 +118,7 @@ func (t *openingTable) addDatagram(payload []byte) {
 	t.updateMutex.Lock()
 	defer t.updateMutex.Unlock()
 	connection := parseRecord([recordLength]byte(payload))
-	key := connectionKey{connection.Server, connection.Client}
+	key := newConnectionKey(connection)
 	known, _ := t.openings.GetValue(key)
 	if !known.isAccepted || known.Connection != connection {
 		known = opening{Connection: connection, isAccepted: true}
@@ -130,6 +130,6 @@ func (t *openingTable) addDatagram(payload []byte) {
 
 // findOpening returns the opening of connection if its client has received nothing but the SYN-ACK.
 func (t *openingTable) findOpening(connection dataplane.Connection) (found opening, isUnanswered bool) {
-	found, _ = t.openings.GetValue(connectionKey{connection.Server, connection.Client})
+	found, _ = t.openings.GetValue(newConnectionKey(connection))
 	return found, found.isAccepted && found.ServerSequence == connection.ServerSequence
 }

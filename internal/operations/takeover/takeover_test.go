@@ -86,7 +86,7 @@ func TestConnectionTableKeepsTheNewestNumbersForALimitedTime(t *testing.T) {
 			active.ServerSequence += 1000
 			table.addConnection(parseRecord([recordLength]byte(appendRecord(nil, active))))
 		}
-		if actual := table.ListValues(); !slices.Equal(actual, []dataplane.Connection{active}) {
+		if actual := append(table.listConnections(active.Server), table.listConnections(netip.MustParseAddr("2001:db8::1"))...); !slices.Equal(actual, []dataplane.Connection{active}) {
 			t.Errorf("got %v, expected only %v", actual, active)
 		}
 	})

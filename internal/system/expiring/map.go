@@ -2,6 +2,7 @@
 package expiring
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -37,8 +38,27 @@ func (m *Map[Key, Value]) lockAndRotate() {
 func (m *Map[Key, Value]) SetValue(key Key, value Value) {
 	m.lockAndRotate()
 	defer m.mutex.Unlock()
-	if _, isKnown := m.current[key]; isKnown || len(m.current) < m.maxCount {
-		m.current[key] = value
+	m.setValue(key, value)
+}
+
+// SetValues is SetValue for each of elements, which must not call a method of m.
+func (m *Map[Key, Value]) SetValues(elements iter.Seq2[Key, Value]) {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	for key, value := range elements {
+		m.setValue(key, value)
+	}
+}
+
+// setValue renews an element of the current generation with one access, because each misses the caches.
+func (m *Map[Key, Value]) setValue(key Key, value Value) {
+	count := len(m.current)
+	if count >= m.maxCount {
+		if _, isKnown := m.current[key]; !isKnown {
+			return
+		}
+	}
+	if m.current[key] = value; len(m.current) > count {
 		delete(m.previous, key)
 	}
 }
@@ -71,4 +91,13 @@ func (m *Map[Key, Value]) ListValues() []Value {
 	m.lockAndRotate()
 	defer m.mutex.Unlock()
 	return slices.AppendSeq(slices.Collect(maps.Values(m.current)), maps.Values(m.previous))
+}
+
+// CopyElements returns the present elements.
+func (m *Map[Key, Value]) CopyElements() map[Key]Value {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	elements := maps.Clone(m.current)
+	maps.Copy(elements, m.previous)
+	return elements
 }

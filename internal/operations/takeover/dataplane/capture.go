@@ -22,8 +22,10 @@ const (
 	// MaxOpeningLength bounds the client's bytes that a replica keeps. A ClientHello with a post-quantum key and a ticket has about 2 kB.
 	MaxOpeningLength = 4 << 10
 	// headersLength covers the longest IPv4 and TCP headers.
-	headersLength     = 60 + tcprepair.MaxHeaderLength
-	captureBufferSize = 4 << 20
+	headersLength = 60 + tcprepair.MaxHeaderLength
+	// requestHeadersLength may omit TCP's options.
+	requestHeadersLength = 60 + tcprepair.HeaderLength
+	captureBufferSize    = 4 << 20
 	// maxRequestLength bounds the bytes before a captured packet that may have been lost. It is within the window that a NAT accepts.
 	maxRequestLength                       = 32 << 10
 	ipv4ProtocolOffset, ipv6ProtocolOffset = 9, 6
@@ -65,7 +67,7 @@ type Capture struct {
 
 // CaptureRequests returns the last packet of each write that a client makes to address, except those that a Binding forwards.
 func (l *Link) CaptureRequests(address netip.AddrPort) (*Capture, error) {
-	return l.capturePort(address, requireValue(bpf.LoadIndirect{Off: tcpFlags.offset, Size: 1}, bpf.JumpBitsSet, tcprepair.FlagPSH))
+	return l.capturePort(address, requireValue(bpf.LoadIndirect{Off: tcpFlags.offset, Size: 1}, bpf.JumpBitsSet, tcprepair.FlagPSH), requestHeadersLength)
 }
 
 // requireValue returns the instructions that drop a packet unless the result of load and value meet condition.
@@ -74,7 +76,7 @@ func requireValue(load bpf.Instruction, condition bpf.JumpTest, value uint32) []
 }
 
 // capturePort returns the TCP packets to address that pass condition, for which bpf.RegX holds the offset of the TCP header.
-func (l *Link) capturePort(address netip.AddrPort, condition []bpf.Instruction) (*Capture, error) {
+func (l *Link) capturePort(address netip.AddrPort, condition []bpf.Instruction, maxLength uint32) (*Capture, error) {
 	family := getFamily(address.Addr())
 	program, protocolOffset := []bpf.Instruction{bpf.LoadMemShift{}}, uint32(ipv4ProtocolOffset)
 	if family == &familyIPv6 {
@@ -86,7 +88,7 @@ func (l *Link) capturePort(address netip.AddrPort, condition []bpf.Instruction) 
 		word := binary.BigEndian.Uint32(address.Addr().AsSlice()[offset:])
 		program = append(program, requireValue(bpf.LoadAbsolute{Off: family.destination.offset + offset, Size: 4}, bpf.JumpEqual, word)...)
 	}
-	return l.openCapture(family.etherType, program, headersLength)
+	return l.openCapture(family.etherType, program, maxLength)
 }
 
 // CaptureMirrors returns the first packets of the connections of the machines that have this one among their State.Replicas.

@@ -52,5 +52,5 @@ func setMetadata(key expr.MetaKey, value ...byte) statement {
 
 // CaptureOrphans returns the packets that State.HoldsOrphans withholds from the kernel.
 func (b *Binding) CaptureOrphans() (*Capture, error) {
-	return b.link.capturePort(b.address, requireValue(bpf.LoadExtension{Num: bpf.ExtMark}, bpf.JumpEqual, orphanMark))
+	return b.link.capturePort(b.address, requireValue(bpf.LoadExtension{Num: bpf.ExtMark}, bpf.JumpEqual, orphanMark), headersLength)
 }

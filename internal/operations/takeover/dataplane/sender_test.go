@@ -27,18 +27,17 @@ func setDropping(socket *net.TCPConn, isDropping bool) (err error) {
 	return errors.Join(controlErr, err)
 }
 
-func TestProbeAcknowledgesNoPacketThatTheServerHasLost(t *testing.T) {
+// connectClient returns the two ends of a connection to a machine, with its Capture of requests and its Sender.
+func connectClient(t *testing.T) (client net.Conn, server *net.TCPConn, capture *Capture, sender *Sender) {
 	router, err := lan.NewNamespace()
 	if err != nil {
 		testutil.SkipOutsideCI(t, err.Error())
 	}
-	defer router.Close()
+	t.Cleanup(func() { router.Close() })
 	network := testutil.RequireValue(lan.NewNetwork(router, lan.InterfaceName, netip.MustParsePrefix("198.18.0.99/24")))
-	defer network.Close()
+	t.Cleanup(func() { network.Close() })
 	machine, address := testutil.RequireValue(network.AddMachine(netip.MustParsePrefix("198.18.0.1/24"))), netip.MustParseAddrPort("198.18.0.1:443")
 	var listener *net.TCPListener
-	var capture *Capture
-	var sender *Sender
 	testutil.RequireSuccess(t, machine.CallInside(func() error {
 		links := testutil.RequireValue(ListLinks())
 		link := links[slices.IndexFunc(links, func(link Link) bool { return link.Name == lan.InterfaceName })]
@@ -46,17 +45,21 @@ func TestProbeAcknowledgesNoPacketThatTheServerHasLost(t *testing.T) {
 		capture, sender = testutil.RequireValue(link.CaptureRequests(address)), testutil.RequireValue(OpenSender(address))
 		return nil
 	}))
-	defer listener.Close()
-	defer capture.Close()
-	defer sender.Close()
-	var client net.Conn
+	t.Cleanup(func() { listener.Close() })
+	t.Cleanup(func() { capture.Close() })
+	t.Cleanup(func() { sender.Close() })
 	testutil.RequireSuccess(t, router.CallInside(func() (err error) {
 		client, err = net.Dial("tcp", address.String())
 		return err
 	}))
-	defer client.Close()
-	server := testutil.RequireValue(listener.AcceptTCP())
-	defer server.Close()
+	t.Cleanup(func() { client.Close() })
+	server = testutil.RequireValue(listener.AcceptTCP())
+	t.Cleanup(func() { server.Close() })
+	return client, server, capture, sender
+}
+
+func TestProbeAcknowledgesNoPacketThatTheServerHasLost(t *testing.T) {
+	client, server, capture, sender := connectClient(t)
 	records := make(chan Connection, 100)
 	go capture.ReadPackets(func(packet *Packet) { records <- packet.GetConnection() })
 
