@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/node/pki"
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -46,7 +47,15 @@ func (e *Environment) SendVerdict(verdict *supervision.Verdict) {
 
 // DialPeer opens a mutual TLS connection to the node at address, with the priority of control requests.
 func (e *Environment) DialPeer(ctx context.Context, address string) (net.Conn, error) {
-	return dialTLS(ctx, e.Network, e.state.Load(), address)
+	return dialTLS(ctx, rawNetwork{e.Network}, e.state.Load(), address)
+}
+
+// rawNetwork dials connections whose writes, which are on the path of a viewer's request, do not wake the runtime's monitor thread.
+type rawNetwork struct{ Network }
+
+func (n rawNetwork) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := n.Network.DialContext(ctx, network, address)
+	return rawsocket.NewStream(connection), err
 }
 
 // handleNotice takes the connection of a notice with an orphan, which is nil if it has none.

@@ -7,7 +7,9 @@
 package resumption
 
 import (
+	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -15,8 +17,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 )
 
-// maxFrameLength covers the header and session of a segment's response, and a live playlist.
-const maxFrameLength = 4 << 10
+const (
+	// maxFrameLength covers the header and session of a segment's response, and a live playlist.
+	maxFrameLength = 4 << 10
+	// A frame's length precedes it, and its responseHeader comes first.
+	lengthSize, headerLength = 2, 48
+)
 
 // connectionKey has IPv6 or IPv4-mapped addresses.
 type connectionKey struct {
@@ -71,32 +77,42 @@ func (r *response) findOffset(sequence uint32) (offset uint32, isWithin bool) {
 
 // appendFrame appends a 16-bit length, header, and the result of appendCheckpoint. It returns nil beyond maxFrameLength.
 func appendFrame(data []byte, header *responseHeader, appendCheckpoint func([]byte) []byte) []byte {
-	start := len(data) + 2
+	start := len(data) + lengthSize
 	if data = appendCheckpoint(header.appendFields(append(data, 0, 0))); len(data)-start > maxFrameLength {
 		return nil
 	}
-	binary.BigEndian.PutUint16(data[start-2:], uint16(len(data)-start))
+	binary.BigEndian.PutUint16(data[start-lengthSize:], uint16(len(data)-start))
 	return data
 }
 
-// readFrame returns io.EOF at the end of a frame.
-func readFrame(reader io.Reader) (*response, error) {
-	var prefix [2]byte
-	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
-		return nil, err
+// parseFields is the inverse of appendFields. data has headerLength bytes.
+func (h *responseHeader) parseFields(data []byte) {
+	order := binary.BigEndian
+	h.Start.Connection = connectionKey{[16]byte(data), [16]byte(data[16:]), order.Uint16(data[32:]), order.Uint16(data[34:])}
+	h.Start.Sequence, h.WireLength = order.Uint32(data[36:]), order.Uint32(data[40:])
+	h.Parameters = tcprepair.Parameters{MSS: order.Uint16(data[44:]), Options: data[46], WindowScales: data[47]}
+}
+
+// readFrame returns io.EOF at the end of a frame. The result is valid until the next use of reader, which has room for a frame.
+func readFrame(reader *bufio.Reader) (result response, err error) {
+	prefix, err := reader.Peek(lengthSize)
+	if errors.Is(err, io.EOF) && len(prefix) > 0 {
+		return result, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return result, err
 	}
-	length := binary.BigEndian.Uint16(prefix[:])
-	if length > maxFrameLength {
-		return nil, fmt.Errorf("a frame must have at most %d bytes, got %d", maxFrameLength, length)
+	length := int(binary.BigEndian.Uint16(prefix))
+	if length < headerLength || length > maxFrameLength {
+		return result, fmt.Errorf("a frame must have %d to %d bytes, got %d", headerLength, maxFrameLength, length)
 	}
-	frame, result := make([]byte, length), &response{}
-	if _, err := io.ReadFull(reader, frame); err != nil {
-		return nil, err
+	frame, err := reader.Peek(lengthSize + length)
+	if errors.Is(err, io.EOF) {
+		return result, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return result, err
 	}
-	headerLength, err := binary.Decode(frame, binary.BigEndian, &result.responseHeader)
-	if err != nil {
-		return nil, fmt.Errorf("frame of %d bytes: %w", length, err)
-	}
-	result.checkpoint = frame[headerLength:]
-	return result, nil
+	result.parseFields(frame[lengthSize:])
+	result.checkpoint = frame[lengthSize+headerLength:]
+	_, err = reader.Discard(len(frame))
+	return result, err
 }

@@ -3,6 +3,7 @@ package resumption
 import (
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
@@ -11,6 +12,10 @@ import (
 
 // A response of up to maxAtomicLength bytes enters the kernel in one write, so the death of the process cannot cut it.
 const maxAtomicLength = 16 << 10
+
+type frameBuffer [lengthSize + maxFrameLength]byte
+
+var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 // connectionLog implements checkpoint.Log.
 type connectionLog struct {
@@ -75,7 +80,9 @@ func (l *connectionLog) copyResponse(saved *checkpoint.Checkpoint) (wireLength u
 		return wireLength // The former process has sent the copies, and a new one has no link yet.
 	}
 	header := responseHeader{position{l.origin.Connection, l.origin.Sequence + uint32(saved.Offsets.Sent)}, wireLength, l.parameters}
-	if !l.isReadable || !sendFrame(encodeResponse(&header, saved), (*l.resumer.routes.Load())[l.server]) {
+	buffer := frameBuffers.Get().(*frameBuffer)
+	defer frameBuffers.Put(buffer)
+	if !l.isReadable || !sendFrame(encodeResponse(buffer[:0], &header, saved), (*l.resumer.routes.Load())[l.server]) {
 		l.resumer.uncopiedResponses.Inc()
 		return 0
 	}
@@ -83,8 +90,8 @@ func (l *connectionLog) copyResponse(saved *checkpoint.Checkpoint) (wireLength u
 	return wireLength
 }
 
-// encodeResponse returns nil for a response whose text is too long.
-func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte {
+// encodeResponse appends a frame to data. It returns nil for a response whose text is too long.
+func encodeResponse(data []byte, header *responseHeader, saved *checkpoint.Checkpoint) []byte {
 	for _, output := range saved.Outputs {
 		if len(output.Prefix) > maxFrameLength {
 			return nil
@@ -92,7 +99,7 @@ func encodeResponse(header *responseHeader, saved *checkpoint.Checkpoint) []byte
 	}
 	stripped := saved.GetResponse()
 	stripped.Session = saved.Session
-	return appendFrame(make([]byte, 0, maxFrameLength/4), header, stripped.Encode)
+	return appendFrame(data, header, stripped.Encode)
 }
 
 // sendFrame writes frame to the first link that works, so that it leaves the machine before the response does.

@@ -1,6 +1,7 @@
 package resumption
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -22,39 +23,56 @@ const (
 	responseLifetime = 30 * time.Second
 	// maxResponseCount bounds one generation of a table.
 	maxResponseCount = 1 << 17
+	// frameBufferLength holds a frame and a TLS record.
+	frameBufferLength = 32 << 10
 )
 
 // table holds the latest response of each connection that this edge has a copy of.
 type table struct {
+	// mutex guards the elements of responses, whose memory a connection's next response reuses.
+	mutex     *sync.Mutex
 	responses *expiring.Map[connectionKey, *response]
 	// readers has the keys of type *linkReader.
 	readers *sync.Map
 }
 
 func newTable() table {
-	return table{expiring.NewMap[connectionKey, *response](responseLifetime, maxResponseCount), &sync.Map{}}
+	return table{&sync.Mutex{}, expiring.NewMap[connectionKey, *response](responseLifetime, maxResponseCount), &sync.Map{}}
 }
 
-// findResponse returns nil unless missing is within or at the end of a known response.
+// findResponse returns a copy, or nil unless missing is within or at the end of a known response.
 func (t table) findResponse(missing position) (found *response, offset uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if found, isKnown := t.responses.GetValue(missing.Connection); isKnown {
 		if offset, isWithin := found.findOffset(missing.Sequence); isWithin {
-			return found, offset
+			return &response{found.responseHeader, bytes.Clone(found.checkpoint)}, offset
 		}
 	}
 	return nil, 0
 }
 
+// setResponse does not retain received.
+func (t table) setResponse(received *response) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stored := t.responses.RenewValue(received.Start.Connection, func() *response { return &response{} })
+	if len(received.checkpoint) > cap(stored.checkpoint) {
+		stored.checkpoint = nil // append would double the capacity.
+	}
+	stored.responseHeader, stored.checkpoint = received.responseHeader, append(stored.checkpoint[:0], received.checkpoint...)
+}
+
 // addFrames returns nil at the end of reader.
 func (t table) addFrames(reader io.Reader) error {
-	for {
-		received, err := readFrame(reader)
+	for frames := bufio.NewReaderSize(reader, frameBufferLength); ; {
+		received, err := readFrame(frames)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		t.responses.SetValue(received.Start.Connection, received)
+		t.setResponse(&received)
 	}
 }
 

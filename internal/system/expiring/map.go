@@ -63,6 +63,20 @@ func (m *Map[Key, Value]) setValue(key Key, value Value) {
 	}
 }
 
+// RenewValue renews and returns the element with key, which it first adds if there is none. A full map does not keep the result of newValue.
+func (m *Map[Key, Value]) RenewValue(key Key, newValue func() Value) Value {
+	m.lockAndRotate()
+	defer m.mutex.Unlock()
+	value, isKnown := m.current[key]
+	if !isKnown {
+		if value, isKnown = m.previous[key]; !isKnown {
+			value = newValue()
+		}
+		m.setValue(key, value)
+	}
+	return value
+}
+
 // GetValue does not renew the element.
 func (m *Map[Key, Value]) GetValue(key Key) (value Value, isKnown bool) {
 	m.lockAndRotate()

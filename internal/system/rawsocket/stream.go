@@ -70,9 +70,14 @@ type streamListener struct{ net.Listener }
 
 func (l streamListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
+	return NewStream(connection), err
+}
+
+// NewStream makes a TCP connection read and write without notifying the scheduler. It returns any other connection unchanged.
+func NewStream(connection net.Conn) net.Conn {
 	if tcp, isSocket := connection.(*net.TCPConn); isSocket {
 		socket, _ := tcp.SyscallConn() // It fails only for a nil connection.
-		return &stream{Conn: connection, socket: socket}, nil
+		return &stream{Conn: connection, socket: socket}
 	}
-	return connection, err
+	return connection
 }

@@ -113,14 +113,16 @@ func ReadState(socket syscall.RawConn) (sequence uint32, parameters Parameters, 
 // SetCloseWithheld marks a connection whose FIN or reset the fence of its service address drops. The kernel sends one
 // when the last process with the socket dies, which would end a response that another machine is about to finish.
 func SetCloseWithheld(socket syscall.RawConn, isWithheld bool) {
-	priority := 0
+	control := func(descriptor uintptr) { setPriority(descriptor, 0) }
 	if isWithheld {
-		priority = WithheldClosePriority
+		control = func(descriptor uintptr) { setPriority(descriptor, WithheldClosePriority) }
 	}
-	// Only a closed socket fails.
-	_ = controlSocket(socket, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY, priority)
-	})
+	_ = socket.Control(control) // Only a closed socket fails.
+}
+
+// setPriority is on the path of a request, where unix.SetsockoptInt would wake the runtime's monitor thread.
+func setPriority(descriptor uintptr, priority int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY, uintptr(unsafe.Pointer(&priority)), unsafe.Sizeof(priority), 0)
 }
 
 // RestoreConnection returns an established socket whose next write has the sequence number segment.Acknowledgment. The client must
