@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/bolero-sports/spillway/internal/transport/owners"
@@ -103,6 +104,8 @@ func formatAddressOwner(address net.Addr) string {
 type Conn struct {
 	net.Conn
 	listener *limitedListener
+	// hasOwner spares the further calls of SetOwner the listener's mutex.
+	hasOwner atomic.Bool
 	// handleReplacement is optional.
 	handleReplacement func()
 	// index is nil once the connection is closed. The listener's mutex guards these fields.
@@ -115,6 +118,10 @@ type Conn struct {
 // SetOwner counts the connection for an authenticated owner instead of its address, which
 // thousands of viewers behind one NAT may share. Only the first call has an effect.
 func (c *Conn) SetOwner(owner string) {
+	if c.hasOwner.Load() {
+		return
+	}
+	defer c.hasOwner.Store(true)
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	if c.index == &c.listener.anonymous {

@@ -30,6 +30,7 @@ var (
 const (
 	classPath = 1 << iota
 	classQuery
+	className
 	classValue
 )
 
@@ -38,6 +39,9 @@ var byteClasses = func() (classes [256]uint8) {
 		character := byte(index)
 		if character >= ' ' && character != 0x7f || character == '\t' {
 			classes[index] |= classValue
+		}
+		if httpguts.IsTokenRune(rune(character)) {
+			classes[index] |= className
 		}
 		if character > ' ' && character < 0x7f {
 			classes[index] |= classQuery
@@ -128,7 +132,7 @@ func (p *Parser) parseFields(request *http.Request, lines string) bool {
 		lineLength := strings.IndexByte(lines, '\n') + 1
 		line, hasCRLF := strings.CutSuffix(lines[:lineLength], "\r\n")
 		name, value, hasColon := strings.Cut(line, ":")
-		if lines = lines[lineLength:]; !hasCRLF || !hasColon || index == maxFieldCount || !httpguts.ValidHeaderFieldName(name) || !hasOnlyClass(value, classValue) {
+		if lines = lines[lineLength:]; !hasCRLF || !hasColon || index == maxFieldCount || name == "" || !hasOnlyClass(name, className) || !hasOnlyClass(value, classValue) {
 			return false
 		}
 		name, p.values[index] = textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(value)

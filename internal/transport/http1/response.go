@@ -9,8 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/net/http/httpguts"
 )
 
 // maxBufferedLength is net/http's: a body of up to this length gets a Content-Length if its handler sets none.
@@ -25,19 +23,13 @@ type Sink interface {
 	SendBody(data []byte, totalLength int) error
 }
 
-// Response is an http.ResponseWriter with the output of net/http. It has no informational status, no trailer and no other transfer coding than its own.
+// Response is an http.ResponseWriter with the output of net/http, except for the order of its fields. It has no informational status, no trailer and no other transfer coding than its own.
 type Response struct {
 	sink   Sink
 	header http.Header
 	// head is the status line and the handler's fields, from WriteHeader until the Sink has them. buffered is the body's start until then.
 	head, buffered []byte
-	fields         []field
 	responseState
-}
-
-type field struct {
-	name   string
-	values []string
 }
 
 type responseState struct {
@@ -76,16 +68,11 @@ func (r *Response) WriteHeader(status int) {
 	} else {
 		r.head = fmt.Appendf(r.head, " status code %d\r\n", status)
 	}
-	r.fields = r.fields[:0]
 	for name, values := range r.header {
 		if r.inspectField(name, values) {
-			r.fields = append(r.fields, field{name, values})
-		}
-	}
-	slices.SortFunc(r.fields, func(a, b field) int { return strings.Compare(a.name, b.name) })
-	for _, each := range r.fields {
-		for _, value := range each.values {
-			r.head = appendField(r.head, each.name, value)
+			for _, value := range values {
+				r.head = appendField(r.head, name, value)
+			}
 		}
 	}
 }
@@ -118,7 +105,7 @@ func (r *Response) inspectField(name string, values []string) bool {
 	case "Transfer-Encoding", "Trailer":
 		return false
 	}
-	return httpguts.ValidHeaderFieldName(name)
+	return name != "" && hasOnlyClass(name, className)
 }
 
 var newlineReplacer = strings.NewReplacer("\r", " ", "\n", " ")

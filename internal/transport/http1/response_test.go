@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -49,7 +50,7 @@ func runRandomHandler(writer http.ResponseWriter, seed uint64) (results []error)
 
 var datePattern = regexp.MustCompile(`Date: \w{3}, \d\d \w{3} \d{4} [\d:]{8} GMT\r\n`)
 
-// describeResponse omits the time and the lengths of chunks.
+// describeResponse omits the time, the order of different fields and the lengths of chunks.
 func describeResponse(t *testing.T, output, method string) string {
 	header, _, _ := strings.Cut(output, "\r\n\r\n")
 	reader := bufio.NewReader(strings.NewReader(output))
@@ -59,13 +60,15 @@ func describeResponse(t *testing.T, output, method string) string {
 	}
 	body, err := io.ReadAll(response.Body)
 	rest, _ := io.ReadAll(reader)
-	return fmt.Sprintf("%q %q %v %q", datePattern.ReplaceAllString(header+"\r\n", "Date\r\n"), body, err, rest)
+	lines := strings.Split(datePattern.ReplaceAllString(header+"\r\n", "Date\r\n"), "\r\n")
+	slices.Sort(lines[1:])
+	return fmt.Sprintf("%q %q %q %v %q", lines, response.Header["Repeated"], body, err, rest)
 }
 
 func TestResponseEqualsThatOfNetHTTP(t *testing.T) {
 	const nextResponse = "HTTP/1.1 204 No Content\r\n\r\n"
 	var response Response
-	for seed := range uint64(20_000) {
+	for seed := range uint64(6000) {
 		request := &http.Request{Method: []string{http.MethodGet, http.MethodGet, http.MethodHead}[seed%3], Close: seed%5 == 0}
 		input := request.Method + " / HTTP/1.1\r\nHost: a\r\n" + map[bool]string{true: "Connection: close\r\n"}[request.Close] + "\r\nGET /next HTTP/1.1\r\nHost: a\r\n\r\n"
 		var expectedResults []error

@@ -72,7 +72,7 @@ func (e *exchange) readSocket(buffer []byte) (int, error) {
 
 // parseRequest reads the connection's input without stateMutex, because only the turn changes it.
 func (e *exchange) parseRequest() (int, error) {
-	e.request = http.Request{RemoteAddr: e.conn.remoteAddress}
+	e.request = http.Request{RemoteAddr: e.conn.remoteText}
 	return e.parser.ParseRequest(&e.request, e.conn.state.Input)
 }
 
@@ -88,7 +88,7 @@ func (e *exchange) getPriority() overload.Priority {
 
 // SetWriteDeadline is for http.ResponseController.
 func (e *exchange) SetWriteDeadline(deadline time.Time) error {
-	return e.conn.SetWriteDeadline(deadline)
+	return e.conn.timer.SetWriteDeadline(deadline)
 }
 
 // Collect implements http1.Sink.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"time"
 
@@ -46,7 +47,7 @@ func ConfigureServer(server *http.Server) {
 		case state == http.StateHijacked:
 			c.abandonLogs()
 		case state == http.StateIdle && c.isEstablished.Load() && c.socket != nil:
-			c.finishResponse()
+			c.finishResponse(c)
 		}
 	}
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -85,7 +86,7 @@ func unwrapConn(connection net.Conn) *Conn {
 
 // findHTTP1Conn returns nil unless one response at a time passes through this package's records.
 func findHTTP1Conn(request *http.Request) *Conn {
-	if c, ok := request.Context().Value(connectionKey{}).(*Conn); ok && request.ProtoMajor == 1 && c.handshake.Fallback == nil {
+	if c := findConn(request); c != nil && request.ProtoMajor == 1 && c.handshake.Fallback == nil {
 		return c
 	}
 	return nil
@@ -93,25 +94,46 @@ func findHTTP1Conn(request *http.Request) *Conn {
 
 // GetConnection returns the transport below the TLS of request, or nil if its server has not been configured.
 func GetConnection(request *http.Request) net.Conn {
-	if c, ok := request.Context().Value(connectionKey{}).(*Conn); ok {
+	if c := findConn(request); c != nil {
 		return c.Conn
 	}
 	return nil
 }
 
+func findConn(request *http.Request) *Conn {
+	if ctx, isOwn := request.Context().(*requestContext); isOwn {
+		return ctx.conn.Conn
+	}
+	c, _ := request.Context().Value(connectionKey{}).(*Conn)
+	return c
+}
+
+// GetRemoteAddress returns the peer of request, with IPv4 never in mapped form.
+func GetRemoteAddress(request *http.Request) netip.AddrPort {
+	if ctx, isOwn := request.Context().(*requestContext); isOwn {
+		return ctx.conn.remoteAddress
+	}
+	return parseRemoteAddress(request.RemoteAddr)
+}
+
+func parseRemoteAddress(text string) netip.AddrPort {
+	address, _ := netip.ParseAddrPort(text) // A TCP listener always yields a valid one.
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
 // finishResponse sends the end of a response after which the connection stays open. It reports whether all of the response has been sent.
-func (c *Conn) finishResponse() bool {
+func (c *Conn) finishResponse(deadlines interface{ SetWriteDeadline(time.Time) error }) bool {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if !c.response.hasHandler {
 		c.abandonLogs() // net/http has answered by itself, and the request may have had a body.
 	}
 	if c.mode == modeFinish && !c.response.isSaved && (c.pending != nil || c.socket != nil) {
-		_ = c.SetWriteDeadline(time.Now().Add(finishTimeout)) // The write reports a closed connection.
+		_ = deadlines.SetWriteDeadline(time.Now().Add(finishTimeout)) // The write reports a closed connection.
 		if c.sendOutputs(c.takePending(nil), nil, true) != nil {
 			_ = c.Conn.Close() // net/http then fails to read, and calls Close.
 		}
-		_ = c.SetWriteDeadline(time.Time{})
+		_ = deadlines.SetWriteDeadline(time.Time{})
 	}
 	c.mode, c.response = modeSend, responseState{}
 	return c.writeErr == nil

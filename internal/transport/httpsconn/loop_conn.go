@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -19,32 +20,30 @@ import (
 // minRequestStartLength bytes end the idle state, as in net/http. An empty line after a request thus gets no answer.
 const minRequestStartLength = 4
 
-var processStartTime = time.Now()
-
 // loopConn is a connection of a Loop. Between two requests it has no goroutine and no buffer. It implements overload.Client.
 type loopConn struct {
 	*Conn
-	loop          *Loop
-	watch         overload.Watch
-	rawConn       syscall.RawConn
-	remoteAddress string
+	loop    *Loop
+	watch   overload.Watch
+	rawConn syscall.RawConn
+	// remoteText is Request.RemoteAddr.
+	remoteAddress netip.AddrPort
+	remoteText    string
 	// mayHaveInput is set if the socket must be read without a further event, and mayHaveEnded once that holds for good.
 	mayHaveInput, mayHaveEnded bool
-	// isInHeader is set while deadline is that of a request's header, and not the idle timeout.
+	// isInHeader is set while the read deadline is that of a request's header, and not the idle timeout.
 	isInHeader bool
 	// isWatched publishes watch.
 	isWatched atomic.Bool
 	// watchedContext is that of the request in progress, once somebody waits for its end.
 	watchedContext atomic.Pointer[requestContext]
 
-	// deadline is a time since processStartTime. timer is not moved when that becomes later, and has ended with hasExpired.
-	deadline   atomic.Int64
-	hasExpired atomic.Bool
-	timer      *time.Timer
+	timer deadlineTimer
 }
 
 func newLoopConn(loop *Loop, conn *Conn) *loopConn {
-	c := &loopConn{Conn: conn, loop: loop, remoteAddress: conn.RemoteAddr().String()}
+	c := &loopConn{Conn: conn, loop: loop, remoteText: conn.RemoteAddr().String()}
+	c.remoteAddress = parseRemoteAddress(c.remoteText)
 	c.rawConn, _ = conn.Conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
 	return c
 }
@@ -52,8 +51,7 @@ func newLoopConn(loop *Loop, conn *Conn) *loopConn {
 // begin performs the handshake, or sends the rest of a continued response.
 func (c *loopConn) begin() {
 	defer func() { c.handlePanic(recover(), c.close) }()
-	timeout := c.loop.server.ReadTimeout
-	deadline := time.Now().Add(timeout)
+	deadline := time.Now().Add(c.loop.server.ReadTimeout)
 	_ = c.SetReadDeadline(deadline) // The handshake reports a closed connection.
 	if c.establish() != nil {
 		c.close()
@@ -62,21 +60,15 @@ func (c *loopConn) begin() {
 	if c.isInHeader = c.handshake.State.HandshakeComplete; !c.isInHeader {
 		deadline = time.Now().Add(c.loop.server.IdleTimeout)
 	}
-	c.deadline.Store(int64(deadline.Sub(processStartTime)))
-	if c.handshake.Fallback != nil {
-		c.leaveLoop()
-		return
-	}
+	c.timer.transport, c.timer.wake = c.Conn.Conn, c.wake
+	c.timer.setDeadline(deadline.Sub(processStartTime), false)
 	_ = c.SetReadDeadline(time.Time{})
-	c.isInLoop, c.timer = true, time.AfterFunc(time.Hour, c.checkDeadline)
-	c.hasExpired.Store(true) // The first turn sets the timer.
-	if c.loop.dispatcher.AddWatch(&c.watch, c.rawConn, c) != nil {
-		c.timer.Stop()
+	if c.isInLoop = true; c.handshake.Fallback != nil || c.loop.dispatcher.AddWatch(&c.watch, c.rawConn, c) != nil {
 		c.leaveLoop()
 		return
 	}
-	// A replacement between the first turn and this line would be lost.
-	if c.isWatched.Store(true); !c.isOpen() {
+	// A call of wake between the first turn and this line has had no effect.
+	if c.isWatched.Store(true); !c.isOpen() || c.timer.hasExpired() {
 		c.wake()
 	}
 }
@@ -89,7 +81,7 @@ func (c *loopConn) handlePanic(cause any, abort func()) {
 		return
 	}
 	if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
-		c.loop.server.ErrorLog.Printf("http: panic serving %s: %v\n%s", c.remoteAddress, cause, debug.Stack())
+		c.loop.server.ErrorLog.Printf("http: panic serving %s: %v\n%s", c.remoteText, cause, debug.Stack())
 	}
 	abort()
 }
@@ -107,26 +99,9 @@ func (c *loopConn) close() {
 
 // leaveLoop passes the connection to net/http, which then reads the same input, and meets the same error or deadline.
 func (c *loopConn) leaveLoop() {
-	c.isInLoop, c.maxReadDeadline = false, processStartTime.Add(time.Duration(c.deadline.Load()))
+	c.isInLoop, c.maxReadDeadline = false, processStartTime.Add(c.timer.stop())
 	if c.loop.sendResult(acceptResult{connection: c.Conn}) { // Otherwise CloseConnections follows.
 		c.loop.removeConnection(c)
-	}
-}
-
-func (c *loopConn) checkDeadline() {
-	if remaining := time.Duration(c.deadline.Load()) - time.Since(processStartTime); remaining > 0 {
-		c.timer.Reset(remaining)
-	} else {
-		c.hasExpired.Store(true)
-		c.watch.Wake()
-	}
-}
-
-// setTimeout moves the deadline.
-func (c *loopConn) setTimeout(timeout time.Duration) {
-	deadline := int64(time.Since(processStartTime) + timeout)
-	if c.deadline.Swap(deadline) > deadline {
-		c.timer.Reset(timeout)
 	}
 }
 
@@ -144,16 +119,13 @@ func (c *loopConn) ServeTurn() overload.TurnResult {
 	e.attach(c)
 	result, needsServer := c.serveInput(e)
 	if e.detach(); result != overload.TurnLast {
-		if c.hasExpired.Load() && c.hasExpired.Swap(false) {
-			c.timer.Reset(time.Duration(c.deadline.Load()) - time.Since(processStartTime))
-		}
 		return result
 	}
-	c.timer.Stop()
 	if c.watch.Remove(c.rawConn); needsServer {
 		c.leaveLoop()
 		return result
 	}
+	c.timer.stop()
 	_ = c.CloseWrite() // The client may have left.
 	c.discardUnread()
 	c.close()
@@ -181,12 +153,12 @@ func (c *loopConn) serveInput(e *exchange) (result overload.TurnResult, needsSer
 	hasInput := len(c.state.Input) >= minRequestStartLength || len(c.state.Input) > 0 && c.isInHeader
 	if hasInput && !c.isInHeader {
 		c.isInHeader = true
-		c.setTimeout(c.loop.server.ReadTimeout)
+		c.timer.setTimeout(c.loop.server.ReadTimeout, false)
 	}
 	switch {
 	case hasInput && errors.Is(err, http1.ErrUnsupported):
 		return overload.TurnLast, true
-	case c.readErr != nil || time.Since(processStartTime) >= time.Duration(c.deadline.Load()):
+	case c.readErr != nil || c.timer.hasExpired():
 		return overload.TurnLast, hasInput
 	default:
 		return c.getNextTurn(false), false
@@ -233,12 +205,12 @@ func (c *loopConn) serveRequest(e *exchange, length int) overload.TurnResult {
 	c.stateMutex.Lock()
 	c.readOffset = length
 	c.stateMutex.Unlock()
-	_ = c.SetWriteDeadline(time.Now().Add(c.loop.server.WriteTimeout)) // The write reports a closed connection.
+	c.timer.setTimeout(c.loop.server.WriteTimeout, true)
 	e.Begin(&e.request, e)
 	c.loop.options.Handler.ServeHTTP(e, &e.request)
 	ctx.cancel()
 	isReusable := e.Finish()
-	if c.endHandler(true); !isReusable || !c.finishResponse() {
+	if c.endHandler(true); !isReusable || !c.finishResponse(&c.timer) {
 		return overload.TurnLast
 	}
 	c.stateMutex.Lock()
@@ -247,7 +219,7 @@ func (c *loopConn) serveRequest(e *exchange, length int) overload.TurnResult {
 		c.removeRequest()
 	}
 	c.isInHeader = false
-	c.setTimeout(c.loop.server.IdleTimeout)
+	c.timer.setTimeout(c.loop.server.IdleTimeout, false)
 	return c.getNextTurn(len(c.state.Input) > 0 || c.readErr != nil)
 }
 

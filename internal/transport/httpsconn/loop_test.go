@@ -62,9 +62,9 @@ var sampleRequests = []string{
 	"GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", "GET / HTTP/1.1\nHost: server\n\n", "\r\n", "GET / HTTP/1.1\r\nHo",
 }
 
-var dateFieldPattern = regexp.MustCompile(`Date: [^\r]*`)
+var dateFieldPattern, fieldsPattern = regexp.MustCompile(`Date: [^\r]*`), regexp.MustCompile(`(\r\n[\w-]+: [^\r]*)+`)
 
-// exchangeStream sends input in records of pieceLength bytes, and then close_notify. It returns all output.
+// exchangeStream sends input in records of pieceLength bytes, and then close_notify. It returns all output, without times and with sorted fields.
 func exchangeStream(connection *tls.Conn, input string, pieceLength int) string {
 	testutil.RequireValue(connection.Write(nil)) // It performs the handshake.
 	var records bytes.Buffer
@@ -75,7 +75,9 @@ func exchangeStream(connection *tls.Conn, input string, pieceLength int) string 
 		_ = connection.CloseWrite()
 	}()
 	_, _ = io.Copy(&records, connection)
-	return dateFieldPattern.ReplaceAllString(records.String(), "Date")
+	return fieldsPattern.ReplaceAllStringFunc(dateFieldPattern.ReplaceAllString(records.String(), "Date: now"), func(fields string) string {
+		return strings.Join(slices.Sorted(strings.SplitSeq(fields, "\r\n")), "\r\n")
+	})
 }
 
 func TestLoopAnswersAStreamOfRequestsAsNetHTTPDoes(t *testing.T) {

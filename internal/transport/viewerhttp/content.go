@@ -15,6 +15,9 @@ import (
 // gzipHeader has the deflate method, and no name, time or operating system (RFC 1952).
 const gzipHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 
+// Every response shares these.
+var varyValues, gzipValues = []string{"Accept-Encoding"}, []string{"gzip"}
+
 var compressors = sync.Pool{New: func() any {
 	compressor, _ := flate.NewWriter(nil, flate.BestSpeed) // fails only for an invalid level
 	return compressor
@@ -57,10 +60,10 @@ type TextEncoder struct {
 
 // NewTextEncoder chooses gzip format if request accepts that, and sets the matching fields of header.
 func NewTextEncoder(header http.Header, request *http.Request) TextEncoder {
-	header["Vary"] = []string{"Accept-Encoding"}
+	header["Vary"] = varyValues
 	isGzip := httpcall.SelectEncoding(request.Header, "gzip") != ""
 	if isGzip {
-		header["Content-Encoding"] = []string{"gzip"}
+		header["Content-Encoding"] = gzipValues
 	}
 	return TextEncoder{isGzip: isGzip}
 }

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"strconv"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
 
 // WriteRefusal sends status with a Retry-After header of retryAfter, rounded up to whole seconds.
@@ -16,6 +18,5 @@ func WriteRefusal(writer http.ResponseWriter, status int, retryAfter time.Durati
 
 // GetRemoteAddress returns the peer of a request that Serve received, with IPv4 never in mapped form.
 func GetRemoteAddress(request *http.Request) netip.AddrPort {
-	address, _ := netip.ParseAddrPort(request.RemoteAddr) // a TCP listener always yields a valid one
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+	return httpsconn.GetRemoteAddress(request)
 }
