@@ -22,7 +22,9 @@ const (
 // openPlayback starts the figures of s. The requests of a moving player do not say why it moves, so each move counts as a failover.
 func (s *session) openPlayback(now time.Time) {
 	reason, ticketAge := wire.ReasonFailover, max(now.Sub(s.ticket.IssuedAt), 0)
-	if ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID {
+	// The previous process has served a ticket from before this one's start, and an earlier model has counted its player's join.
+	isNew := ticketAge <= s.options.Edge.GetTime() && s.player == nil
+	if isNew && (ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID) {
 		reason = wire.ReasonJoin
 	}
 	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(s.options.Edge.GetTime(), &s.ticket, wire.PlayerHLS), reason)

@@ -56,3 +56,18 @@ func TestLagOfMovedPlayerCountsAsStallOnlyIfItIsLive(t *testing.T) {
 		})
 	}
 }
+
+func TestPlayerOfThePreviousProcessIsNoJoin(t *testing.T) {
+	for _, ticketAge := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
+			ticket := edge.issueTicket()
+			time.Sleep(ticketAge)
+			edge.startTime = time.Now()
+			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+			if sum := qoe.SumGroups(edge.audience.ListCumulative(edge.GetTime())); sum.FailoverCount != 1 || sum.StartTimes.GetCount() != 0 {
+				t.Errorf("with a ticket of age %v, the summary is %+v, expected a move and no start", ticketAge, sum)
+			}
+		})
+	}
+}

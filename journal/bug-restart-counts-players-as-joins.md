@@ -1,0 +1,7 @@
+# A restart counted recent players as new joins
+
+A model that tested the operator's commands restarted an edge 12 s after its HLS players had joined. The start time's p99 read 19 to 24 s, and the dashboard said that viewers were frozen.
+
+- **Cause.** An edge takes a young ticket for a join. The new process therefore measured a second start from the ticket's time, and the account of the old process's viewers missed their arrival.
+- **Fix.** A ticket from before the process's start is a move, and so is a session that returns after a pause. A viewer that joins during the restart itself then has no start time.
+- **Tests.** `TestPlayerOfThePreviousProcessIsNoJoin` and `restart_raises_false_frozen_alarm`.
