@@ -157,85 +157,123 @@ func TestBusyConnectionsSurviveEveryKill(t *testing.T) {
 	clients.Wait()
 }
 
+func newTestStore(t *testing.T, hasMapping bool) *Store {
+	store := &Store{checkpoints: os.NewFile(uintptr(testutil.RequireValue(unix.MemfdCreate("test", unix.MFD_CLOEXEC))), "checkpoints")}
+	t.Cleanup(func() { store.checkpoints.Close() })
+	if hasMapping {
+		store.mapFile()
+		t.Cleanup(func() { testutil.RequireSuccess(t, unix.Munmap(store.mapping)) })
+	}
+	return store
+}
+
+func saveInput(t *testing.T, log *slotLog, input string) {
+	keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
+	testutil.RequireSuccess(t, log.Save(&checkpoint.Checkpoint{SendKeys: keys, Input: []byte(input)}, true))
+}
+
+// expectInput returns the log of the next process. An empty expected means no checkpoint.
+func expectInput(t *testing.T, log *slotLog, cookie uint64, expected string) *slotLog {
+	t.Helper()
+	next := &slotLog{store: log.store, slot: log.slot, cookie: cookie}
+	if saved, err := next.loadCheckpoint(); (err != nil) != (expected == "") || err == nil && string(saved.Input) != expected {
+		t.Fatalf("got %+v and %v, expected the input %q", saved, err, expected)
+	}
+	return next
+}
+
+// listGenerations returns those of the complete copies in area.
+func (l *slotLog) listGenerations(area *copyArea) (generations []uint64) {
+	for parity := range uint64(2) {
+		if data := l.readCopy(area.getOffset(l.slot, parity), area.copyLength); data != nil {
+			generations = append(generations, getField(data, fieldGeneration))
+		}
+	}
+	return generations
+}
+
 func TestSlotReturnsTheLastCompleteCheckpointOfItsSocket(t *testing.T) {
 	for name, test := range map[string]struct {
-		slot               uint32
-		hasMapping, usesIt bool
+		slot       uint32
+		hasMapping bool
+		shortArea  *copyArea
 	}{
-		"mapped":                 {1, true, true},
-		"last mapped slot":       {mappedLength/mappedSlotLength - 1, true, true},
-		"beyond the mapping":     {mappedLength / mappedSlotLength, true, false},
-		"the mapping has failed": {1, false, false},
+		"mapped":                 {1, true, &mappedAreas[0]},
+		"last mapped slot":       {mappedSlotCount - 1, true, &mappedAreas[0]},
+		"beyond the mapping":     {mappedSlotCount, true, &sparseArea},
+		"the mapping has failed": {1, false, &sparseArea},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := &Store{checkpoints: os.NewFile(uintptr(testutil.RequireValue(unix.MemfdCreate("test", unix.MFD_CLOEXEC))), "checkpoints")}
-			defer store.checkpoints.Close()
-			if test.hasMapping {
-				store.mapFile()
-				defer func() { testutil.RequireSuccess(t, unix.Munmap(store.mapping)) }()
+			log := &slotLog{store: newTestStore(t, test.hasMapping), slot: test.slot, cookie: 7}
+			// The previous generation becomes the newest, as if the process had died in its last write.
+			tearNewestCopy := func(area *copyArea) {
+				testutil.RequireValue(log.store.checkpoints.WriteAt([]byte("torn"), area.getOffset(log.slot, log.generation)+headerLength))
+				log.generation--
 			}
-			log := &slotLog{store: store, slot: test.slot, cookie: 7}
-			getShortOffset := log.getCopyOffset
-			if test.usesIt {
-				getShortOffset = log.getMappedOffset
-			}
-			checkSlot(t, log, getShortOffset)
+			saveInput(t, log, "first")
+			saveInput(t, log, "second")
+			expectInput(t, log, 7, "second")
+			expectInput(t, log, 8, "")
+			tearNewestCopy(test.shortArea)
+			expectInput(t, log, 7, "first")
+			saveInput(t, log, strings.Repeat("x", mediumCopyLength))
+			expectInput(t, log, 7, strings.Repeat("x", mediumCopyLength))
+			tearNewestCopy(&sparseArea)
+			expectInput(t, log, 7, "first")
+			saveInput(t, log, string(make([]byte, copyLength)))
+			expectInput(t, log, 7, "")
+			saveInput(t, log, "third")
+			testutil.RequireSuccess(t, log.Save(nil, true))
+			expectInput(t, log, 7, "")
+			saveInput(t, log, "fourth")
+			log.freeCopies()
+			expectInput(t, log, 7, "")
 		})
 	}
 }
 
-func TestSlotsKeepTheOffsetsOfReleasedVersions(t *testing.T) {
-	for slot, expected := range map[uint32]int64{0: 2 << 20, 3: 14 << 20} {
-		if offset := (&slotLog{slot: slot}).getCopyOffset(1); offset != expected {
-			t.Errorf("the odd copy of slot %d is at %d, expected %d", slot, offset, expected)
+// Each process saves checkpoints of random lengths, and dies in a write to any area.
+func TestSlotKeepsItsLastCheckpointAcrossAreasAndProcesses(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	log := &slotLog{store: newTestStore(t, true), slot: 3, cookie: 7}
+	for index := range 2000 {
+		input := fmt.Sprint(index, strings.Repeat("x", []int{0, 0, shortCopyLength, mediumCopyLength, smallCopyLength}[random.IntN(5)]))
+		saveInput(t, log, input)
+		// Released versions know only sparseArea, so it must have the newest checkpoint or none.
+		if generations := log.listGenerations(&sparseArea); len(generations) > 0 && !slices.Contains(generations, log.generation) {
+			t.Fatalf("the sparse copies have the generations %v, but the newest is %d", generations, log.generation)
 		}
-	}
-	if end := (&slotLog{slot: maxSlotCount - 1}).getCopyOffset(1) + copyLength; (&slotLog{}).getMappedOffset(0) < end {
-		t.Errorf("the mapped copies begin before the end of the slots at %d", end)
+		if random.IntN(4) == 0 {
+			area := listAreas(log.slot)[random.IntN(3)]
+			testutil.RequireValue(log.store.checkpoints.WriteAt(testFile[:1+random.IntN(shortCopyLength)], area.getOffset(log.slot, log.generation+1)))
+			log = expectInput(t, log, 7, input)
+		}
 	}
 }
 
-// checkSlot expects a short checkpoint at the result of getShortOffset.
-func checkSlot(t *testing.T, log *slotLog, getShortOffset func(generation uint64) int64) {
-	saveInput := func(input string) {
-		keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
-		testutil.RequireSuccess(t, log.Save(&checkpoint.Checkpoint{SendKeys: keys, Input: []byte(input)}, true))
+func TestSlotHoldsOnlyTheMemoryOfOneMappedArea(t *testing.T) {
+	if os.Getpagesize() != 2*shortCopyLength {
+		t.Skip("the page size differs from a slot's length")
 	}
-	expectInput := func(cookie uint64, expected string) {
-		t.Helper()
-		if saved, err := (&slotLog{store: log.store, slot: log.slot, cookie: cookie}).loadCheckpoint(); (err != nil) != (expected == "") || err == nil && string(saved.Input) != expected {
-			t.Errorf("got %+v and %v, expected the input %q", saved, err, expected)
+	log := &slotLog{store: newTestStore(t, true), slot: 3, cookie: 7}
+	for _, test := range []struct{ inputLength, expectedLength int }{{1500, 4 << 10}, {1500, 4 << 10}, {3000, 8 << 10}, {10, 8 << 10}} {
+		saveInput(t, log, strings.Repeat("x", test.inputLength))
+		var status unix.Stat_t
+		if err := unix.Fstat(int(log.store.checkpoints.Fd()), &status); err != nil || int(status.Blocks)*512 != test.expectedLength {
+			t.Errorf("%+v: the file has %d blocks: %v", test, status.Blocks, err)
 		}
 	}
-	// The previous generation becomes the newest, as if the process had died in its last write.
-	tearNewestCopy := func(getOffset func(uint64) int64) {
-		testutil.RequireValue(log.store.checkpoints.WriteAt([]byte("torn"), getOffset(log.generation)+headerLength))
-		log.generation--
+}
+
+func TestSlotsKeepTheOffsetsOfReleasedVersions(t *testing.T) {
+	for area, expected := range map[*copyArea]int64{&sparseArea: 14 << 20, &mappedAreas[1]: 1<<42 + 28<<10, &mappedAreas[0]: 1<<42 + 1<<30 + 14<<10} {
+		if offset := area.getOffset(3, 1); offset != expected {
+			t.Errorf("the odd copy of slot 3 is at %d, expected %d", offset, expected)
+		}
 	}
-	saveInput("first")
-	saveInput("second")
-	expectInput(7, "second")
-	expectInput(8, "")
-	tearNewestCopy(getShortOffset)
-	expectInput(7, "first")
-	longInput := strings.Repeat("x", mappedCopyLength)
-	saveInput(longInput)
-	expectInput(7, longInput)
-	tearNewestCopy(log.getCopyOffset)
-	expectInput(7, "first")
-	saveInput(longInput)
-	saveInput("third")
-	expectInput(7, "third")
-	tearNewestCopy(getShortOffset)
-	expectInput(7, longInput)
-	saveInput(string(make([]byte, copyLength)))
-	expectInput(7, "")
-	saveInput("fourth")
-	testutil.RequireSuccess(t, log.Save(nil, true))
-	expectInput(7, "")
-	saveInput("fifth")
-	log.freeCopies()
-	expectInput(7, "")
+	if end := sparseArea.getOffset(maxSlotCount, 0); mappedStart < end {
+		t.Errorf("the mapped copies begin before the end of the slots at %d", end)
+	}
 }
 
 // BenchmarkRequest reports the server's CPU time for a playlist's response. The difference is the cost of a request's checkpoints.

@@ -21,14 +21,36 @@ const (
 	smallCopyLength, maxLargeLength = 16 << 10, 1 << 30
 )
 
-// After all slots, the file has two further copies for each of the first ones, which take the usual checkpoint without a system call.
-// They are adjacent, because a mapping of the sparse copies would need a page table for each.
+// After all slots, the file has two mappedAreas, which take the usual checkpoint without a system call.
 const (
-	mappedCopyLength = 4 << 10
-	mappedSlotLength = 2 * mappedCopyLength
-	mappedLength     = 1 << 30
-	mappedStart      = maxSlotCount * slotLength
+	mappedSlotCount                   = 1 << 17
+	shortCopyLength, mediumCopyLength = 2 << 10, 4 << 10
+	mappedLength                      = mappedSlotCount * 2 * (mediumCopyLength + shortCopyLength)
+	mappedStart                       = maxSlotCount * slotLength
 )
+
+// copyArea is a part of the file with two adjacent copies for each slot. Its offsets must not change between releases, because a supervisor
+// passes the file from one to the next. No copy overlaps another's header, where a client could place a forged checkpoint.
+type copyArea struct{ start, copyLength int64 }
+
+var (
+	// sparseArea is not mapped, because each of its copies would need a page table.
+	sparseArea = copyArea{0, copyLength}
+	// mappedAreas has the shortest copies first. Two of those share a page.
+	mappedAreas = [...]copyArea{{mappedStart + mappedSlotCount*2*mediumCopyLength, shortCopyLength}, {mappedStart, mediumCopyLength}}
+)
+
+func (a *copyArea) getOffset(slot uint32, generation uint64) int64 {
+	return a.start + (2*int64(slot)+int64(generation%2))*a.copyLength
+}
+
+// listAreas returns those in which slot has copies.
+func listAreas(slot uint32) []*copyArea {
+	if slot >= mappedSlotCount {
+		return []*copyArea{&sparseArea}
+	}
+	return []*copyArea{&sparseArea, &mappedAreas[0], &mappedAreas[1]}
+}
 
 // The fields of a copy's header are 64-bit integers with these indexes. The checksum covers the rest, and the encoded checkpoint that follows.
 const (
@@ -60,32 +82,62 @@ type slotLog struct {
 	origin checkpoint.Offsets
 	// largeLength is that of the newest copy, or 0 if that is small.
 	largeLength int
-	// isAllocated is set once the mapped copies have memory, without which a write to them would raise SIGBUS.
-	isAllocated bool
+	// mappedArea is nil, or that in which the slot has memory, without which a write would raise SIGBUS.
+	mappedArea *copyArea
+	// obsoleteAreas may have copies that the next mapped one makes obsolete.
+	obsoleteAreas []*copyArea
 }
 
-// getCopyOffset must not change between releases, because a supervisor passes the file from one to the next.
-func (l *slotLog) getCopyOffset(generation uint64) int64 {
-	return int64(l.slot)*slotLength + int64(generation%2)*copyLength
+// selectArea returns the area for a copy of length bytes. A slot never returns to shorter copies, which would take two system calls each time.
+func (l *slotLog) selectArea(length int64) *copyArea {
+	if l.mappedArea != nil && length <= l.mappedArea.copyLength {
+		return l.mappedArea
+	}
+	for index := range mappedAreas {
+		if area := &mappedAreas[index]; length <= area.copyLength && l.store.mapping != nil && l.slot < mappedSlotCount &&
+			unix.Fallocate(int(l.store.checkpoints.Fd()), 0, area.getOffset(l.slot, 0), 2*area.copyLength) == nil {
+			if l.mappedArea != nil {
+				l.markObsolete(l.mappedArea)
+			}
+			l.mappedArea = area
+			return area
+		}
+	}
+	return &sparseArea
 }
 
-// getMappedOffset returns at least mappedStart+mappedLength for a slot without mapped copies.
-func (l *slotLog) getMappedOffset(generation uint64) int64 {
-	return mappedStart + int64(l.slot)*mappedSlotLength + int64(generation%2)*mappedCopyLength
+func (l *slotLog) markObsolete(area *copyArea) {
+	if !slices.Contains(l.obsoleteAreas, area) {
+		l.obsoleteAreas = append(l.obsoleteAreas, area)
+	}
 }
 
-// writeCopy never overwrites the previous generation.
+// writeCopy frees the previous generation only once the next is complete.
 func (l *slotLog) writeCopy(data []byte, generation uint64) error {
-	offset := l.getMappedOffset(generation) - mappedStart
-	if !l.isAllocated && offset < int64(len(l.store.mapping)) {
-		l.isAllocated = unix.Fallocate(int(l.store.checkpoints.Fd()), 0, l.getMappedOffset(0), mappedSlotLength) == nil
+	area := l.selectArea(int64(len(data)))
+	if area == &sparseArea {
+		l.markObsolete(area)
+		if _, err := l.store.checkpoints.WriteAt(data, area.getOffset(l.slot, generation)); err != nil {
+			return err
+		}
+		if l.largeLength > 0 {
+			l.store.freeRange(area.getOffset(l.slot, generation-1), copyLength)
+		}
+		return nil
 	}
-	if !l.isAllocated || len(data) > mappedCopyLength {
-		_, err := l.store.checkpoints.WriteAt(data, l.getCopyOffset(generation))
-		return err
+	copy(l.store.mapping[area.getOffset(l.slot, generation)-mappedStart:], data)
+	// After a downgrade, a process that does not know area would take another copy for the newest, and answer a request again.
+	for _, obsolete := range l.obsoleteAreas {
+		if obsolete != area {
+			l.freeArea(obsolete)
+		}
 	}
-	copy(l.store.mapping[offset:], data)
+	l.obsoleteAreas = l.obsoleteAreas[:0]
 	return nil
+}
+
+func (l *slotLog) freeArea(area *copyArea) {
+	l.store.freeRange(area.getOffset(l.slot, 0), 2*area.copyLength)
 }
 
 // Save makes every checkpoint a barrier.
@@ -113,9 +165,6 @@ func (l *slotLog) Save(saved *checkpoint.Checkpoint, _ bool) error {
 	if err := l.writeCopy(data, l.generation+1); err != nil {
 		return err
 	}
-	if l.largeLength > 0 {
-		l.store.freeRange(l.getCopyOffset(l.generation), copyLength)
-	}
 	l.generation++
 	l.setLargeLength(largeLength)
 	return nil
@@ -130,9 +179,8 @@ func (l *slotLog) setLargeLength(length int) {
 
 // freeCopies erases the slot.
 func (l *slotLog) freeCopies() {
-	l.store.freeRange(l.getCopyOffset(0), slotLength)
-	if offset := l.getMappedOffset(0); offset < mappedStart+mappedLength {
-		l.store.freeRange(offset, mappedSlotLength)
+	for _, area := range listAreas(l.slot) {
+		l.freeArea(area)
 	}
 }
 
@@ -144,15 +192,16 @@ func (l *slotLog) Close() {
 // loadCheckpoint sets the remaining fields of l from its slot and cookie.
 func (l *slotLog) loadCheckpoint() (*checkpoint.Checkpoint, error) {
 	var newest []byte
-	offsets := []int64{l.getCopyOffset(0), l.getCopyOffset(1)}
-	if l.getMappedOffset(0) < mappedStart+mappedLength {
-		offsets = append(offsets, l.getMappedOffset(0), l.getMappedOffset(1))
-	}
-	for _, offset := range offsets {
-		data := l.readCopy(offset)
-		if data != nil && getField(data, fieldCookie) == l.cookie && getField(data, fieldGeneration) > l.generation {
-			newest, l.generation = data, getField(data, fieldGeneration)
-			l.origin = checkpoint.Offsets{Sent: getField(data, fieldSentOrigin), Received: getField(data, fieldReceivedOrigin)}
+	for _, area := range listAreas(l.slot) {
+		for parity := range uint64(2) {
+			data := l.readCopy(area.getOffset(l.slot, parity), area.copyLength)
+			if data == nil || getField(data, fieldCookie) != l.cookie {
+				continue
+			}
+			if l.markObsolete(area); getField(data, fieldGeneration) > l.generation {
+				newest, l.generation = data, getField(data, fieldGeneration)
+				l.origin = checkpoint.Offsets{Sent: getField(data, fieldSentOrigin), Received: getField(data, fieldReceivedOrigin)}
+			}
 		}
 	}
 	if len(newest) > smallCopyLength {
@@ -169,9 +218,9 @@ func getField(data []byte, index int) uint64 {
 }
 
 // readCopy returns nil unless the copy at offset is complete.
-func (l *slotLog) readCopy(offset int64) []byte {
+func (l *slotLog) readCopy(offset, maxLength int64) []byte {
 	data := make([]byte, headerLength)
-	if _, err := l.store.checkpoints.ReadAt(data, offset); err != nil || getField(data, fieldLength) < headerLength || getField(data, fieldLength) > copyLength {
+	if _, err := l.store.checkpoints.ReadAt(data, offset); err != nil || getField(data, fieldLength) < headerLength || getField(data, fieldLength) > uint64(maxLength) {
 		return nil
 	}
 	data = make([]byte, getField(data, fieldLength))

@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 )
 
 const (
@@ -113,16 +115,11 @@ func ReadState(socket syscall.RawConn) (sequence uint32, parameters Parameters, 
 // SetCloseWithheld marks a connection whose FIN or reset the fence of its service address drops. The kernel sends one
 // when the last process with the socket dies, which would end a response that another machine is about to finish.
 func SetCloseWithheld(socket syscall.RawConn, isWithheld bool) {
-	control := func(descriptor uintptr) { setPriority(descriptor, 0) }
+	priority := 0
 	if isWithheld {
-		control = func(descriptor uintptr) { setPriority(descriptor, WithheldClosePriority) }
+		priority = WithheldClosePriority
 	}
-	_ = socket.Control(control) // Only a closed socket fails.
-}
-
-// setPriority is on the path of a request, where unix.SetsockoptInt would wake the runtime's monitor thread.
-func setPriority(descriptor uintptr, priority int32) {
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PRIORITY, uintptr(unsafe.Pointer(&priority)), unsafe.Sizeof(priority), 0)
+	rawsocket.SetOption(socket, unix.SOL_SOCKET, unix.SO_PRIORITY, priority) // Only a closed socket fails.
 }
 
 // RestoreConnection returns an established socket whose next write has the sequence number segment.Acknowledgment. The client must
