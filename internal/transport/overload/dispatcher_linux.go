@@ -212,7 +212,9 @@ func (s *shard) addEvents(events []unix.EpollEvent) {
 func (s *shard) addEvent(watch *Watch, events uint32, now time.Duration) {
 	hadEvent := watch.events.Or(events) != 0
 	if !watch.isScheduled {
-		watch.isScheduled = true
+		if watch.isScheduled = true; s.queue.isEmpty() {
+			s.roundEndTime = 0
+		}
 		s.queue.addArrival(watch, now)
 	} else if watch.isInTurn && !hadEvent {
 		watch.client.NoteEvent()
@@ -255,12 +257,7 @@ func (s *shard) runWorker() {
 
 // beginTurn returns nil if the calling worker is not needed. It requires s.mutex, which it releases between two rounds.
 func (s *shard) beginTurn() *Watch {
-	if s.isYielding {
-		return nil
-	}
-	if s.queue.isEmpty() {
-		s.setBacklog(false)
-		s.roundEndTime = 0
+	if s.isYielding || s.queue.isEmpty() {
 		return nil
 	}
 	now := time.Since(processStartTime)
@@ -275,6 +272,7 @@ func (s *shard) beginTurn() *Watch {
 	s.roundEndTime = cmp.Or(s.roundEndTime, now+roundDuration)
 	watch := s.queue.takeNext()
 	watch.isInTurn, watch.turn.startTime = true, now
+	s.setBacklog(s.hasBacklog && !s.queue.isEmpty())
 	s.wakeWorker()
 	return watch
 }

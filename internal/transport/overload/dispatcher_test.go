@@ -58,12 +58,15 @@ func TestBacklogIsReportedAndLetsOtherSocketsRun(t *testing.T) {
 	var gate Gate
 	var isStopped atomic.Bool
 	dispatcher, turns := startDispatcher(t, &gate), make(chan struct{}, 1)
-	addClient(t, dispatcher, func(c *testClient) TurnResult {
-		if c.TakeEvent(); isStopped.Load() {
-			return TurnIdle
-		}
-		return TurnReady
-	})
+	for range 2 {
+		addClient(t, dispatcher, func(*testClient) TurnResult {
+			if isStopped.Load() {
+				<-t.Context().Done() // A turn that blocks is no backlog.
+				return TurnLast
+			}
+			return TurnReady
+		})
+	}
 	peer := addClient(t, dispatcher, func(c *testClient) TurnResult {
 		c.TakeEvent()
 		turns <- struct{}{}

@@ -27,7 +27,7 @@ import (
 )
 
 // startServer returns the server's address and a client that trusts it.
-func startServer(t *testing.T, options Options, handler http.HandlerFunc) (string, *http.Client) {
+func startServer(t testing.TB, options Options, handler http.HandlerFunc) (string, *http.Client) {
 	t.Helper()
 	certificateSource := httptest.NewTLSServer(nil)
 	t.Cleanup(certificateSource.Close)
