@@ -19,6 +19,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/overflow"
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/supervision"
 )
 
@@ -119,7 +120,7 @@ func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 			l.orphans.handleNotice(&notice, nil)
 			continue
 		}
-		connection, err := net.FileConn(socket)
+		connection, err := rawsocket.DuplicateConnection(socket)
 		if socket.Close(); err != nil {
 			continue
 		}

@@ -28,8 +28,7 @@ func TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt(t *testing.T) 
 	defer supervisor.Close()
 	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files)}
 	link.adopted = newAdoptedListener(link.channel)
-	socket := testutil.RequireValue(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
-	defer socket.Close()
+	_, socket := connectSockets(t)
 	for _, notice := range []supervision.Notice{{}, {MayReturn: true}, {SentLength: 1}} {
 		testutil.RequireSuccess(t, supervisor.SendMessage(notice, socket))
 	}
@@ -45,5 +44,36 @@ func TestExitingNodeReturnsAConnectionOnlyIfItsSupervisorAllowsIt(t *testing.T) 
 	}
 	if returnedCount != 1 {
 		t.Errorf("the node returned %d connections, expected 1", returnedCount)
+	}
+}
+
+func connectSockets(t *testing.T) (client, server *net.TCPConn) {
+	listener := testutil.RequireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	client = testutil.RequireValue(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
+	server = testutil.RequireValue(listener.AcceptTCP())
+	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+	return client, server
+}
+
+func TestConnectionThatIsResetOnItsWayToTheNodeIsDropped(t *testing.T) {
+	supervisor, files, err := supervision.AttachChannel(exec.Command("true"), nil)
+	testutil.RequireSuccess(t, err)
+	defer supervisor.Close()
+	link := supervisorLink{channel: supervisiontest.InheritChannel(t, files)}
+	link.adopted = newAdoptedListener(link.channel)
+	client, reset := connectSockets(t)
+	_, open := connectSockets(t)
+	_, _ = client.SetLinger(0), client.Close()
+	_, _ = reset.Read(make([]byte, 1)) // It waits for the reset.
+	for _, socket := range []*net.TCPConn{reset, open} {
+		testutil.RequireSuccess(t, supervisor.SendMessage(supervision.Notice{}, socket))
+	}
+	testutil.RequireSuccess(t, supervisor.SendMessage(supervision.Notice{SentLength: 1}, nil))
+	link.receiveNotices(func(int) { _ = link.channel.Close() })
+	accepted := testutil.RequireValue(link.adopted.Accept())
+	defer accepted.Close()
+	if address := accepted.RemoteAddr(); address == nil || address.String() != open.RemoteAddr().String() {
+		t.Errorf("the first connection is from %v, expected %v", address, open.RemoteAddr())
 	}
 }

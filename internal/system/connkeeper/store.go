@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
 )
 
@@ -114,7 +115,7 @@ func (l *slotLog) continueSocket(descriptor int) (continuation checkpoint.Contin
 	}
 	var connection net.Conn
 	if err == nil {
-		connection, err = net.FileConn(file)
+		connection, err = rawsocket.DuplicateConnection(file)
 	}
 	if err != nil {
 		checkpoint.ResetOnClose(file)

@@ -73,6 +73,15 @@ func (l streamListener) Accept() (net.Conn, error) {
 	return NewStream(connection), err
 }
 
+// DuplicateConnection is net.FileConn, but fails for a connection that its peer has reset. The RemoteAddr of that would be nil.
+func DuplicateConnection(file *os.File) (net.Conn, error) {
+	connection, err := net.FileConn(file)
+	if err == nil && connection.RemoteAddr() == nil {
+		return nil, errors.Join(unix.ENOTCONN, connection.Close())
+	}
+	return connection, err
+}
+
 // NewStream makes a TCP connection read and write without notifying the scheduler. It returns any other connection unchanged.
 func NewStream(connection net.Conn) net.Conn {
 	if tcp, isSocket := connection.(*net.TCPConn); isSocket {
