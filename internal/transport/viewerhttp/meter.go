@@ -1,6 +1,7 @@
 package viewerhttp
 
 import (
+	"math/bits"
 	"net/http"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	reconcileInterval = 50 * time.Millisecond
 	// maxChargeAge is how long a charge entitles its bytes to be written. It exceeds the delays of a busy scheduler.
 	maxChargeAge = 40 * time.Millisecond
+	// unsentLimitBitCount significant bits make the limit of SetUnsentLimit at most 3% too low.
+	unsentLimitBitCount = 6
 )
 
 // Meter keeps the viewers' connections within an egress budget (journal/tcp-egress.md). Bytes are charged before they are
@@ -71,8 +74,12 @@ func (m *Meter) SetUnsentLimit(request *http.Request, length int) {
 }
 
 func (m *Meter) limitUnsentLength(connection *viewerConnection, length int) {
-	limit := max(min(m.GetMaxWriteLength(), maxUnsentLength), 2*min(m.GetMaxWriteLength(), length))
-	if connection.unsentLimit.Swap(int64(limit)) != int64(limit) {
+	// length follows the edge's load, so the exact value would differ at most requests.
+	length &^= 1<<max(bits.Len(uint(max(length, 0)))-unsentLimitBitCount, 0) - 1
+	maxLength := m.GetMaxWriteLength()
+	limit := max(min(maxLength, maxUnsentLength), 2*min(maxLength, length))
+	if connection.unsentLimit.Load() != int64(limit) {
+		connection.unsentLimit.Store(int64(limit))
 		pacing.LimitUnsentLength(connection.socket, limit)
 	}
 }

@@ -208,3 +208,19 @@ func TestPacketsThatTheMachinesQueueRefusesAreNotCharged(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsentLimitIgnoresASmallChange(t *testing.T) {
+	meter := NewMeter(MeterOptions{Pacer: pacing.NewPacer(10e9), Epoch: time.Now(), RecordRetransmission: func(int) {}})
+	address, client := startServer(t, Options{GetMaxConnectionCount: func() int { return 1 }, Meter: meter}, func(_ http.ResponseWriter, request *http.Request) {
+		connection := getConnection(request)
+		meter.SetUnsentLimit(request, 1_000_000)
+		limit, length := connection.unsentLimit.Load(), 1_000_000
+		if limit > 2*1_000_000 || limit < 0.97*2*1_000_000 {
+			t.Errorf("the limit is %d for a length of %d, expected up to 3%% below twice that", limit, length)
+		}
+		if meter.SetUnsentLimit(request, length+1000); connection.unsentLimit.Load() != limit {
+			t.Error("a change of 0.1% has set the socket's option again")
+		}
+	})
+	_ = sendRequest(t, client, address).Body.Close()
+}

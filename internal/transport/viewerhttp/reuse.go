@@ -17,6 +17,8 @@ type connectionUse struct {
 type firstUse struct {
 	userID uint64
 	time   time.Time
+	// isClosed is the result of WatchReusedConnection.
+	isClosed func() bool
 }
 
 // WatchReusedConnection returns a function that reports whether request's connection has closed after only userID has used it.
@@ -29,7 +31,7 @@ func WatchReusedConnection(request *http.Request, userID uint64, minAge time.Dur
 	use := connection.use
 	first := use.first.Load()
 	if first == nil {
-		use.first.Store(&firstUse{userID, time.Now()})
+		use.first.Store(&firstUse{userID, time.Now(), func() bool { return use.isClosed.Load() && !use.isShared.Load() }})
 		return nil
 	}
 	if first.userID != userID {
@@ -38,5 +40,5 @@ func WatchReusedConnection(request *http.Request, userID uint64, minAge time.Dur
 	if time.Since(first.time) < minAge {
 		return nil
 	}
-	return func() bool { return use.isClosed.Load() && !use.isShared.Load() }
+	return first.isClosed
 }
