@@ -19,17 +19,3 @@ func TestDelayAloneRevealsANarrowedUplinkWithinTwoObservations(t *testing.T) {
 		return nil
 	})
 }
-
-func TestBriefDeepProcessorShortageShedsNobody(t *testing.T) {
-	edge := newHLSModelEdge(0.6)
-	edge.quota = 0.2
-	edge.runFor(windowDuration)
-	edge.quota = 1
-	edge.runFor(maxRecoveryDuration)
-	testutil.ExpectFailure(t, "brief-cpu-shortage-sheds-viewers", `viewers were shed`, func() error {
-		if shedCount := edge.ledger.GetLoad().DepartureCount; shedCount > 0 {
-			return fmt.Errorf("%d of %d viewers were shed for a shortage of %s", shedCount, len(edge.sessions), windowDuration)
-		}
-		return nil
-	})
-}

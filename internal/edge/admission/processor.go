@@ -77,6 +77,7 @@ func (s *ProcessorSample) getHLSFraction() float64 {
 type ProcessorEstimator struct {
 	window   []ProcessorSample
 	requests requestModel
+	shortage shortageDetector
 	// availableCores is below CoreCount if a quota or other processes have kept a saturated edge from using them all.
 	availableCores float64
 	// timeSinceBehind is 0 while the edge is behind. deficit is the media time that a mean viewer has missed in the present backlog.
@@ -110,9 +111,9 @@ func NewProcessorEstimator() *ProcessorEstimator {
 func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 	sum, saturatedProcessTime := e.addSample(sample)
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
-	e.updateDeficit(sample)
+	isBriefShortage := e.updateDeficit(sample)
 	e.requests.addSample(&sample)
-	if sample.HasRequestQueue && !sample.FollowsPause {
+	if sample.HasRequestQueue && !sample.FollowsPause && !isBriefShortage {
 		e.requestQueueDuration = min(e.requestQueueDuration+sample.Interval, maxRequestQueueDuration)
 	} else if e.requestQueueDuration > 0 || sample.SaturatedTime == 0 {
 		e.requestQueueDuration = max(e.requestQueueDuration-sample.Interval, 0)
@@ -142,7 +143,7 @@ func (e *ProcessorEstimator) Update(sample ProcessorSample) {
 		e.behindDuration, e.behindCapacity = 0, 0
 	}
 	if sum.SaturatedTime == 0 {
-		e.workPerCore, e.keptFraction = max(work/usedCores, e.getMeanWorkPerCore()), 1
+		e.workPerCore, e.keptFraction, e.shortage.usualCores = max(work/usedCores, e.getMeanWorkPerCore()), 1, usedCores
 	}
 	// A backlog is sent in larger batches, which cost less than the usual load.
 	if e.utilization <= TargetUtilization {
@@ -160,17 +161,22 @@ func (e *ProcessorEstimator) getMeanWorkPerCore() float64 {
 }
 
 // updateDeficit counts only TargetUtilization of what is delivered, because an edge that just keeps up never clears its backlog.
-func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) {
-	if sample.FollowsPause {
+func (e *ProcessorEstimator) updateDeficit(sample ProcessorSample) (isBriefShortage bool) {
+	var missedTime time.Duration
+	if sample.HasBacklog && !sample.FollowsPause {
+		missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
+		missedTime = time.Duration(missedFraction * float64(sample.Interval))
+	}
+	isBriefShortage, missedTime = e.shortage.addSample(&sample, missedTime)
+	switch {
+	case sample.FollowsPause:
 		e.deficit = -maxDeficit // The backlog of a pause says nothing about the number of viewers.
-		return
-	}
-	if !sample.HasBacklog {
+	case !sample.HasBacklog:
 		e.deficit -= e.deficit / (windowDuration / ObservationInterval)
-		return
+	default:
+		e.deficit = max(e.deficit+missedTime, -maxDeficit)
 	}
-	missedFraction := (float64(sample.DueTime) - TargetUtilization*float64(sample.DeliveredTime)) / float64(max(sample.DueTime, sample.Interval))
-	e.deficit = max(e.deficit+time.Duration(missedFraction*float64(sample.Interval)), -maxDeficit)
+	return isBriefShortage
 }
 
 // addSample returns the sum of the latest windowDuration, and the ProcessTime of its saturated samples.

@@ -192,3 +192,33 @@ func TestDepartureFromASaturatedEdgeIsNoTurnover(t *testing.T) {
 		}
 	}
 }
+
+func TestBriefDeepProcessorShortageShedsNobody(t *testing.T) {
+	for _, quota := range []float64{0.01, 0.1, 0.2, 0.3, 0.4, 0.5} {
+		edge := newHLSModelEdge(0.6)
+		for range 3 {
+			edge.quota = quota
+			edge.runFor(windowDuration)
+			edge.quota = 1
+			edge.runFor(2 * maxRecoveryDuration)
+		}
+		if shedCount := edge.ledger.GetLoad().DepartureCount; shedCount > 0 {
+			t.Errorf("quota %g: %d of %d viewers were shed for shortages of %s", quota, shedCount, len(edge.sessions), windowDuration)
+		}
+	}
+}
+
+func TestLastingOrRepeatedDeepProcessorShortageSheds(t *testing.T) {
+	for interruption, timeout := range map[time.Duration]time.Duration{0: 3 * time.Second, ObservationInterval: 6 * time.Second} {
+		edge := newHLSModelEdge(0.6)
+		for range timeout / (time.Second + interruption) {
+			edge.quota = 0.1
+			edge.runFor(time.Second)
+			edge.quota = 1
+			edge.runFor(interruption)
+		}
+		if count := edge.ledger.GetLoad().ViewerCount; count > len(edge.sessions)/2 {
+			t.Errorf("interruption %s: %d of %d viewers remain after %s, expected at most half", interruption, count, len(edge.sessions), timeout)
+		}
+	}
+}
