@@ -14,6 +14,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
+	"github.com/bolero-sports/spillway/internal/transport/tlsrecord"
 )
 
 // functionStore is a checkpoint.Store and its only Log.
@@ -98,5 +99,32 @@ func TestNothingIsSealedIfTheLastCheckpointCannotBeWithdrawn(t *testing.T) {
 	testutil.RequireValue(io.WriteString(connection, "PUT / HTTP/1.1\r\nHost: server\r\nContent-Length: 1\r\n\r\nx"))
 	if writeCount := <-writeCounts; writeCount > 0 {
 		t.Errorf("records were sealed for %d writes, while the store still held a checkpoint without them", writeCount)
+	}
+}
+
+// A request that crashes its handler is in no checkpoint, but stays in the socket.
+func TestUnreadRequestCountsItsContinuations(t *testing.T) {
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client, socket := testutil.RequireValue(net.Dial("tcp", listener.Addr().String())), testutil.RequireValue(listener.Accept()).(*net.TCPConn)
+	defer client.Close()
+	defer socket.Close()
+	keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
+	latest := checkpoint.Checkpoint{SendKeys: keys, Receiver: tlsrecord.ReceiverState{Keys: keys}}
+	store := functionStore(func(saved *checkpoint.Checkpoint) error { latest = *saved; return nil })
+	countContinuations := func() (count int) {
+		secure := NewServer(Options{TLSConfig: getServerConfig(), Stores: []checkpoint.Store{store}, Lifetime: t.Context()})
+		for count < 10 && secure.ContinueConn(socket, new(latest), checkpoint.Offsets{}, &crashProcess{}).establish() == nil {
+			count++
+		}
+		return count
+	}
+	if count := countContinuations(); count != 10 {
+		t.Errorf("an idle connection was continued only %d times", count)
+	}
+	testutil.RequireValue(io.WriteString(client, "request"))
+	testutil.WaitUntil(t, "the request has arrived", (&Conn{socket: testutil.RequireValue(socket.SyscallConn())}).hasUnreadBytes)
+	if count := countContinuations(); count != maxContinuationCount {
+		t.Errorf("a connection with a request was continued %d times, expected %d", count, maxContinuationCount)
 	}
 }

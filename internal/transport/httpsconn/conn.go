@@ -1,4 +1,4 @@
-// Package httpsconn is the TLS connection below an http.Server. It sends many records with one system call, and can
+// Package httpsconn is the TLS connection below an http.Server or a [Loop]. It sends many records with one system call, and can
 // save checkpoints from which another process continues the connection (journal/connection-checkpoints.md).
 package httpsconn
 

@@ -203,11 +203,17 @@ func (c *Conn) setMode(mode writeMode) {
 
 // writeChunk sends the output of write, to which net/http adds its own framing.
 func (c *Conn) writeChunk(write func() error) error {
-	c.setMode(modeCollect)
+	buffer := buffers.Get().(*[bufferLength]byte)
+	defer buffers.Put(buffer)
+	c.writeMutex.Lock()
+	c.appendPending(nil)
+	c.mode, c.pending.content = modeCollect, append(buffer[:0], c.pending.content...)
+	c.writeMutex.Unlock()
 	err := write()
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if outputs := c.takePending(nil); err == nil {
+	outputs := c.takePending(nil)
+	if c.pending = nil; err == nil { // takePending leaves an empty one, which would refer to buffer.
 		return c.sendOutputs(outputs, nil, false)
 	}
 	return err

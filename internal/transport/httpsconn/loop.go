@@ -60,7 +60,7 @@ type acceptResult struct {
 }
 
 // NewLoop serves the connections of listener, which are of type *Conn, with a syscall.Conn as their transport. server has been passed
-// to ConfigureServer. Its ErrorLog and its ReadTimeout, WriteTimeout and IdleTimeout, which are required, apply to the Loop too.
+// to ConfigureServer. Its ErrorLog, ReadTimeout, WriteTimeout and IdleTimeout are required, and apply to the Loop too.
 func NewLoop(server *http.Server, listener net.Listener, options LoopOptions) (*Loop, error) {
 	if options.Gate == nil {
 		options.Gate, options.GetPriority = &overload.Gate{}, func(*http.Request) overload.Priority { return overload.Priority{} }

@@ -18,6 +18,8 @@ const (
 	maxBatchLength = MaxLength + tlsrecord.MaxContentLength
 	// bufferLength adds the framing.
 	bufferLength = maxBatchLength + 4<<10
+	// maxPooledLength keeps the buffer of a long playlist from holding the header of a slow segment later.
+	maxPooledLength = 8 << 10
 	// defaultKeyUpdateSequence is below the 2^24.5 records that RFC 8446, section 5.5, allows for one AES-GCM key.
 	defaultKeyUpdateSequence = 1 << 23
 )
@@ -151,7 +153,7 @@ func (c *Conn) sendRecords(heldLength int) error {
 		defer c.stateMutex.Unlock()
 		c.state.SendKeys, c.state.Offsets.Sent = c.sender.GetState()
 		c.state.Outputs = nil
-		if c.sending != nil && cap(c.sending.content) <= bufferLength {
+		if c.sending != nil && cap(c.sending.content) <= maxPooledLength {
 			*c.sending = outputBuffer{content: c.sending.content[:0]}
 			outputBuffers.Put(c.sending)
 		}

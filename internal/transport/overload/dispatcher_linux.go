@@ -2,6 +2,8 @@ package overload
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"sync"
@@ -31,18 +33,31 @@ type Dispatcher struct{ shards []*shard }
 func NewDispatcher(gate *Gate) (*Dispatcher, error) {
 	d := &Dispatcher{}
 	for range runtime.GOMAXPROCS(0) {
-		descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		file, err := openPoller()
 		if err != nil {
 			d.Close()
-			return nil, os.NewSyscallError("epoll_create1", err)
+			return nil, err
 		}
-		_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
-		s := &shard{gate: gate, file: os.NewFile(uintptr(descriptor), "epoll")}
+		s := &shard{gate: gate, file: file}
 		s.poller, _ = s.file.SyscallConn() // It fails only for a nil file.
 		d.shards = append(d.shards, s)
 		go s.pollSockets()
 	}
 	return d, nil
+}
+
+// openPoller returns an epoll set for which the runtime's poller can wait.
+func openPoller() (*os.File, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	_ = unix.SetNonblock(descriptor, true) // It fails only for an invalid descriptor.
+	file := os.NewFile(uintptr(descriptor), "epoll")
+	if err := file.SetReadDeadline(time.Time{}); err != nil {
+		return nil, errors.Join(fmt.Errorf("add an epoll set to the runtime's poller: %w", err), file.Close())
+	}
+	return file, nil
 }
 
 // Close ends the goroutines, each after its turn.

@@ -13,6 +13,13 @@
 //     others. Its further connections: 5%. While the CPU is full, the last two get 10% and 1.25%, and no idle time. All wait about 8 s.
 //   - Viewers at a steering node, except addresses that check its health: 50%. They wait up to 0.7 s.
 //
+// # Requests
+//
+// An edge's requests wait in a [Dispatcher], which refuses none. While they queue, every other goroutine gets a turn after each 250 µs
+// of them. Requests of CDNs, health checks and tunnels wait for at most about 200 ms of a backlog.
+//
+// # Shields and steering nodes
+//
 // A shield refuses transfers that keep queueing, and the edge avoids it for some seconds. An overloaded steering node sends no
 // first part, and answers up to half of the joins with overloaded. Its kernel drops those that it could not answer within 100 ms.
 package overload

@@ -7,4 +7,8 @@
 // to 4 connections per max_viewers plus 1,024, and a steering node 60,000. At that limit a new connection replaces the oldest
 // unauthenticated one, first from an address that holds over a sixteenth of them. If those are under an eighth of all, it
 // replaces one of the subject with the most. Authenticated viewers behind one NAT therefore never count together.
+//
+// An edge answers GET, HEAD and OPTIONS in an [httpsconn.Loop], where an idle connection has no goroutine and takes about 5 KiB. net/http
+// gets a connection for good at a request with a body, an upgrade, Expect, HTTP/1.0, unusual syntax, or a header of over 8 KiB or 48 fields,
+// and from the start with a CBC suite. The answers and limits are the same, but such requests cost several times as much.
 package viewerhttp
