@@ -24,10 +24,9 @@
   - A first version moved each track to the backup at its first failed request, and kept the initialization section of an equal path. An independent tester's two encoders then gave damaged pictures, or audio that no longer fitted the video. Tracks now move after a stall, and together.
   - A second version still let each track choose its server, and refuse to return to one that it had left. A model that tested the change independently found that a pull which started before its encoders took
     video and audio from different servers (4 and 6 of 8 channels), and that an audio playlist which failed for the first 3 s left the audio in the old session. Both had no sound until the end.
-    The server and the generation now belong to the pull (`pull/server_choice.go`): a stalled track only probes, a segment is passed on only from the pull's server, and every track joins a generation that began with a move.
-  - The same tester lost 2 to 4 s of audio in a move, because each track restarted at its own position, and a segment of a backlog, which was skipped before the stall. All tracks now restart at the stalled one's position, and a skip follows the probe.
+    A third version gave the pull one server, which any stalled track could change. [Its replacement](bug-pull-server-selection.md) decides in one place.
+  - The same tester lost 2 to 4 s of audio in a move, because each track restarted at its own position, and a segment of a backlog, which was skipped before the stall. All tracks now restart at one boundary, and a skip waits for a possible move.
   - With its own numbers, the pull must state the IV of AES-128, which defaults to the origin's number.
 - **Cost.** One synced file of at most 25 KB for each segment of each track. A restart is noticed no earlier than 1.5 target durations after the last segment.
 - **Limit.** Without dates, an encoder that repeats the bytes of the last minute looks like a lagging server, unless the pull sees its first short playlists. The pull then waits until that passes its position.
-  If every server lacks a different track, the pull keeps moving between them.
 - **Tests.** `pull_content_test.go` and `pull_servers_test.go`. The silent connection is in `pull/client_test.go`.

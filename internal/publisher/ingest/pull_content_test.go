@@ -398,8 +398,8 @@ func TestPullDoesNotWaitForABackupWhoseEncoderHasStartedLater(t *testing.T) {
 			}
 			return originView{fails: elapsed > 41*time.Second}
 		}
-		// The age of the backup's newest segment is unknown, so one of the same time as the primary's last can precede it.
-		pullRuns(t, origin, 0, 0).expectPulledSegments("low", 0, 20, 107, 140)
+		// The backup's segment 7 has the same time as the primary's last.
+		pullRuns(t, origin, 0, 0).expectPulledSegments("low", 0, 20, 108, 140)
 	})
 }
 

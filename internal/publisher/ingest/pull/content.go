@@ -1,7 +1,9 @@
 package pull
 
 import (
+	"context"
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -37,6 +39,34 @@ func identifyContent(listed *segment, initSection, body []byte) content {
 	}
 	found.Timestamp = remux.ReadFirstTimestamp(found.Container, initSection, body)
 	return found
+}
+
+// maxCacheLength bounds a contentCache.
+const maxCacheLength = 64
+
+// contentCache has the contents of one server's segments.
+type contentCache map[string]content
+
+// readContent fetches the segment at index, once for each version of the playlist.
+func (c contentCache) readContent(ctx context.Context, o *origin, playlist *mediaPlaylist, index int) (content, error) {
+	listed, newest := &playlist.segments[index], playlist.getNewest()
+	key := fmt.Sprint(listed.name, listed.sequence, newest.name, newest.sequence, playlist.isEnded)
+	if found, isCached := c[key]; isCached {
+		return found, nil
+	}
+	body, _, err := o.fetchResource(ctx, listed.resource)
+	var initSection []byte
+	if err == nil && listed.initName != "" {
+		initSection, _, err = o.fetchResource(ctx, listed.initSection)
+	}
+	if err != nil {
+		return content{}, err
+	}
+	if len(c) >= maxCacheLength {
+		clear(c)
+	}
+	c[key] = identifyContent(listed, initSection, body)
+	return c[key], nil
 }
 
 func (c content) isTimed() bool { return c.Timestamp.TimeScale > 0 }

@@ -20,9 +20,18 @@ type trackStatus struct {
 	backlog time.Duration
 	// stallTime is when its next segment is overdue, and decisionTime when it last compared a playlist with its history.
 	stallTime, decisionTime time.Time
-	// passedIndex is the server of the last segment that this process has passed on, or 0.
-	passedIndex int
-	hasRecords  bool
+	// passed is a copy of the history, and passedTargetDuration of the target duration. ingestedGeneration is the last one that ingest has received.
+	passed               history
+	passedTargetDuration time.Duration
+	ingestedGeneration   int
+	// hasFailed means that the last poll has ended with an error.
+	hasFailed bool
+	// graceTime replaces an earlier history.ProgressTime after a start or a move.
+	graceTime time.Time
+	// fetched is the last segment that the track has fetched with fetchedContext. isHeld means that it waits for other tracks.
+	fetched        position
+	fetchedContext context.Context
+	isHeld         bool
 }
 
 // isUndecided reports whether the track has stalled, and has seen no playlist since pollTime.
@@ -30,12 +39,14 @@ func (s *trackStatus) isUndecided(pollTime time.Time) bool {
 	return s.stallTime.Before(pollTime) && s.decisionTime.Before(pollTime)
 }
 
-// updateStatus calls update with the origin's mutex.
-func (t *track) updateStatus(update func()) {
-	t.origin.mutex.Lock()
-	defer t.origin.mutex.Unlock()
+// updateState calls update with the origin's mutex.
+func (o *origin) updateState(update func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	update()
 }
+
+func (t *track) updateStatus(update func()) { t.origin.updateState(update) }
 
 // hasTrack reports whether isMatch is true for a track. The caller holds the origin's mutex.
 func (o *origin) hasTrack(isMatch func(*track) bool) bool {

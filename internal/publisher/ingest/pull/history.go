@@ -37,8 +37,17 @@ type history struct {
 	IsEnded bool `json:"ended,omitempty"`
 }
 
+func (h *history) hasRecords() bool { return len(h.Records) > 0 }
+
+// getPosition returns the last record that has content. Another server can have those that were skipped since.
+func (h *history) getPosition() position {
+	index := h.findAnchorIndex()
+	return position{h.Records[index], h.LiveTime.Add(-h.measureFrom(index + 1))}
+}
+
 func (h *history) getLast() *record { return &h.Records[len(h.Records)-1] }
 
+// addRecord changes no record that a copy of h has.
 func (h *history) addRecord(added record) {
 	h.Records = append(h.Records[max(0, len(h.Records)+1-maxRecordCount):], added)
 }

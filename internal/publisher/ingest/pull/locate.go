@@ -16,7 +16,7 @@ const (
 	startSegmentCount = media.MaxLiveLagSegments
 	// maxServerLag bounds how far behind a cache or a server is taken to be. An origin that advances further back has restarted.
 	maxServerLag = time.Minute
-	// A backup with other bytes that is over maxBackupLagCount target durations behind has an encoder with its own timestamps.
+	// A backup with other bytes that is over maxBackupLagCount target durations behind or ahead has an encoder with its own timestamps.
 	maxBackupLagCount = 5
 	// maxCandidateCount bounds the segments that are fetched to find a record that has no timestamp.
 	maxCandidateCount = 6
@@ -127,7 +127,10 @@ func (l *locator) isSameMedia(recordIndex, index int, found content, isNamed boo
 	default:
 		// Another encoder or packager has other bytes for the same time. So has a restarted one, but that reaches the time late.
 		lag := l.measureLag(recordIndex, index)
-		return lag <= l.playlist.targetDuration*5/4 || l.host != l.Host && lag <= maxBackupLagCount*l.playlist.targetDuration
+		if l.host != l.Host {
+			return lag.Abs() <= maxBackupLagCount*l.playlist.targetDuration
+		}
+		return lag <= l.playlist.targetDuration*5/4
 	}
 }
 
@@ -212,9 +215,9 @@ func (l *locator) classifyUnknown(isNameDisproved bool) location {
 	}
 }
 
-// findStartIndex returns the index from which the playlist of a restarted origin is passed on, which is the media after liveTime. Another server's can have run all along.
-func (l *locator) findStartIndex(liveTime time.Time) int {
-	duration := l.now.Sub(liveTime)
+// findStartIndex returns the index from which the playlist of a restarted origin is passed on, which is the media after the last record. Another host's can have run all along.
+func (l *locator) findStartIndex() int {
+	duration := l.now.Sub(l.LiveTime)
 	if l.host == l.Host {
 		duration += startSegmentCount * l.playlist.targetDuration // An encoder can begin with a burst.
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -99,10 +100,44 @@ func (all declarations) listGroups() map[string]declarations {
 	return groups
 }
 
+// groupAliases has, by the type and ID of a backup's group, the ID of the group that stands for it. It has no cycle.
+type groupAliases map[string]string
+
+func (a groupAliases) resolveID(groupType, id string) string {
+	for a[groupType+" "+id] != "" {
+		id = a[groupType+" "+id]
+	}
+	return id
+}
+
+func (a groupAliases) addBackup(primary, backup *declaration) {
+	for _, groupType := range groupTypes {
+		primaryID, backupID := a.resolveID(groupType, primary.attributes.GetValue(groupType)), backup.attributes.GetValue(groupType)
+		if backupID != "" && backupID != primaryID && a[groupType+" "+backupID] == "" {
+			a[groupType+" "+backupID] = primaryID
+		}
+	}
+}
+
+// replaceGroups returns the renditions of variant if that is offered. One that only a backup has must not bring the backup's copy of a group.
+func (a groupAliases) replaceGroups(variant *declaration, groups map[string]declarations) (renditions declarations) {
+	if !variant.isVariant() || variant.isOmitted {
+		return nil
+	}
+	for _, groupType := range groupTypes {
+		id := variant.attributes.GetValue(groupType)
+		primaryID := a.resolveID(groupType, id)
+		variant.line = strings.Replace(variant.line, groupType+`="`+id+`"`, groupType+`="`+primaryID+`"`, 1)
+		renditions = append(renditions, groups[groupType+" "+primaryID]...)
+	}
+	return renditions
+}
+
 // selectTracks omits the variants of other pathways, the backups, and the groups that only those use.
 // A backup has the attributes and the renditions of an earlier variant, and another URI (RFC 8216, section 6.2.3).
 func (all declarations) selectTracks() declarations {
 	var pathway *string
+	aliases := groupAliases{}
 	groups, primaries, primaryRenditions, isUsed := all.listGroups(), map[string]*declaration{}, map[string]declarations{}, map[*declaration]bool{}
 	for _, variant := range all {
 		if !variant.isVariant() {
@@ -126,12 +161,18 @@ func (all declarations) selectTracks() declarations {
 		case primary.uris[0] != variant.uris[0]:
 			variant.isOmitted = true
 			primary.addBackup(variant)
+			aliases.addBackup(primary, variant)
 			for index, rendition := range renditions {
 				primaryRenditions[key][index].addBackup(rendition)
 			}
 		}
 		for _, rendition := range renditions {
-			isUsed[rendition] = isUsed[rendition] || !variant.isOmitted
+			isUsed[rendition] = false
+		}
+	}
+	for _, variant := range all {
+		for _, rendition := range aliases.replaceGroups(variant, groups) {
+			isUsed[rendition] = true
 		}
 	}
 	return slices.DeleteFunc(all, func(d *declaration) bool {
@@ -144,10 +185,41 @@ func (all declarations) selectTracks() declarations {
 type trackName struct {
 	Directory   string `json:"directory"`
 	URIChecksum uint32 `json:"uri_checksum"`
+	// BackupChecksums are those of its URIs on the other servers.
+	BackupChecksums []uint32 `json:"backup_checksums,omitempty"`
+}
+
+// sharesURI reports whether n and other are the same track of a redundant stream, whose servers can change their order.
+func (n trackName) sharesURI(other trackName) bool {
+	return len(n.BackupChecksums)+len(other.BackupChecksums) > 0 && slices.ContainsFunc(append([]uint32{n.URIChecksum}, n.BackupChecksums...), func(checksum uint32) bool {
+		return checksum == other.URIChecksum || slices.Contains(other.BackupChecksums, checksum)
+	})
 }
 
 // trackNames is keyed by what the multivariant playlist declares of a track, and its index among equal declarations.
 type trackNames map[string]trackName
+
+func newTrackName(uris []string) trackName {
+	name := trackName{URIChecksum: computeURIChecksum(uris[0])}
+	for _, uri := range uris[1:] {
+		name.BackupChecksums = append(name.BackupChecksums, computeURIChecksum(uri))
+	}
+	return name
+}
+
+// findDirectory returns "", or the directory of the track that shares a URI with name, or else of the one with key unless another track
+// has its URI, which isListed shows. The one with key is compared first, because tracks can differ only in their queries.
+func (all trackNames) findDirectory(key string, name trackName, isListed map[uint32]bool) string {
+	for _, candidate := range append([]string{key}, slices.Sorted(maps.Keys(all))...) {
+		if old, isKnown := all[candidate]; isKnown && old.sharesURI(name) {
+			return old.Directory
+		}
+	}
+	if old := all[key]; old.URIChecksum == name.URIChecksum || !isListed[old.URIChecksum] {
+		return old.Directory
+	}
+	return ""
+}
 
 func computeURIChecksum(uri string) uint32 {
 	uri, _, _ = strings.Cut(uri, "?")
@@ -160,8 +232,8 @@ type multivariantPlaylist struct {
 	// tracks has the URLs of each media playlist by its directory.
 	tracks map[string][]resource
 	names  trackNames
-	// isText has the directories of subtitles.
-	isText map[string]bool
+	// types has the TYPE of each rendition by its directory.
+	types map[string]string
 }
 
 // parseMultivariant gives a track its directory in previous if only its URI has changed, because an origin can put a new session ID there with each reload.
@@ -171,7 +243,7 @@ func parseMultivariant(base resource, lines []string, previous trackNames) (*mul
 		return nil, err
 	}
 	all = all.selectTracks()
-	parsed := &multivariantPlaylist{tracks: map[string][]resource{}, names: trackNames{}, isText: map[string]bool{}}
+	parsed := &multivariantPlaylist{tracks: map[string][]resource{}, names: trackNames{}, types: map[string]string{}}
 	directories, counts, isListed := map[string]string{}, map[string]int{}, map[uint32]bool{}
 	for _, declared := range all {
 		if declared.uris != nil {
@@ -194,14 +266,13 @@ func parseMultivariant(base resource, lines []string, previous trackNames) (*mul
 			key := declared.attributes.GetValue("RESOLUTION") + declared.attributes.GetValue("GROUP-ID") + " " + declared.attributes.GetValue("NAME")
 			counts[key]++
 			key, directory = fmt.Sprint(key, " ", counts[key]), formatLocalName(addresses[0].address, "")
-			checksum := computeURIChecksum(declared.uris[0])
-			if old, isKnown := previous[key]; isKnown && (old.URIChecksum == checksum || !isListed[old.URIChecksum]) {
-				directory = old.Directory
-			}
+			name := newTrackName(declared.uris)
+			directory = cmp.Or(previous.findDirectory(key, name, isListed), directory)
 			if parsed.tracks[directory] != nil {
 				directory = formatLocalName(addresses[0].address, "?"+addresses[0].address.RawQuery)
 			}
-			parsed.names[key], directories[addresses[0].address.RequestURI()] = trackName{directory, checksum}, directory
+			name.Directory = directory
+			parsed.names[key], directories[addresses[0].address.RequestURI()] = name, directory
 		}
 		parsed.addTrack(declared, directory, addresses)
 	}
@@ -212,7 +283,7 @@ func parseMultivariant(base resource, lines []string, previous trackNames) (*mul
 }
 
 func (p *multivariantPlaylist) addTrack(declared *declaration, directory string, addresses []resource) {
-	p.isText[directory] = declared.attributes.GetValue("TYPE") == "SUBTITLES"
+	p.types[directory] = declared.attributes.GetValue("TYPE")
 	for _, added := range addresses {
 		if !slices.ContainsFunc(p.tracks[directory], func(known resource) bool { return known.address.String() == added.address.String() }) {
 			p.tracks[directory] = append(p.tracks[directory], added)

@@ -61,6 +61,11 @@ type segment struct {
 	isDiscontinuity, isGap bool
 }
 
+// isSameEntry reports whether two versions of a playlist describe one segment. A server can compute its dates anew for each.
+func (s *segment) isSameEntry(other segment) bool {
+	return s.name == other.name && s.sequence == other.sequence && s.date.Sub(other.date).Abs() <= s.duration
+}
+
 // mediaPlaylist is one version of an origin's playlist.
 type mediaPlaylist struct {
 	segments       []segment
@@ -77,6 +82,19 @@ func (p *mediaPlaylist) measureRange(firstIndex, endIndex int) (duration time.Du
 		duration += p.segments[index].duration
 	}
 	return duration
+}
+
+// measureAfter returns the duration of the segments whose numbers exceed sequence. Those that have left the playlist count as long as its first.
+func (p *mediaPlaylist) measureAfter(sequence uint64) time.Duration {
+	first := &p.segments[0]
+	if sequence < first.sequence {
+		return time.Duration(min(first.sequence-sequence-1, maxRecordCount))*first.duration + p.measureRange(0, len(p.segments))
+	}
+	return p.measureRange(int(min(sequence-first.sequence+1, uint64(len(p.segments)))), len(p.segments))
+}
+
+func (p *mediaPlaylist) getPollInterval() time.Duration {
+	return time.Duration(pollFraction * float64(p.targetDuration))
 }
 
 // findName returns the index of the segment with name and sequence, or else of the only one of several with name, or -1.

@@ -56,7 +56,7 @@ type origin struct {
 	tracks map[string]*track
 	// restartTime is when a track has first noticed the origin's last restart.
 	restartTime time.Time
-	pullServer
+	selection
 }
 
 // Follow passes on the stream at address until ctx is done. It reports each failure to target, and tries again.
@@ -66,6 +66,8 @@ func Follow(ctx context.Context, client *http.Client, address *url.URL, target T
 	defer client.CloseIdleConnections()
 	defer followers.Wait()
 	target.LoadState(multivariantName, &o.names)
+	o.restoreSelection(ctx)
+	followers.Go(func() { o.superviseServers(ctx) })
 	var declared []byte
 	for interval := time.Duration(0); wait.Sleep(ctx, interval) == nil; {
 		playlist, err := o.fetchMultivariant(ctx, address)
@@ -120,18 +122,24 @@ func (o *origin) setTracks(ctx context.Context, playlist *multivariantPlaylist, 
 		}
 		return addresses[directory] == nil
 	})
-	for directory, trackAddresses := range addresses {
+	o.setServers(addresses)
+	for directory := range addresses {
 		if o.tracks[directory] == nil {
-			trackContext, stop := context.WithCancel(ctx)
-			added := &track{origin: o, directory: directory, stop: stop, isText: playlist.isText[directory], trackStatus: trackStatus{backlog: unknownBacklog}}
+			added := o.newTrack(ctx, directory, playlist.types[directory])
 			o.tracks[directory] = added
 			followers.Go(func() {
-				if added.followPlaylist(trackContext); ctx.Err() == nil {
+				if added.followPlaylist(added.lifetime); ctx.Err() == nil {
 					o.target.RemoveState(directory)
 				}
 			})
 		}
-		o.tracks[directory].addresses = trackAddresses
+		for _, listed := range o.servers {
+			if t := o.tracks[directory]; o.isRedundant() && !t.isText && listed.addresses[directory].address != nil && !listed.getObservation(directory).isWatched {
+				seen := listed.getObservation(directory)
+				seen.isWatched = true
+				followers.Go(func() { t.watchPlaylist(t.lifetime, listed, seen) })
+			}
+		}
 	}
 }
 
@@ -139,6 +147,16 @@ func (o *origin) reportError(ctx context.Context, err error) {
 	if ctx.Err() == nil {
 		o.target.ReportError(fmt.Errorf("pull: %w", err))
 	}
+}
+
+func (o *origin) fetchMediaPlaylist(ctx context.Context, source resource) (playlist *mediaPlaylist, err error) {
+	defer recoverError(&err)
+	lines, base, err := o.fetchPlaylist(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	playlist, err = parseMediaPlaylist(base, lines)
+	return playlist, describeError(source.address, err)
 }
 
 // fetchPlaylist returns the lines of source, and the base of their URIs.

@@ -14,16 +14,16 @@ const maxRetryDuration = 10 * time.Second
 // skippedSegment has failed for so long that live viewers have a gap. It can still be saved for replay.
 type skippedSegment struct {
 	segment
-	// number is the local one. It is valid with localNames, and the origin's name on the server at addressIndex.
-	number       uint64
-	localNames   localNames
-	addressIndex int
-	deadline     time.Time
+	// number is the local one. It is valid with localNames, and the origin's name on server.
+	number     uint64
+	localNames localNames
+	server     *server
+	deadline   time.Time
 }
 
-// recordSkip takes a segment that has a successor, and has failed since t.failureTime.
-func (t *track) recordSkip(listed *segment, number uint64) {
-	skipped := skippedSegment{*listed, number, t.localNames, t.addressIndex, t.failureTime.Add(max(maxRetryDuration, 2*t.targetDuration))}
+// recordSkip takes a segment that has a successor, and has failed since failureTime.
+func (t *track) recordSkip(listed *segment, number uint64, failureTime time.Time) {
+	skipped := skippedSegment{*listed, number, t.localNames, t.server, failureTime.Add(max(maxRetryDuration, 2*t.targetDuration))}
 	t.skipped = append(t.skipped[max(0, len(t.skipped)+1-maxRecordCount):], skipped)
 }
 
@@ -38,7 +38,7 @@ func (t *track) retrySkippedSegments(ctx context.Context, playlist *mediaPlaylis
 			return true
 		}
 		// Only a later segment gives it a gap in a stream with one rendition.
-		if skipped.addressIndex != t.addressIndex || skipped.initName != t.InitName || t.getLast().Digest == 0 {
+		if skipped.server != t.server || skipped.initName != t.InitName || t.getLast().Digest == 0 {
 			return false
 		}
 		body, _, err := t.origin.fetchResource(ctx, playlist.segments[index].resource)

@@ -16,8 +16,6 @@ const (
 	pollFraction, firstPollFraction = 0.1, 0.7
 	// A track without a new segment for reportedStallCount target durations reports an error.
 	reportedStallCount = 3
-	// maxCacheLength bounds track.contents.
-	maxCacheLength = 64
 )
 
 // errTimestampJump ends a poll that has trusted the origin's names.
@@ -27,32 +25,40 @@ var errTimestampJump = errors.New("the timestamps do not continue the previous s
 type track struct {
 	origin    *origin
 	directory string
-	stop      func()
+	// lifetime ends with stop.
+	lifetime context.Context
+	stop     func()
 	// isText means subtitles, which can have segments only with their cues. They follow the other tracks, and lead none.
-	isText bool
-	// The origin's mutex guards addresses, which are those in the newest multivariant playlist, and trackStatus.
-	addresses []resource
+	isText, isAudio bool
+	// The origin's mutex guards trackStatus.
 	trackStatus
 
 	history
-	serverChoice
+	trackSource
+	// seen is a copy of the observation of the track's playlist. lastPollTime is that of the last poll whose segments were all passed on.
+	seen         observation
+	lastPollTime time.Time
 	// isTrusted means that address has continued the history, and that nothing has put its names in doubt since.
 	isTrusted      bool
 	targetDuration time.Duration
 	// initSection is the one with InitName, or nil if it must be fetched again.
 	initSection []byte
-	// contents and sightings are cleared by each segment that is passed on. sightings is keyed by addressIndex.
-	contents  map[string]content
-	sightings map[int]sighting
+	// contents and firstSighting are cleared by each segment that is passed on.
+	contents      contentCache
+	firstSighting *sighting
 	// failureTime is when the next segment first failed, or zero. reportTime is that of the last report of a stall, or of the start.
 	failureTime, reportTime time.Time
-	skipped                 []skippedSegment
+	// refreshTime is when a stall last made the track take its server's newest URL.
+	refreshTime time.Time
+	skipped     []skippedSegment
 }
 
 func (t *track) getPlaylistPath() string { return t.directory + "/" + playlistName }
 
 // getStallTime returns when the next segment is overdue.
-func (t *track) getStallTime() time.Time { return t.ProgressTime.Add(t.targetDuration * 3 / 2) }
+func (t *track) getStallTime() time.Time {
+	return t.ProgressTime.Add(getStallTimeout(t.targetDuration))
+}
 
 // isStalled does not wait for the long segments of subtitles if another track has restarted.
 func (t *track) isStalled() (isStalled bool) {
@@ -60,42 +66,64 @@ func (t *track) isStalled() (isStalled bool) {
 	return isStalled || time.Now().After(t.getStallTime())
 }
 
+// newTrack loads the track's history. The caller holds the origin's mutex.
+func (o *origin) newTrack(ctx context.Context, directory, mediaType string) *track {
+	t := &track{origin: o, directory: directory, isText: mediaType == "SUBTITLES", isAudio: mediaType == "AUDIO", contents: contentCache{}, targetDuration: defaultTargetDuration, reportTime: time.Now()}
+	t.lifetime, t.stop = context.WithCancel(ctx)
+	o.target.LoadState(directory, &t.history)
+	t.trackStatus = trackStatus{backlog: unknownBacklog, passed: t.history, passedTargetDuration: t.targetDuration, ingestedGeneration: t.Generation, graceTime: time.Now()}
+	o.generation = max(o.generation, t.Generation)
+	return t
+}
+
 func (t *track) followPlaylist(ctx context.Context) {
-	t.origin.target.LoadState(t.directory, &t.history)
-	t.contents, t.sightings, t.targetDuration, t.reportTime = map[string]content{}, map[int]sighting{}, defaultTargetDuration, time.Now()
-	t.updateStatus(func() { t.hasRecords, t.origin.generation = len(t.Records) > 0, max(t.origin.generation, t.Generation) })
-	t.selectAddress(0)
-	for pollTime := time.Now(); wait.Sleep(ctx, time.Until(pollTime)) == nil; {
-		pollTime = time.Now()
-		t.followOtherTracks()
-		interval, err := t.pollPlaylist(ctx)
-		t.updateStatus(func() { t.backlog, t.stallTime = 0, t.getStallTime() })
-		isStalled := !t.IsEnded && t.isStalled() && (err != nil || !t.isText)
-		switch {
-		case errors.Is(err, errServerChanged):
-			isStalled, interval = false, pacingInterval
-		case errors.Is(err, errTimestampJump):
-			t.isTrusted, interval = false, 0
-		case err != nil:
-			// The URL can have had a token that has expired, which is no error if the multivariant playlist has another.
-			if !t.selectAddress(t.addressIndex) || isStalled {
-				t.origin.reportError(ctx, err)
-			}
-		}
-		if isStalled {
-			t.leaveStalledServer(err != nil)
-		}
-		if err == nil && isStalled {
-			t.reportStall(ctx)
-		}
-		pollTime = pollTime.Add(interval)
+	for ctx.Err() == nil {
+		t.updateSource(false)
+		// A move ends the requests to the previous server, and the wait for the next poll.
+		pollContext, cancel := context.WithCancel(ctx)
+		stop, pollTime := context.AfterFunc(t.pollContext, cancel), time.Now()
+		_ = wait.Sleep(pollContext, time.Until(pollTime.Add(t.pollSource(pollContext))))
+		stop()
+		cancel()
 	}
+}
+
+// pollSource polls once, reports what has failed, and returns the time until the next poll.
+func (t *track) pollSource(ctx context.Context) (interval time.Duration) {
+	var err error
+	if interval = retryInterval / 2; t.server != nil {
+		interval, err = t.pollPlaylist(ctx)
+	}
+	t.updateStatus(func() { t.backlog, t.stallTime, t.hasFailed = 0, t.getStallTime(), err != nil })
+	isStalled := !t.IsEnded && t.isStalled() && (err != nil || !t.isText)
+	switch {
+	case ctx.Err() != nil || errors.Is(err, errServerChanged):
+		return 0
+	case errors.Is(err, errTimestampJump):
+		t.isTrusted = false
+		return 0
+	case err != nil:
+		// The URL can have had a token that has expired, which is no error if the multivariant playlist has another.
+		if !t.updateSource(true) || isStalled {
+			t.origin.reportError(ctx, err)
+		}
+	case isStalled:
+		if t.reportStall(ctx); time.Since(t.refreshTime) > getStallTimeout(t.targetDuration) {
+			t.refreshTime = time.Now()
+			t.updateSource(true)
+		}
+	}
+	return interval
 }
 
 func (t *track) reportStall(ctx context.Context) {
 	if timeout := reportedStallCount * t.targetDuration; time.Since(t.ProgressTime) > timeout && time.Since(t.reportTime) > timeout {
 		t.reportTime = time.Now()
-		t.origin.reportError(ctx, describeError(t.address, fmt.Errorf("the playlist has listed no new segment for over %v", timeout)))
+		err := fmt.Errorf("the playlist has listed no new segment for over %v", timeout)
+		if t.server != nil {
+			err = describeError(t.address, err)
+		}
+		t.origin.reportError(ctx, err)
 	}
 }
 
@@ -104,15 +132,14 @@ func (t *track) pollPlaylist(ctx context.Context) (interval time.Duration, err e
 	interval = retryInterval / 2
 	defer recoverError(&err)
 	pollTime := time.Now()
-	lines, base, err := t.origin.fetchPlaylist(ctx, t.resource)
-	if err != nil {
+	playlist, err := t.origin.fetchMediaPlaylist(ctx, t.resource)
+	if err != nil || len(playlist.segments) == 0 {
 		return interval, err
 	}
-	playlist, err := parseMediaPlaylist(base, lines)
-	if err != nil || len(playlist.segments) == 0 {
-		return interval, describeError(t.address, err)
+	if playlist = t.observePlaylist(playlist, pollTime); playlist == nil {
+		return interval, nil
 	}
-	t.targetDuration, interval = playlist.targetDuration, time.Duration(pollFraction*float64(playlist.targetDuration))
+	t.targetDuration, interval = playlist.targetDuration, playlist.getPollInterval()
 	next, err := t.findNextSegment(ctx, playlist, pollTime)
 	if next == nil {
 		return interval, err
@@ -123,9 +150,11 @@ func (t *track) pollPlaylist(ctx context.Context) (interval time.Duration, err e
 			return interval, err
 		}
 	}
+	t.lastPollTime = pollTime
 	switch {
 	case playlist.isEnded && !t.IsEnded:
 		t.IsEnded = true
+		t.updateStatus(func() { t.passed = t.history })
 		return interval, t.addFiles(translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, lastIndex, t.getLast().Number)})
 	case playlist.isEnded:
 		interval = playlist.targetDuration / 2
@@ -152,12 +181,12 @@ type cursor struct {
 // findNextSegment returns nil if playlist does not continue the history.
 func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, pollTime time.Time) (*cursor, error) {
 	next := &cursor{playlist: playlist, pollTime: pollTime, isVerified: !t.isTrusted || t.isStalled()}
-	if len(t.Records) == 0 {
-		next.index, next.isRestart = t.findFirstIndex(playlist)
-		next.number = playlist.segments[0].sequence + uint64(next.index)
-		return next, nil
+	var mustJoin bool
+	t.updateStatus(func() { mustJoin = t.Generation < t.origin.RequiredGeneration })
+	if mustJoin || !t.hasRecords() {
+		return t.findBeginning(ctx, next)
 	}
-	l := &locator{&t.history, playlist, t.address.Host, pollTime, func(index int) (content, error) { return t.readContent(ctx, playlist, index) }}
+	l := &locator{&t.history, playlist, t.address.Host, pollTime, func(index int) (content, error) { return t.contents.readContent(ctx, t.origin, playlist, index) }}
 	found := l.locateByName()
 	if isIdle := found.nextIndex == len(playlist.segments) && !playlist.isEnded; isIdle || !next.isVerified {
 		next.isVerified = false
@@ -167,10 +196,10 @@ func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, po
 			return nil, err
 		}
 	}
-	if isRestart := t.decideRestart(ctx, l, found, next.isVerified); t.followOtherTracks() {
-		return nil, nil
+	if isRestart, err := t.decideRestart(ctx, l, found, next.isVerified); err != nil {
+		return nil, err
 	} else if isRestart {
-		next.index, next.isRestart = t.findRestartIndex(l), true
+		next.index, next.isRestart = l.findStartIndex(), true
 		next.number = playlist.segments[next.index].sequence
 		return next, nil
 	} else if found.verdict != verdictContinues {
@@ -184,71 +213,49 @@ func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, po
 }
 
 // findFirstIndex returns where a track without a history begins. Ingest has its number if a publisher that kept no history has followed it.
-func (t *track) findFirstIndex(playlist *mediaPlaylist) (index int, isRestart bool) {
+func (t *track) findFirstIndex(ctx context.Context, playlist *mediaPlaylist) (index int, isRestart bool) {
 	sequence, isFound := t.origin.target.FindLastSequence(t.getPlaylistPath())
 	if first := playlist.segments[0].sequence; isFound && sequence <= playlist.getNewest().sequence {
 		// Ingest ignores the repeated segment.
 		return int(max(sequence, first) - first), false
 	}
-	return max(0, len(playlist.segments)-startSegmentCount), isFound
+	// The segments that were listed while the track waited for canBegin do not move its start.
+	return t.alignFirstIndex(ctx, playlist, max(0, len(playlist.segments)-startSegmentCount-min(t.seen.advanceCount, startSegmentCount))), isFound
 }
 
 // decideRestart reports whether the origin has restarted the track. One that has stalled follows the others, because its own
 // bytes can be the same as before. No answer counts before the stall, because another server may still continue the stream.
-func (t *track) decideRestart(ctx context.Context, l *locator, found location, isVerified bool) bool {
-	first, isSighted := t.sightings[t.addressIndex]
+func (t *track) decideRestart(ctx context.Context, l *locator, found location, isVerified bool) (isRestart bool, err error) {
 	if found.verdict == verdictContinues {
-		delete(t.sightings, t.addressIndex)
-	} else if !isSighted || l.playlist.getNewest().sequence < first.newest.sequence {
-		first = sighting{*l.playlist.getNewest(), len(l.playlist.segments)}
-		t.sightings[t.addressIndex] = first
+		t.firstSighting = nil
+	} else if t.firstSighting == nil || l.playlist.getNewest().sequence < t.firstSighting.newest.sequence {
+		t.firstSighting = &sighting{*l.playlist.getNewest(), len(l.playlist.segments)}
 	}
 	isStalled := t.isStalled()
-	isRestart := isVerified && (isStalled && found.verdict != verdictContinues && l.confirmsRestart(found, first) || t.followsRestart && found.verdict >= verdictUnknown)
+	if isVerified && isStalled && found.verdict != verdictContinues && l.confirmsRestart(found, *t.firstSighting) {
+		isRestart, err = t.canBegin(ctx, l.playlist)
+	}
 	t.updateStatus(func() {
-		if t.decisionTime = time.Now(); isRestart && !t.isFollowing && !t.isText && !t.origin.restartTime.After(t.ProgressTime) {
-			t.origin.restartTime = t.selectPullServer()
+		if t.decisionTime = time.Now(); isRestart && !t.isText && !t.isBorrowed() && !t.origin.restartTime.After(t.ProgressTime) {
+			t.origin.restartTime = t.decisionTime
 		}
 	})
 	if !isRestart && isStalled && isVerified && found.nextIndex < len(l.playlist.segments) {
 		if found.verdict == verdictContinues {
 			t.origin.waitForTracks(ctx, retryInterval, func(other *track) bool { return other.isUndecided(l.now) })
 		}
-		t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) })
+		if t.updateStatus(func() { isRestart = t.origin.restartTime.After(t.ProgressTime) }); isRestart {
+			return t.canBegin(ctx, l.playlist)
+		}
 	}
-	t.updateStatus(func() {
-		isRestart = isRestart || t.Generation < t.origin.requiredGeneration && found.nextIndex < len(l.playlist.segments)
-	})
-	return isRestart
+	return isRestart, err
 }
 
-// readContent fetches the segment at index, once for each version of the playlist.
-func (t *track) readContent(ctx context.Context, playlist *mediaPlaylist, index int) (content, error) {
-	listed, newest := &playlist.segments[index], playlist.getNewest()
-	key := fmt.Sprint(t.addressIndex, listed.name, listed.sequence, newest.name, newest.sequence, playlist.isEnded)
-	if found, isCached := t.contents[key]; isCached {
-		return found, nil
-	}
-	body, _, err := t.origin.fetchResource(ctx, listed.resource)
-	var initSection []byte
-	if err == nil && listed.initName != "" {
-		initSection, _, err = t.origin.fetchResource(ctx, listed.initSection)
-	}
-	if err != nil {
-		return content{}, err
-	}
-	if len(t.contents) >= maxCacheLength {
-		clear(t.contents)
-	}
-	t.contents[key] = identifyContent(listed, initSection, body)
-	return t.contents[key], nil
-}
-
-// getSkipTimeout returns how long a segment is retried. Until the track has probed a backup, that includes the stall that precedes the probe.
+// getSkipTimeout returns how long a segment is retried. With a backup, that includes the stall that precedes a move.
 func (t *track) getSkipTimeout() (timeout time.Duration) {
 	t.updateStatus(func() {
-		if timeout = t.targetDuration; t.canSelectServer() && !t.addressTime.After(t.failureTime) {
-			timeout = t.targetDuration*3/2 + retryInterval
+		if timeout = t.targetDuration; !t.isText && t.hasLiveBackup() {
+			timeout = getStallTimeout(t.targetDuration) + retryInterval
 		}
 	})
 	return timeout
@@ -270,31 +277,52 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 		t.origin.reportError(ctx, fmt.Errorf("the segment is skipped: %w", err))
 	}
 	// In a backlog, a small rendition would otherwise run ahead, and the entries that it opens would pass their deadlines without the large ones.
-	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *track) bool { return other.backlog > backlog+listed.duration*3/2 })
-	if err == nil && !t.claimServer(ctx) {
-		return errServerChanged
+	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *track) bool { return !other.isHeld && other.backlog > backlog+listed.duration*3/2 })
+	listTime := next.pollTime.Add(-backlog)
+	if t.hasRecords() && !next.isRestart && next.number == t.getLast().Number+1 {
+		listTime = estimateListTime(t.LiveTime.Add(listed.duration), listTime, next.pollTime.Sub(t.lastPollTime))
+	} else if t.seen.advanceCount > 0 && t.seen.hasAdvancedTo(playlist) {
+		listTime = t.seen.listTime.Add(-backlog)
 	}
-	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(fetched.content) {
-		t.Records = nil // The encoder repeats its bytes, which would all look stale.
-	}
-	if next.isRestart = false; err != nil && backlog > 0 {
-		t.recordSkip(listed, next.number)
-	}
-	t.addRecord(record{fetched.content, next.number, listed.name, listed.sequence, listed.duration, listed.date})
-	t.Host, t.LiveTime, t.failureTime = t.address.Host, next.pollTime.Add(-backlog), time.Time{}
-	t.IsEnded = playlist.isEnded && next.index == len(playlist.segments)-1
+	passed := newPosition(listed, fetched.content, listTime)
 	if err == nil {
-		t.ProgressTime, t.isTrusted, t.isFollowing, t.followsRestart = time.Now(), true, false, false
-		// Tracks that wait for passedIndex must find the segment in ingest.
-		defer t.updateStatus(func() { t.passedIndex, t.hasRecords = t.addressIndex, true })
-		clear(t.contents)
-		clear(t.sightings)
+		t.waitForPeers(ctx, next, passed)
 	}
+	failureTime := t.failureTime
+	if !t.commitRecord(next, passed, err == nil) {
+		return errServerChanged
+	} else if err != nil && backlog > 0 {
+		t.recordSkip(listed, next.number, failureTime)
+	}
+	defer t.updateStatus(func() { t.ingestedGeneration = t.Generation })
 	files := t.listFiles(listed, next.number, fetched)
 	if len(files) > 0 || t.IsEnded {
 		files = append(files, translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, next.index, next.number)})
 	}
 	return t.addFiles(files...)
+}
+
+// commitRecord adds the segment at next to the history, unless the pull has moved. A move therefore knows all that its tracks pass on.
+func (t *track) commitRecord(next *cursor, passed position, isFetched bool) (isCommitted bool) {
+	t.origin.mutex.Lock()
+	defer t.origin.mutex.Unlock()
+	if t.isHeld = false; t.pollContext != t.origin.selectionContext || t.lifetime.Err() != nil {
+		return false
+	}
+	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(passed.content) {
+		t.Records = nil // The encoder repeats its bytes, which would all look stale.
+	}
+	passed.Number, next.isRestart = next.number, false
+	println(time.Now().Format("04:05.000"), "PASS", t.address.String(), next.number, isFetched)
+	t.addRecord(passed.record)
+	t.Host, t.LiveTime, t.failureTime = t.address.Host, passed.ListTime, time.Time{}
+	t.IsEnded = next.playlist.isEnded && next.index == len(next.playlist.segments)-1
+	if isFetched {
+		t.ProgressTime, t.isTrusted, t.firstSighting = time.Now(), true, nil
+		clear(t.contents)
+	}
+	t.passed, t.fetched, t.fetchedContext = t.history, passed, t.pollContext
+	return true
 }
 
 // fetchedSegment has no body for a gap, and no initSection unless that was fetched with it.
