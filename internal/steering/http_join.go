@@ -40,6 +40,7 @@ func (s *server) serveHLSJoin(writer http.ResponseWriter, request *http.Request,
 	case start.isStreamLate(playlist): // Only an edge holds a reload until a backlog.
 	case !player.IsPinned() && start.canOfferPathway(time.Now(), playlist):
 		playlist.StartRenditionCount = 1
+		viewerhttp.ExpectRequest(request)
 		// Apple's rules allow neither a start position nor the redirect of a segment.
 		if !playlist.IsBlocking && !player.IsApple() {
 			playlist.StartRenditionCount = countStartVariants(playlist, player, viewerhttp.GetMinRTT(request))

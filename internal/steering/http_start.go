@@ -145,6 +145,7 @@ func (s *startServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	if now.Sub(ticket.IssuedAt) < hlsformat.StartLifetime && s.server.maySendMedia(ticket.Channel, viewerhttp.GetRemoteAddress(request).Addr()) {
 		if body := s.findBody(writer.Header(), request, &ticket); body != nil && s.server.startBudget.chargeFile(now, ticket.Session, request, len(body)) {
 			s.sendMedia(writer, request, body)
+			viewerhttp.ExpectRequest(request)
 			s.recordStart(now, request, &ticket)
 			return
 		}

@@ -97,7 +97,7 @@ func TestJoinOnALongPathHasBothEndsOfItsFirstSegmentSentTwice(t *testing.T) {
 	if !isolateTest(t) {
 		return
 	}
-	const length, expectedCopyLength = 100_000, 32_000 + 20_000
+	const length, expectedCopyLength = 100_000, 24_000 + 18_000
 	_, _, sentLength := fetchSegment(t, 0, length, func(port uint16) {
 		if _, err := tcptuning.TuneHost([]uint16{port}); err != nil {
 			testutil.SkipOutsideCI(t, "the kernel lacks a setting: "+err.Error())

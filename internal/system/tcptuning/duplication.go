@@ -13,12 +13,18 @@ import (
 // DuplicatePriority is the SO_PRIORITY with which a socket asks for two copies of each packet. It is the highest that needs no capability.
 const DuplicatePriority = 6
 
+// HelloPriority is like DuplicatePriority, except that acknowledgements without data or a SACK option are dropped (journal/hls-join-losses.md).
+const HelloPriority = 5
+
 const (
 	// maxDuplicateRate bounds the copies per second of each rule, so that a flood of forged SYNs is not amplified further.
 	maxDuplicateRate = 100_000
 	// The offsets are in the TCP header.
-	sourcePortOffset, flagsOffset = 0, 13
-	synFlag                       = 0x02
+	sourcePortOffset, wordCountOffset, flagsOffset, optionsOffset = 0, 12, 13, 20
+	synFlag, ackFlag                                              = 0x02, 0x10
+	// These are the bytes at wordCountOffset of a header without options, and of one with 12 bytes of them.
+	plainWordCount, timestampWordCount = 5 << 4, 8 << 4
+	noOperationOption, timestampOption = 1, 8
 )
 
 func getTable(device netlink.Link) *nftables.Table {
@@ -32,7 +38,7 @@ func RemoveDuplication(device netlink.Link) error {
 	return batch.Flush()
 }
 
-// installDuplication sends every SYN-ACK twice, and every packet with DuplicatePriority.
+// installDuplication sends every SYN-ACK twice, and every packet with DuplicatePriority. It also implements HelloPriority.
 func installDuplication(device netlink.Link, ports []uint16) error {
 	var batch nftables.Conn
 	batch.DelTable(batch.AddTable(getTable(device)))
@@ -58,9 +64,18 @@ func installDuplication(device netlink.Link, ports []uint16) error {
 		&expr.Immediate{Register: 1, Data: copiedPriority}, &expr.Meta{Key: expr.MetaKeyPRIORITY, SourceRegister: true, Register: 1},
 		&expr.Immediate{Register: 1, Data: encodeNumber(device.Attrs().Index)}, &expr.Dup{RegDev: 1, IsRegDevSet: true},
 	}
+	hasHelloPriority, drop := matchValue(loadPriority, expr.CmpOpEq, encodeNumber(HelloPriority)...), []expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}}
+	rules := [][]expr.Any{
+		slices.Concat(hasHelloPriority, matchValue(loadHeader(wordCountOffset, 2), expr.CmpOpEq, plainWordCount, ackFlag), drop),
+		slices.Concat(hasHelloPriority, matchValue(loadHeader(wordCountOffset, 2), expr.CmpOpEq, timestampWordCount, ackFlag),
+			matchValue(loadHeader(optionsOffset, 3), expr.CmpOpEq, noOperationOption, noOperationOption, timestampOption), drop),
+		slices.Concat(hasHelloPriority, duplicate),
+		slices.Concat(matchValue(loadPriority, expr.CmpOpEq, encodeNumber(DuplicatePriority)...), duplicate),
+		slices.Concat(isSYN, duplicate),
+	}
 	for _, selector := range selectors {
-		for _, condition := range [][]expr.Any{isSYN, matchValue(loadPriority, expr.CmpOpEq, encodeNumber(DuplicatePriority)...)} {
-			batch.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(selector, condition, duplicate)})
+		for _, rule := range rules {
+			batch.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(selector, rule)})
 		}
 	}
 	return batch.Flush()

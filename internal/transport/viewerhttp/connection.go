@@ -66,7 +66,8 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 		connection.meter.limitUnsentLength(connection, 0)
 	}
 	if l.options.ReceivesJoins {
-		return &frameBatcher{Conn: l.secure.NewConn(connection), transport: connection}, nil
+		connection.frames = &frameBatcher{Conn: l.secure.NewConn(connection), transport: connection}
+		return connection.frames, nil
 	}
 	return l.secure.NewConn(connection), nil
 }
@@ -75,8 +76,9 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 type viewerConnection struct {
 	net.Conn
 	socket syscall.RawConn
-	// handshake is nil without Options.ReceivesJoins.
+	// handshake and frames are nil without Options.ReceivesJoins.
 	handshake   *handshakeTimer
+	frames      *frameBatcher
 	duplication duplicationState
 	use         *connectionUse
 	bursts      *burstState
@@ -178,6 +180,9 @@ func (c *viewerConnection) waitUntilWritable() error {
 func (c *viewerConnection) Close() error {
 	if c.use.isClosed.Swap(true) {
 		return net.ErrClosed
+	}
+	if c.duplication.firstSegment != nil {
+		c.endHelloWait() // The acknowledgement of the peer's FIN must not be dropped.
 	}
 	if c.meter != nil && c.isAuthenticated.Load() && c.lingering.addConnection(c) {
 		c.meter.markActive(c)

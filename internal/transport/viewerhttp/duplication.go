@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 )
 
@@ -52,9 +53,8 @@ func (c *viewerConnection) startDuplication(metrics *tuningMetrics) {
 	c.duplication.metrics, c.duplication.initialWindow = metrics, info.Snd_cwnd
 	isLongPath := time.Duration(info.Rtt)*time.Microsecond >= MinRadioRTT
 	if c.duplication.isMetered = c.meter != nil && isLongPath; c.handshake != nil && isLongPath {
-		c.duplication.firstSegment = &firstSegmentWriter{}
-	}
-	if c.handshake != nil || c.duplication.isMetered {
+		c.startFirstSegment(time.Duration(info.Rtt) * time.Microsecond)
+	} else if c.handshake != nil || c.duplication.isMetered {
 		c.setPriority(tcptuning.DuplicatePriority)
 	}
 }
@@ -94,7 +94,5 @@ func (c *viewerConnection) endDuplication() {
 }
 
 func (c *viewerConnection) setPriority(priority int) {
-	_ = c.socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_PRIORITY, priority) // fails only above tcptuning.DuplicatePriority
-	})
+	rawsocket.SetOption(c.socket, unix.SOL_SOCKET, unix.SO_PRIORITY, priority) // It fails only for a closed socket.
 }

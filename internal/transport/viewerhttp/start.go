@@ -76,6 +76,7 @@ func MeasureStart(request *http.Request, joinTime time.Time, report func(startTi
 		report(time.Since(joinTime))
 		return
 	}
+	connection.endRequestProbes()
 	info := connection.getTCPInfo()
 	// An HTTP/2 response reaches the kernel only after its handler has returned.
 	writtenLength := max(info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), connection.framedLength.Load())
