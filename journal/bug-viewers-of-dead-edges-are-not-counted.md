@@ -35,3 +35,8 @@ A model that used the dashboard as an operator killed two of four edges 3 to 4 s
   The cause "no other has room" now follows the free slots, and not the refusals that a node happens to see.
 - **Not built.** Subtracting the rate of joins from before the loss would give one figure, but a surge that ends at the failure would raise a false red alarm.
 - **Tests.** `TestSecondFailureIsCountedAtAnyInterval`, and `TestAccountBoundsTheStoppedViewers`, which compares both bounds with a model's true count in 600 random schedules.
+
+## The alarm followed a timer
+
+The same model saw the headline turn to "80 viewers are playing smoothly" after 2 minutes while 30 had no room, and stay red for 2 minutes after the edges had returned and those viewers had gone.
+Steering now keeps the 60 largest changes of the last hour, and the time of each edge's return. A viewer that has not taken a free slot by then has left or stopped for good, and counts only in the upper bound. Fixed buckets of a minute would have let the audience's earlier growth cancel a loss. `TestAlarmFollowsTheRoomAndNotATimer` shows both cases.

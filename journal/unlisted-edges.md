@@ -16,3 +16,8 @@ was not built: it would put an edge's start behind a quorum on another continent
 
 A hash of the file would differ for a comment, and for every edge that lists itself. The digest is therefore a sum over the decoded values, with one term for each edge, and
 `status` subtracts an unlisted edge's own term. Defaults are part of the values, so only nodes of the operator's version are compared.
+
+## A session on an unlisted edge could not continue
+
+A model that tested rights independently renewed a token with `ticket=` and `edge=` on an edge that only its own file lists. It got a new placement, and status 403 once the token had expired.
+`continueSession` knew only the configured edges, and now also asks the placer. `unlisted_edge_session_cannot_continue` shows it.

@@ -28,8 +28,9 @@ type AudienceStatus struct {
 	Joins []qoe.Group `json:"joins,omitempty"`
 	// Channels lists every channel, because any may go off air. The origin bounds their number.
 	Channels []ChannelStatus `json:"channels,omitempty"`
-	// Changes covers AudienceLogDuration.
-	Changes []AudienceChange `json:"changes,omitempty"`
+	// Changes covers the longer of AudienceLogDuration and ChangesDuration.
+	Changes         []AudienceChange `json:"changes,omitempty"`
+	ChangesDuration time.Duration    `json:"changes_duration,omitempty"`
 	// HasCDN says that stock players can resume on the overflow CDN, where no node counts them.
 	HasCDN bool `json:"has_cdn,omitempty"`
 }
@@ -66,7 +67,7 @@ func (s *server) getAudienceStatus(edges []placement.EdgeStatus) AudienceStatus 
 	now := time.Since(s.startTime)
 	return AudienceStatus{
 		Playback: SummarizePlayback(edges), Joins: s.joins.ListRecent(now), Channels: s.listChannels(),
-		Changes: s.audienceLog.listChanges(now), HasCDN: len(s.listWorkingCDNs().RankCDNs(0)) > 0,
+		Changes: s.audienceLog.listChanges(now), ChangesDuration: min(now, MaxAudienceLogDuration), HasCDN: len(s.listWorkingCDNs().RankCDNs(0)) > 0,
 	}
 }
 

@@ -22,12 +22,32 @@ func TestAudienceLogHoldsTheDifferencesBetweenReports(t *testing.T) {
 			HasPlayback: true, Playback: []qoe.Group{{Summary: qoe.Summary{ViewerCount: report.viewerCount}}},
 		})
 	}
-	expected := []AudienceChange{{Age: 9 * time.Second, GainedCount: 20, ResumedCount: 15, LostCount: 60}, {Age: 7 * time.Second, GainedCount: 5, ResumedCount: 5}}
+	expected := []AudienceChange{{Age: 9 * time.Second, GainedCount: 20, ResumedCount: 15, LostCount: 60, OutageDuration: 2 * time.Second}, {Age: 7 * time.Second, GainedCount: 5, ResumedCount: 5}}
 	if actual := log.listChanges(10 * time.Second); !slices.Equal(actual, expected) {
 		t.Errorf("got %+v, expected %+v", actual, expected)
 	}
-	log.recordReport(time.Hour, &loadreport.Report{Name: "edge-2", HasPlayback: true})
+	log.recordReport(2*MaxAudienceLogDuration, &loadreport.Report{Name: "edge-2", HasPlayback: true})
 	if len(log.changes) != 1 || len(log.edges) != 1 {
-		t.Errorf("after an hour, the log has %d changes and %d edges, expected 1 of each", len(log.changes), len(log.edges))
+		t.Errorf("after two hours, the log has %d changes and %d edges, expected 1 of each", len(log.changes), len(log.edges))
+	}
+}
+
+func TestAudienceLogKeepsALargeChangeAmongManySmallOnes(t *testing.T) {
+	var log audienceLog
+	const failoverSecond, lastSecond = 100, 1800
+	report := loadreport.Report{Name: "edge-1", HasPlayback: true}
+	for second := range time.Duration(lastSecond + 1) {
+		if report.Uptime, report.ResumeCount = second+1, report.ResumeCount+1; second == failoverSecond {
+			report.ResumeCount += 500
+		}
+		log.recordReport(second*time.Second, &report)
+	}
+	changes, resumedCount := log.listChanges(lastSecond*time.Second), 0
+	for _, change := range changes {
+		resumedCount += change.ResumedCount
+	}
+	failover := slices.MaxFunc(changes, func(a, b AudienceChange) int { return a.ResumedCount - b.ResumedCount })
+	if len(changes) > maxOldChangeCount+121 || resumedCount != lastSecond+500 || failover.Age != (lastSecond-failoverSecond)*time.Second {
+		t.Errorf("got %d changes with %d arrivals, of which the largest is %+v", len(changes), resumedCount, failover)
 	}
 }

@@ -218,9 +218,8 @@ func chooseSessionGrant(ticket *auth.Ticket, grant auth.Grant, err error) (auth.
 // continueSession sets h.ticket and h.candidates for a player that only needs the current multivariant playlist, and names
 // the ticket and edge of its session. A new ticket would need a second slot. It returns false for any other join.
 func (h *joinHandler) continueSession(now time.Time, channel string, query url.Values, address netip.Addr) bool {
-	peers := *h.server.configuredPeers.Load()
 	currentID, err := hlsformat.ParsePathwayID(query.Get("edge"))
-	if err != nil || peers[currentID].HTTPSHost == "" {
+	if err != nil || h.server.findHTTPSHost(currentID) == "" {
 		return false
 	}
 	ticket, err := hlsformat.OpenTicket(h.server.getKeys().ticketCipher, query.Get("ticket"), now)
@@ -229,8 +228,8 @@ func (h *joinHandler) continueSession(now time.Time, channel string, query url.V
 	}
 	h.ticket = ticket
 	for index, id := range append([]wire.EdgeID{currentID}, ticket.Candidates...) {
-		if (index == 0 || id != currentID) && peers[id].HTTPSHost != "" && h.server.env.GetClientMap().MayUseEdge(id, address) && len(h.candidates) < wire.MaxCandidateCount {
-			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: peers[id].HTTPSHost})
+		if host := h.server.findHTTPSHost(id); (index == 0 || id != currentID) && host != "" && h.server.env.GetClientMap().MayUseEdge(id, address) && len(h.candidates) < wire.MaxCandidateCount {
+			h.candidates = append(h.candidates, wire.Candidate{ID: id, HTTPSHost: host})
 		}
 	}
 	return len(h.candidates) > 0

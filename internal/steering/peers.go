@@ -44,6 +44,19 @@ func (s *server) listPeers(_ *http.Request, id wire.EdgeID) (peers []loadreport.
 	return peers, nil
 }
 
+// findHTTPSHost returns the host of a configured edge, or of one that only its own file lists, or "".
+func (s *server) findHTTPSHost(id wire.EdgeID) (host string) {
+	if configured, isConfigured := (*s.configuredPeers.Load())[id]; isConfigured {
+		return configured.HTTPSHost
+	}
+	s.updatePlacer(func(time.Duration) {
+		if peers := s.placer.FindPeer(id); len(peers) > 0 {
+			host = peers[0].HTTPSHost
+		}
+	})
+	return host
+}
+
 // lookUpPeer answers loadreport.LookupPath. It passes an edge's request on to the regions that can have put both edges in one ticket.
 func (s *server) lookUpPeer(request *http.Request, id wire.EdgeID) (peers []loadreport.Peer, err error) {
 	var regions []string

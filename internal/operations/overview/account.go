@@ -14,8 +14,12 @@ const (
 	FailoverReportDelay = 5*time.Second + 2*loadreport.Interval
 	// doubleCountDuration is how long an edge still counts a stock player that has arrived at another.
 	doubleCountDuration = 3 * time.Second
+	// A loss leaves the account logMargin before its arrivals leave the logs.
+	logMargin = 2 * doubleCountDuration
 	// maxRecentLossAge is the age up to which every steering node's log has the arrivals for a loss.
-	maxRecentLossAge = steering.AudienceLogDuration - 2*doubleCountDuration
+	maxRecentLossAge = steering.AudienceLogDuration - logMargin
+	// returnDelay after an edge's return, the viewers that have waited for it have retried, and it has reported them.
+	returnDelay = 15 * time.Second
 )
 
 // audienceAccount follows the viewers of failed edges through the whole deployment. No edge learns where an arrival comes from,
@@ -23,11 +27,15 @@ const (
 type audienceAccount struct {
 	entries []accountEntry
 	hasCDN  bool
+	// logDuration is the time that the changes of all regions cover.
+	logDuration time.Duration
 }
 
 type accountEntry struct {
 	steering.AudienceChange
 	region string
+	// isDown is set for the loss of an edge that has neither returned nor been stopped by a drain.
+	isDown bool
 }
 
 // audienceLoss is the last reported audience of failed edges, with bounds on the part that has not resumed.
@@ -37,16 +45,22 @@ type audienceLoss struct {
 	minCount, maxCount int
 }
 
-func (a *audienceAccount) addLoss(region string, age time.Duration, viewerCount int) {
+// hasTimedOut reports whether a viewer that still retries would have resumed by now, provided that there is room.
+func (l *audienceLoss) hasTimedOut() bool {
+	return l.Age > maxRecentLossAge || l.OutageDuration > 0 && l.Age-l.OutageDuration > returnDelay
+}
+
+func (a *audienceAccount) addLoss(region string, age time.Duration, viewerCount int, isDown bool) {
 	if viewerCount > 0 {
-		a.entries = append(a.entries, accountEntry{steering.AudienceChange{Age: age, LostCount: viewerCount}, region})
+		a.entries = append(a.entries, accountEntry{steering.AudienceChange{Age: age, LostCount: viewerCount}, region, isDown})
 	}
 }
 
 func (a *audienceAccount) addStatus(region string, status *steering.AudienceStatus) {
 	a.hasCDN = a.hasCDN || status.HasCDN
+	a.logDuration = min(cmp.Or(a.logDuration, steering.MaxAudienceLogDuration), max(status.ChangesDuration, steering.AudienceLogDuration))
 	for _, change := range status.Changes {
-		a.entries = append(a.entries, accountEntry{change, region})
+		a.entries = append(a.entries, accountEntry{change, region, false})
 	}
 }
 
@@ -57,7 +71,7 @@ func (a *audienceAccount) listOpenLosses() (losses []audienceLoss) {
 	var resumedCount, gainedCount, foundCount int
 	for index := range a.entries {
 		entry := &a.entries[index]
-		if entry.LostCount > 0 && entry.Age <= steering.AudienceLogDuration {
+		if entry.LostCount > 0 && entry.Age <= a.logDuration {
 			if len(losses) == 0 || !isSameRun(losses[len(losses)-1].Age, entry.Age) {
 				resumedCount, gainedCount, foundCount = 0, 0, 0
 			}
@@ -76,7 +90,15 @@ func (a *audienceAccount) listOpenLosses() (losses []audienceLoss) {
 			start = end
 		}
 	}
-	return slices.DeleteFunc(losses, func(loss audienceLoss) bool { return loss.maxCount == 0 || loss.Age > maxRecentLossAge })
+	return slices.DeleteFunc(losses, func(loss audienceLoss) bool { return loss.maxCount == 0 || loss.Age > a.getMaxAge(&loss) })
+}
+
+// getMaxAge returns the age at which loss leaves the account.
+func (a *audienceAccount) getMaxAge(loss *audienceLoss) time.Duration {
+	if loss.isDown {
+		return a.logDuration - logMargin
+	}
+	return maxRecentLossAge
 }
 
 // isSameRun reports whether the failover after a loss can still be running at a later time.

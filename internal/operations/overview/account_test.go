@@ -52,6 +52,13 @@ func (m *audienceModel) killEdge(index int, getRetryDelay func() int) {
 	edge.isDown, edge.viewerCount = true, 0
 }
 
+func (m *audienceModel) restartEdge(index int) {
+	edge := &m.edges[index]
+	change := m.getChange(index, edge.reportSecond)
+	change.LostCount, change.OutageDuration = change.LostCount+edge.reportedCount, m.getAge(edge.reportSecond)
+	*edge = modelEdge{reportSecond: m.second}
+}
+
 // admitViewer chooses the emptiest edge, and returns false if all are full.
 func (m *audienceModel) admitViewer(resumeCount int) bool {
 	var best *modelEdge
@@ -103,7 +110,7 @@ func (m *audienceModel) buildOverview() *Overview {
 	var regions []config.Region
 	var nodes []Node
 	for regionIndex, changes := range m.changes {
-		status := &steering.Status{}
+		status := &steering.Status{Audience: steering.AudienceStatus{ChangesDuration: m.getAge(0)}}
 		for index := regionIndex; index < len(m.edges); index += 2 {
 			edge := &m.edges[index]
 			if edge.reportSecond == 0 {
@@ -192,6 +199,25 @@ func TestAccountBoundsTheStoppedViewers(t *testing.T) {
 				stoppedCount > slackCount && strings.Contains(text, "smoothly"), stoppedCount == 0 && !strings.Contains(text, "smoothly") && !built.IsUnknown():
 				t.Fatalf("seed %d, second %d: %d viewers are stopped, got the bounds %d and %d, and %q", seed, m.second, stoppedCount, frozenCount, built.unresumedCount, text)
 			}
+		}
+	}
+}
+
+func TestAlarmFollowsTheRoomAndNotATimer(t *testing.T) {
+	for _, outageSeconds := range []int{20, 100, 600} {
+		m := newAudienceModel(28, 28, 27, 27)
+		m.killEdge(0, func() int { return 2 })
+		m.killEdge(1, func() int { return 2 })
+		m.runSeconds(outageSeconds)
+		if text := describeViewers(m.buildOverview()); !strings.Contains(text, "30 of 110 viewers are frozen") {
+			t.Errorf("after %d s without room, got %q, expected 30 frozen viewers", outageSeconds, text)
+		}
+		m.retrySeconds = nil // They give up.
+		m.restartEdge(0)
+		m.restartEdge(1)
+		m.runSeconds(16)
+		if text := describeViewers(m.buildOverview()); !strings.HasPrefix(text, "80 viewers are") || outageSeconds == 20 && !strings.Contains(text, "Up to 30 viewers") {
+			t.Errorf("16 s after an outage of %d s, got %q, expected no frozen viewer", outageSeconds, text)
 		}
 	}
 }

@@ -8,7 +8,8 @@
 // bound, which a surge can hide. The failovers alone give the upper bound, which the headline states if it is higher.
 //
 // From 9 s after the last report, that rest counts as frozen if it is at least 3 viewers and over 5% of the loss. Those that
-// reach no node have the player unknown. After 2 minutes they count as having left. They are not frozen while an overflow CDN
+// reach no node have the player unknown. After 2 minutes, or 15 s after their edge's return, only those beyond the free slots
+// count, for up to 1 hour while that edge is down. They are not frozen while an overflow CDN
 // works, or while the edge itself tells the dashboard that it serves them. Prometheus has no such figure.
 //
 // An edge is stopped if its reports end during a drain. One that the configuration does not list is then no longer shown.

@@ -15,9 +15,14 @@ const unknownPlayer = "unknown"
 func (o *Overview) applyAccount(account *audienceAccount) {
 	overdueCounts, overdueCount, lostCount := map[string]int{}, 0, 0
 	o.freeSlotCount = o.countFreeSlots()
+	unusedSlotCount := o.freeSlotCount
 	for _, loss := range account.listOpenLosses() {
-		o.unresumedCount += loss.maxCount
-		lostCount, o.oldestLossAge = lostCount+loss.minCount, max(o.oldestLossAge, loss.Age)
+		if loss.hasTimedOut() { // Those that have not taken a free slot have left, or stopped for good.
+			leftCount := min(loss.minCount, unusedSlotCount)
+			loss.minCount, unusedSlotCount = loss.minCount-leftCount, unusedSlotCount-leftCount
+		}
+		o.unresumedCount, lostCount = o.unresumedCount+loss.maxCount, lostCount+loss.minCount
+		o.hasExpiringLoss = o.hasExpiringLoss || loss.Age > account.getMaxAge(&loss)-logMargin
 		if loss.Age > FailoverReportDelay && !account.hasCDN {
 			overdueCounts[loss.region] += loss.minCount
 			overdueCount += loss.minCount
@@ -52,10 +57,8 @@ func (o *Overview) HasUnresumedViewers() bool {
 	return o.unresumedCount >= minFrozenCount || o.MissingViewerCount > 0
 }
 
-// HasExpiringLoss reports whether viewers that have not resumed are about to count as having left.
-func (o *Overview) HasExpiringLoss() bool {
-	return o.oldestLossAge > maxRecentLossAge-2*doubleCountDuration
-}
+// HasExpiringLoss reports whether viewers that have not resumed are about to leave the account.
+func (o *Overview) HasExpiringLoss() bool { return o.hasExpiringLoss }
 
 // describeUnresumedViewers returns a sentence with a leading space, or "" if statedCount covers the viewers that may not have resumed.
 func (o *Overview) describeUnresumedViewers(statedCount int) string {

@@ -53,8 +53,7 @@ type Overview struct {
 	freeSlotCount  int
 	// hadDetachedViewers covers all of qoe.Window, as the refusals do.
 	hadDetachedViewers bool
-	// oldestLossAge is that of the oldest failure whose viewers have not all resumed.
-	oldestLossAge time.Duration
+	hasExpiringLoss    bool
 }
 
 // CountWaits counts the refusals after which a viewer waits. An app that an edge refuses tries its next one at once.
@@ -124,7 +123,9 @@ func Build(regions []config.Region, nodes []Node) *Overview {
 		if len(steeringNodes) > 0 {
 			source = slices.MaxFunc(steeringNodes, compareSteering).Steering
 		}
-		account.addStatus(regions[index].Name, &source.Audience)
+		if len(steeringNodes)+len(regions[index].Edges) > 0 {
+			account.addStatus(regions[index].Name, &source.Audience)
+		}
 		edges := overview.accountForEdges(&account, &regions[index], source.Edges, servedCounts)
 		region := buildRegion(&regions[index], steeringNodes, edges, source.Audience.Playback)
 		overview.Regions = append(overview.Regions, region)
@@ -155,8 +156,8 @@ func (o *Overview) accountForEdges(account *audienceAccount, region *config.Regi
 		}
 		servedCount, isRunning := servedCounts[edge.Name]
 		o.MissingViewerCount += servedCount
-		account.addLoss(region.Name, edge.ReportAge, viewerCount-servedCount)
-		if viewerCount > 0 && edge.ReportAge <= steering.AudienceLogDuration || isRunning {
+		account.addLoss(region.Name, edge.ReportAge, viewerCount-servedCount, !hasStopped)
+		if viewerCount > 0 && edge.ReportAge <= steering.MaxAudienceLogDuration || isRunning {
 			o.LostEdgeNames = append(o.LostEdgeNames, edge.Name)
 		}
 		if hasStopped && !isRunning {
