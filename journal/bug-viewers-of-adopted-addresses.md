@@ -44,3 +44,9 @@ Another model tested those in turn. The first three rows were regressions:
 ## Viewers did not return
 
 `TestServiceAddressOutlivesItsMachine` found that no viewer returned to an owner. The HLS handler had begun to set `Connection: close` in advance and to delete it in each route, which also deleted the header that ends a returning viewer's connection. A route now removes only the handler's own value.
+
+## A joint drain timed out although the room sufficed
+
+A model that tested those fixes drained edges with 8 and 2 players together, beside 12 free slots. Each counted 6, so the larger one handed nothing over.
+A lease reply now states how many viewers a draining node has, and a node counts what the others leave if that exceeds an equal part. A division in proportion would stop the small edge too when the total is short.
+A peer that omits the count leaves only the equal part. `TestOnlyADrainingSuccessorDividesTheHeadroom` and `joint_drain_times_out_despite_room` show it.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/edge/admission"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
@@ -26,14 +27,14 @@ const (
 	addressProbePattern  = "HEAD /{$}"
 )
 
-// countHeadroom returns the number of further viewers, each like the present ones, that fit both limits.
-func (s *server) countHeadroom() int {
+// countHeadroom returns the number of further viewers, each like the present ones, that fit both limits, and the number that would follow a handover.
+func (s *server) countHeadroom() (headroom, leavingCount int) {
 	load := s.shared.Ledger.GetLoad()
 	slotCount := load.MaxViewers
 	if load.Floor > 0 {
 		slotCount = min(slotCount, int(float64(load.ViewerCount)*load.FloorCapacity/load.Floor))
 	}
-	return slotCount - load.ViewerCount
+	return slotCount - load.ViewerCount, load.TransportViewerCounts[admission.TransportHLS]
 }
 
 // isOverloaded reports whether the edge is nearly full, or limits its viewers' renditions.

@@ -30,8 +30,9 @@ const maxReturnedClientCount = 1 << 16
 
 var errNoLease = errors.New("the node has no lease for its service address; it needs `spillway cluster` with the same ticket.keys on the region's other machines, and UDP on the port of each node's address; if those machines are gone for good, see the log of `spillway cluster`")
 
-// SetHeadroomSource sets the function that returns how many further viewers the node can admit. The default is the same for all nodes.
-func (e *Environment) SetHeadroomSource(getHeadroom func() int) {
+// SetHeadroomSource sets the function that returns how many further viewers the node can admit, and how many would follow a handover.
+// The default is the same for all nodes.
+func (e *Environment) SetHeadroomSource(getHeadroom func() (headroom, leavingCount int)) {
 	e.supervisor.headroomSource.Store(&getHeadroom)
 }
 

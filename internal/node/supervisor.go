@@ -29,7 +29,7 @@ type supervisorLink struct {
 	addressStatus      atomic.Pointer[loadreport.AddressStatus]
 	returnedClients    *expiring.Map[netip.Addr, struct{}]
 	addressCallback    atomic.Pointer[func()]
-	headroomSource     atomic.Pointer[func() int]
+	headroomSource     atomic.Pointer[func() (headroom, leavingCount int)]
 	releasesAddress    atomic.Bool
 	isDraining         atomic.Bool
 	keepsShares        atomic.Bool
@@ -72,7 +72,10 @@ func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
 			heartbeat.UsedAddresses = append(heartbeat.UsedAddresses, address.(netip.Addr))
 		}
 		if getHeadroom := e.supervisor.headroomSource.Load(); getHeadroom != nil {
-			heartbeat.Headroom = (*getHeadroom)()
+			var leavingCount int
+			if heartbeat.Headroom, leavingCount = (*getHeadroom)(); heartbeat.IsDraining {
+				heartbeat.LeavingCount = new(uint32(leavingCount))
+			}
 		}
 		_ = e.supervisor.channel.SendMessage(heartbeat, nil) // It fails while the supervisor is paused.
 	}

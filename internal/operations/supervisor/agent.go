@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"net/netip"
 	"os"
 	"syscall"
@@ -33,11 +35,15 @@ func (l *nodeLink) GetHealth() lease.Health {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	age := time.Since(l.heartbeatTime)
-	return lease.Health{
+	health := lease.Health{
 		IsRunning: !l.current.ReleasesAddress && age < restartTimeout,
 		IsReady:   l.current.IsReady && age < readinessLifetime, Headroom: uint32(max(0, l.current.Headroom)),
 		IsDraining: l.current.IsDraining,
 	}
+	if health.IsDraining {
+		health.LeavingCount = *cmp.Or(l.current.LeavingCount, new(uint32(math.MaxUint32)))
+	}
+	return health
 }
 
 // KeepsShares implements takeover.Node.

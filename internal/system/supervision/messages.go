@@ -27,6 +27,8 @@ type Heartbeat struct {
 	KeepsShares bool `json:"keeps_shares,omitempty"`
 	// Headroom is the number of further viewers that the node can admit.
 	Headroom int `json:"headroom,omitempty"`
+	// LeavingCount is the number of viewers that would follow a handover. It is nil if the node does not state it.
+	LeavingCount *uint32 `json:"leaving_count,omitempty"`
 	// ReloadCount counts the process's attempts to reload its configuration and secrets.
 	ReloadCount int64 `json:"reload_count,omitempty"`
 	// ConfigVersion is the ReloadCount after the attempt whose result is in effect. A revert lowers it. Earlier releases omit it.

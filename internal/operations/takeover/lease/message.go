@@ -56,9 +56,14 @@ type Health struct {
 	HardwareAddress [6]byte
 	// HasViewers is set while viewers use the address on this machine. A server keeps its buckets after a return for that long.
 	HasViewers bool
-	// IsDraining is set while the node competes for the headroom of its successors. It is the last byte of a reply, which the previous version omits.
+	// IsDraining is set while the node competes for the headroom of its successors. It and the next field end a reply, and earlier versions omit them.
 	IsDraining bool
+	// LeavingCount is the part of that headroom which the node needs. It is math.MaxUint32 if the reply omits it.
+	LeavingCount uint32
 }
+
+// omittedHealth replaces the end of a reply without IsDraining and LeavingCount.
+var omittedHealth = [...]byte{0, 0xff, 0xff, 0xff, 0xff}
 
 // Reply is a voter's answer.
 type Reply struct {
@@ -108,8 +113,8 @@ func ParseMessage(data []byte) (*Message, error) {
 	length, err := binary.Decode(data, binary.BigEndian, &m.Header)
 	if err == nil {
 		body := data[length:]
-		if m.Kind == KindReply && len(body) == binary.Size(&m.Reply)-1 {
-			body = append(slices.Clip(body), 0) // Health.IsDraining
+		if omittedLength := binary.Size(&m.Reply) - len(body); m.Kind == KindReply && (omittedLength == len(omittedHealth) || omittedLength == len(omittedHealth)-1) {
+			body = append(slices.Clip(body), omittedHealth[len(omittedHealth)-omittedLength:]...)
 		}
 		_, err = binary.Decode(body, binary.BigEndian, m.getBody())
 	}

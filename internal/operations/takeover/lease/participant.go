@@ -51,7 +51,7 @@ type Duty struct {
 	IsReturning bool
 	// HasSuccessor is set if this machine is the holder, and the others that answer could take the address from it.
 	HasSuccessor bool
-	// SuccessorHeadroom is the sum of Health.Headroom over those others, divided among this machine and the successors that are draining too.
+	// SuccessorHeadroom is the sum of Health.Headroom over those others. If successors are draining too, it is an equal part, or what they leave if that is more.
 	SuccessorHeadroom int
 	// HasRemoteViewers is set if this machine is the holder, and another states Health.HasViewers.
 	HasRemoteViewers bool
@@ -176,19 +176,19 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 }
 
 func (p *Participant) summarizeSuccessors(now time.Duration) (headroom int, hasViewers bool) {
-	leavingCount := 1
+	drainingCount, neededCount := 1, int64(0)
 	for _, id := range p.claim.Membership.Current.listSuccessors() {
 		if id == p.id || !p.hasAnswered(now, id) {
 			continue
 		}
 		health := p.getPeer(id).Health
 		if hasViewers = hasViewers || health.HasViewers; health.IsRunning && health.IsDraining {
-			leavingCount++
+			drainingCount, neededCount = drainingCount+1, neededCount+int64(health.LeavingCount)
 		} else if health.IsReady {
 			headroom += int(health.Headroom)
 		}
 	}
-	return headroom / leavingCount, hasViewers
+	return int(max(int64(headroom/drainingCount), int64(headroom)-neededCount)), hasViewers
 }
 
 // ListReplicas returns up to count other nodes that should know this node's connections: the holder and its first successors.

@@ -1,12 +1,15 @@
 package lease
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 func TestDrainingNodesShareTheHeadroomOfTheirSuccessors(t *testing.T) {
 	p := NewParticipant(1, 1, 0, DurableState{})
 	p.claim.Membership.Current = NewGroup(1, []ID{2, 3, 4, 5}, nil)
 	ready := Health{IsRunning: true, IsReady: true, Headroom: 3}
-	for id, health := range map[ID]Health{2: ready, 3: ready, 4: {IsRunning: true, IsDraining: true, Headroom: 9, HasViewers: true}, 5: {Headroom: 9}} {
+	for id, health := range map[ID]Health{2: ready, 3: ready, 4: {IsRunning: true, IsDraining: true, LeavingCount: 6, Headroom: 9, HasViewers: true}, 5: {Headroom: 9}} {
 		p.peers[id] = &peer{Reply: Reply{Health: health}}
 	}
 	if headroom, hasViewers := p.summarizeSuccessors(0); headroom != 3 || !hasViewers {
@@ -18,7 +21,9 @@ func TestOnlyADrainingSuccessorDividesTheHeadroom(t *testing.T) {
 	for health, expected := range map[Health]int{
 		{IsRunning: true}:  12,
 		{IsDraining: true}: 12,
-		{IsRunning: true, IsReady: true, IsDraining: true}: 6,
+		{IsRunning: true, IsReady: true, IsDraining: true, LeavingCount: 8}: 6,
+		{IsRunning: true, IsDraining: true, LeavingCount: math.MaxUint32}:   6,
+		{IsRunning: true, IsDraining: true, LeavingCount: 2}:                10,
 	} {
 		p := NewParticipant(1, 1, 0, DurableState{})
 		p.claim.Membership.Current = NewGroup(1, []ID{2, 3}, nil)
@@ -31,15 +36,17 @@ func TestOnlyADrainingSuccessorDividesTheHeadroom(t *testing.T) {
 }
 
 func TestReplyOfThePreviousVersionStatesNoDrain(t *testing.T) {
-	expected := Message{Header: Header{Kind: KindReply}, Reply: Reply{Health: Health{HasViewers: true, IsDraining: true}}}
+	expected := Message{Header: Header{Kind: KindReply}, Reply: Reply{Health: Health{HasViewers: true, IsDraining: true, LeavingCount: 7}}}
 	data := expected.AppendTo(nil)
-	for omittedLength, isDraining := range []bool{true, false} {
-		expected.Reply.Health.IsDraining = isDraining
+	for omittedLength, health := range map[int]Health{
+		0: expected.Reply.Health, 4: {HasViewers: true, IsDraining: true, LeavingCount: math.MaxUint32}, 5: {HasViewers: true, LeavingCount: math.MaxUint32},
+	} {
+		expected.Reply.Health = health
 		if message, err := ParseMessage(data[:len(data)-omittedLength]); err != nil || *message != expected {
 			t.Errorf("without %d bytes: got %+v and error %v", omittedLength, message, err)
 		}
 	}
-	if _, err := ParseMessage(data[:len(data)-2]); err == nil {
+	if _, err := ParseMessage(data[:len(data)-6]); err == nil {
 		t.Error("a truncated reply was accepted")
 	}
 }
