@@ -21,7 +21,7 @@ let isDragging = false;
  * @param {Player} player
  * @param {Status} status
  */
-export function renderControls(player, { state, isLive, behindLiveSeconds, replayWindowSeconds }) {
+export function renderControls(player, { state, isLive, behindLiveSeconds, lateSeconds = 0, replayWindowSeconds }) {
   setText("playButton", video.paused ? "Play" : "Pause");
   setText("muteButton", video.muted ? "Sound on" : "Mute");
   setText("fullScreenButton", document.fullscreenElement ? "Exit full screen" : "Full screen");
@@ -30,7 +30,7 @@ export function renderControls(player, { state, isLive, behindLiveSeconds, repla
   volumeBar.valueAsNumber = video.muted ? 0 : video.volume;
   if (!isDragging && replayWindowSeconds !== undefined && (isLive || behindLiveSeconds !== undefined)) {
     seekBar.min = String(-Math.floor(replayWindowSeconds));
-    seekBar.valueAsNumber = isLive ? 0 : -Number(behindLiveSeconds);
+    seekBar.valueAsNumber = isLive ? 0 : lateSeconds - Number(behindLiveSeconds);
   }
   setText("position", seekBar.valueAsNumber < 0 ? `−${formatDuration(-seekBar.valueAsNumber)}` : "");
   // The first language name loads the browser's locale data, which must not delay the first frame.
@@ -71,13 +71,18 @@ function toggleFullScreen() {
 
 /** @param {Player} player */
 export function connectControls(player) {
+  // The page counts from the newest media, which an encoder's outage does not move.
   const seekBehindLive = (/** @type {number} */ seconds) => {
-    if (seconds >= LIVE_RANGE_SECONDS || !player.getStatus().isLive) {
-      player.seekBehindLive(seconds < LIVE_RANGE_SECONDS ? 0 : seconds);
+    const { state, isLive, lateSeconds = 0, replayWindowSeconds } = player.getStatus();
+    if (!isLive || (seconds >= LIVE_RANGE_SECONDS && state !== "not_started" && (state !== "joining" || replayWindowSeconds !== undefined))) {
+      player.seekBehindLive(seconds < LIVE_RANGE_SECONDS ? 0 : seconds + lateSeconds);
     }
   };
-  const seekBy = (/** @type {number} */ seconds) => seekBehindLive(Math.max(0, player.getStatus().behindLiveSeconds ?? 0) - seconds);
-  const playReplay = () => player.seekBehindLive(player.getStatus().replayWindowSeconds ?? 0);
+  const seekBy = (/** @type {number} */ seconds) => {
+    const { behindLiveSeconds = 0, lateSeconds = 0 } = player.getStatus();
+    seekBehindLive(Math.max(0, behindLiveSeconds - lateSeconds) - seconds);
+  };
+  const playReplay = () => player.seekToStreamStart();
   const buttons = {
     playButton: () => (player.getStatus().state === "ended" ? playReplay() : video.paused ? resumeVideo() : video.pause()),
     rewindButton: () => seekBy(-REWIND_SECONDS),

@@ -30,12 +30,12 @@ export function readLink() {
  * @param {URLSearchParams} link
  * @param {import("../src/index.js").Status} status
  */
-export function saveLink(link, { state, error, edge, isLive, behindLiveSeconds }) {
+export function saveLink(link, { state, error, edge, isLive, behindLiveSeconds, lateSeconds = 0 }) {
   if (!savedLinks.has(link) && !link.has("token_url") && (edge || ["playing", "not_started", "ended", "refused"].includes(state))) {
     savedLinks.add(link);
     updateRecord(`tokens.${link.get("channel")}`, Object.fromEntries(Object.values(TOKEN_PARAMETERS).map((name) => [name, link.get(name) ?? undefined])));
   }
-  const replay = isLive ? "live" : behindLiveSeconds && `${Math.max(1, Math.round(behindLiveSeconds))}s`;
+  const replay = isLive ? "live" : behindLiveSeconds && `${Math.max(1, Math.round(behindLiveSeconds - lateSeconds))}s`;
   if (error?.code === "token_invalid" && history.state) {
     // A bookmark that is opened in this tab would get the entry's tokens.
     history.replaceState(null, "");
@@ -83,6 +83,22 @@ export function readKeyOptions(link) {
 }
 
 /**
+ * The page can reach only HTTPS servers, so another attempt with any other URL would fail too.
+ * @param {string} text
+ */
+function parseTokenURL(text) {
+  try {
+    const url = new URL(text, location.href);
+    if (url.protocol === "https:") {
+      return url;
+    }
+  } catch {
+    // The error below describes it.
+  }
+  throw new PlaybackError("invalid_options", `token_url must be an https:// URL, got ${text}`);
+}
+
+/**
  * Returns the player's getToken. It gives the link's token first, and after that asks token_url, if the link has one.
  * @param {URLSearchParams} link
  * @returns {import("../src/index.js").Options["getToken"]}
@@ -96,7 +112,7 @@ export function createTokenSource(link) {
     if (!tokenURL || (token && isFirstCall)) {
       return token ?? undefined;
     }
-    const url = new URL(tokenURL, location.href);
+    const url = parseTokenURL(tokenURL);
     url.searchParams.set("protocol", protocol);
     url.searchParams.set("channel", link.get("channel") ?? "");
     const response = await fetch(url, { credentials: "include", cache: "no-store", signal: AbortSignal.timeout?.(TOKEN_TIMEOUT_MS) });

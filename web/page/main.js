@@ -3,9 +3,9 @@ import { readRecord } from "../src/storage.js";
 import { connectControls, renderControls } from "./controls.js";
 import { getElement, setText, video } from "./elements.js";
 import { createTokenSource, parseBitrate, parseReplay, readKeyOptions, readLink, saveLink } from "./link.js";
-import { describeNotice, describeStatus, INCOMPLETE_LINK_TEXT } from "./text.js";
+import { describeMissingAudio, describeNotice, describeStatus, INCOMPLETE_LINK_TEXT } from "./text.js";
 
-/** @import { Notice } from "../src/index.js" */
+/** @import { Notice, Status } from "../src/index.js" */
 
 const RENDER_INTERVAL_MS = 250;
 const NOTICE_DURATION_MS = 4000;
@@ -14,7 +14,7 @@ const MAX_LOGGED_NOTICE_COUNT = 8;
 const link = readLink();
 /** @type {string[]} */
 let loggedNotices = [];
-let noticeTimer = 0;
+let [noticeText, noticeEndTime] = ["", 0];
 
 /**
  * @param {Player} player
@@ -24,11 +24,20 @@ function showNotice(player, notice) {
   loggedNotices = [`${new Date().toISOString()} ${JSON.stringify(notice)}`, ...loggedNotices].slice(0, MAX_LOGGED_NOTICE_COUNT);
   const text = describeNotice(notice, player.getStatus().isLive);
   if (text) {
-    setText("notice", text);
-    getElement("notice").hidden = false;
-    clearTimeout(noticeTimer);
-    noticeTimer = setTimeout(() => (getElement("notice").hidden = true), NOTICE_DURATION_MS);
+    [noticeText, noticeEndTime] = [text, performance.now() + NOTICE_DURATION_MS];
+    renderNotice(player, player.getStatus());
   }
+}
+
+/**
+ * @param {Player} player
+ * @param {Status} status
+ */
+function renderNotice(player, { state, missingAudio }) {
+  const audioText = missingAudio && state === "playing" ? describeMissingAudio(player.listAudioTracks(), missingAudio === "replaced") : "";
+  const text = [audioText, performance.now() < noticeEndTime ? noticeText : ""].join(" ").trim();
+  setText("notice", text);
+  getElement("notice").hidden = !text;
 }
 
 /** @param {Player} player */
@@ -40,6 +49,7 @@ function renderPage(player) {
   getElement("message").hidden = !message;
   getElement("retryButton").hidden = !status.error;
   getElement("replayButton").hidden = status.state !== "ended";
+  renderNotice(player, status);
   renderControls(player, status);
   if (link.has("debug")) {
     getElement("diagnostics").hidden = false;

@@ -56,6 +56,19 @@ export function describeNotice(notice, isLive) {
   }
 }
 
+/**
+ * Returns the message that shows for as long as the selected audio is missing.
+ * @param {{name: string, language?: string, isSelected: boolean}[]} tracks
+ * @param {boolean} hasSubstitute Another track plays.
+ */
+export function describeMissingAudio(tracks, hasSubstitute) {
+  const label = describeTracks(tracks, "Audio")[tracks.findIndex(({ isSelected }) => isSelected)];
+  if (hasSubstitute && label) {
+    return `Your audio track is missing, so you hear ${label} until it is back.`;
+  }
+  return tracks.length > 1 ? "Your audio track is missing here. Another one may have sound." : "The sound is missing here.";
+}
+
 /** Encoders give tracks such names when nobody has named them. */
 const GENERATED_NAME_PATTERN = /^(audio|subtitles?|stream|text|track)[_ -]?\d+$/i;
 

@@ -3,7 +3,7 @@ import { decodeText, Transfer } from "./loader.js";
 import { buildReplayParameters, checkTracks, findTrack, getFileName, hasTrackChange, isRenditionPlaylist, listTracks, listVariants, nameReplayPeriod, parseMediaPlaylist, readFirstPeriod, removeAudio } from "./playlist.js";
 import { ReplayBoundary } from "./replay-boundary.js";
 import { EdgeRoute } from "./route.js";
-import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isFiller, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
+import { chooseLiveStart, convertTime, estimateReplayWindow, findGapEnd, findPlayableStart, findStreamStart, FORWARD_BUFFER_SEGMENTS, getBufferedSeconds, getLiveTarget, isFiller, isInterrupted, lacksMedia, locatePosition, locateReplayRequest } from "./timeline.js";
 import { waitForRetry } from "./wait.js";
 
 /** @import { Reply } from "./loader.js" */
@@ -103,6 +103,9 @@ export class HLSSource {
     const route = this.#route;
     const getPosition = () => {
       const position = getRequestedPosition();
+      if (position?.startsStream && this.#timeline) {
+        return { sequence: findStreamStart(this.#timeline), offsetSeconds: 0 };
+      }
       return position && position.sequence === undefined ? { offsetSeconds: position.offsetSeconds + this.#laterSeconds } : position;
     };
     route.state.isRetry = isRetry;
@@ -391,9 +394,15 @@ export class HLSSource {
     }
   }
 
-  async #pollInterruptedAudio() {
+  /** Returns the track that has stopped, unless the viewer has selected another since. */
+  #getInterruptedAudio() {
     const track = this.#interruptedAudio;
-    if (track && track.name === findTrack(this.#multivariant, "audio", this.#context.tracks.audio)?.name) {
+    return track && track.name === findTrack(this.#multivariant, "audio", this.#context.tracks.audio)?.name ? track : undefined;
+  }
+
+  async #pollInterruptedAudio() {
+    const track = this.#getInterruptedAudio();
+    if (track) {
       const { body } = await this.#fetchFile(track.uri, new Transfer(), this.#signal);
       const { fragments, edge, targetduration } = parseMediaPlaylist(decodeText(body), track.uri);
       // The picture has passed the gap by then.
@@ -479,9 +488,10 @@ export class HLSSource {
     }
     const [{ fragments, targetduration, live }, clippedSeconds = 0] = [timeline, timeline === this.#timeline ? 0 : this.#boundary?.getRemainingSeconds()];
     const remainingSeconds = clippedSeconds + this.#getUnlistedSeconds();
+    const lateSeconds = live ? Math.max(0, this.#getAge() - targetduration) : 0;
     return {
-      edge,
-      overdueSeconds: live ? Math.max(0, this.#getAge() - targetduration) : remainingSeconds,
+      edge, lateSeconds, missingAudio: this.#getInterruptedAudio() && "replaced",
+      overdueSeconds: live ? lateSeconds : remainingSeconds,
       replayWindowSeconds: this.#isLive ? estimateReplayWindow(fragments[fragments.length - 1].sn, targetduration, this.#endSeconds) : timeline.edge + remainingSeconds - fragments[0].start,
     };
   }

@@ -86,6 +86,14 @@ function shiftFragments({ fragments }, seconds) {
 }
 
 /**
+ * At a reload, hls.js gives the newest initialization section to every fragment without one, and then cannot parse the MPEG-TS before a change to fMP4.
+ * @param {LevelDetails} details
+ */
+function removeLaterInitSections({ fragments }) {
+  fragments.filter(({ initSegment, cc }) => initSegment && initSegment.cc > cc).forEach((fragment) => (fragment.initSegment = null));
+}
+
+/**
  * LibraryEngine plays any source through hls.js, and makes the picture follow the source's target.
  * @implements {Engine}
  */
@@ -105,6 +113,8 @@ export class LibraryEngine {
   /** @type {InitPTSFoundData["timestampOffsets"]} The media timestamp at time 0, by discontinuity number. */
   #timestampOffsets = [];
   #lastSkippedSequence = 0;
+  /** The beginning of the run of filler that is playing. */
+  #fillerStartTime = Infinity;
   /** @type {LevelDetails["fragments"][number] | undefined} The newest fragment that a playlist has listed. */
   #newestFragment;
   /** The media time that the next jump passes beyond its distance on the element's timeline. */
@@ -171,6 +181,7 @@ export class LibraryEngine {
     hls.on(Events.ERROR, (_, failure) => queueMicrotask(() => signal.aborted || this.#handleError(failure)));
     hls.once(Events.MANIFEST_PARSED, (_, { levels }) => (hls.startLevel = Math.max(0, levels.findIndex(({ uri }) => uri === start.variantURL))));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#playingFragment = frag));
+    hls.on(Events.FRAG_CHANGED, (_, { frag }) => (this.#fillerStartTime = isFiller(frag) ? Math.min(this.#fillerStartTime, frag.start) : Infinity));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => isFiller(frag) && this.#skipFiller(frag));
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.INIT_PTS_FOUND, (_, { timestampOffsets }) => (this.#timestampOffsets = timestampOffsets));
@@ -183,6 +194,9 @@ export class LibraryEngine {
     hls.on(Events.SUBTITLE_TRACK_SWITCH, (_, { id }) => signal.aborted || this.#recordTrack("subtitles", hls.subtitleTracks[id]?.name ?? ""));
     // hls.js requests a gap's initialization section. When it turns to another rendition, the abort of that request would end the new one too.
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.fragments.filter(({ gap }) => gap).forEach((fragment) => (fragment.initSegment = null)));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => removeLaterInitSections(details));
+    hls.on(Events.AUDIO_TRACK_UPDATED, (_, { details }) => removeLaterInitSections(details));
+    hls.on(Events.SUBTITLE_TRACK_UPDATED, (_, { details }) => removeLaterInitSections(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#expirePlaylists(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#discardStalePlaylists(details));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#recordOmittedTime(details));
@@ -389,11 +403,17 @@ export class LibraryEngine {
 
   getFigures() {
     const { source } = this.#playback;
-    const { levels, autoLevelCapping, currentLevel, latestLevelDetails } = this.#hls;
+    const { levels, autoLevelCapping, currentLevel, latestLevelDetails, audioTracks, audioTrack } = this.#hls;
     const [timeline, { fragment, time }] = [latestLevelDetails ?? this.#start.timeline, this.#locatePicture()];
     const { overdueSeconds = 0, ...figures } = source.getFigures(timeline);
     const { sequence, bitrate = levels[currentLevel]?.averageBitrate } = source.describeSegment(Number(fragment.sn)) ?? {};
-    return { ...figures, sequence, bitrate, maxBitrate: levels[autoLevelCapping]?.averageBitrate, behindLiveSeconds: timeline.edge - time + overdueSeconds };
+    const isPictureHeld = isFiller(fragment) && time > this.#fillerStartTime + timeline.targetduration;
+    const audio = audioTracks[audioTrack]?.details?.fragments.find(({ end }) => time < end);
+    const isSilent = audio ? audio.start <= time && isFiller(audio) && !isFiller(fragment) : figures.missingAudio && !this.#start.audioName;
+    return {
+      ...figures, sequence, bitrate, maxBitrate: levels[autoLevelCapping]?.averageBitrate, behindLiveSeconds: timeline.edge - time + overdueSeconds,
+      isPictureHeld, missingAudio: isSilent ? /** @type {const} */ ("silent") : figures.missingAudio,
+    };
   }
 
   /** Reacts to a seek that the engine has not made. The event "seeking" follows a change of currentTime only after other tasks. */

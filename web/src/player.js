@@ -7,6 +7,7 @@ import { attachLibrary, LibraryEngine, loadLibrary } from "./library-engine.js";
 import { NativeEngine } from "./native-engine.js";
 import { preconnect } from "./preconnect.js";
 import { SeekLimiter } from "./seek-limiter.js";
+import { removeActiveCues } from "./subtitles.js";
 import { findPlayableStart } from "./timeline.js";
 import { TokenCache } from "./tokens.js";
 import { TransportChoice } from "./transport-choice.js";
@@ -23,6 +24,8 @@ const WORKER_START_MS = 80;
 const HLS_HEDGE_DELAY_MS = 2000;
 /** The time for the viewer's download and its first segment. */
 const VIEWER_TIMEOUT_MS = 60_000;
+/** After a pause of this length, a viewer with a session limit leaves its edge. An HLS session lapses about as soon. */
+const LIMITED_PAUSE_MS = 2000;
 /** Timed metadata at the first frame of a stream can have a time this far before the start position. */
 const FIRST_FRAME_MARGIN_SECONDS = 0.25;
 
@@ -55,6 +58,10 @@ export class Player extends EventTarget {
   #hasPlayed = false;
   /** The number of denied tokens since the viewer last delivered a segment. */
   #denialCount = 0;
+  /** When the element was last seen playing. */
+  #playTime = 0;
+  /** Set from the end of a paused source until the next start. */
+  #isSuspended = false;
   #transportChoice;
   #lastTick = { time: performance.now(), currentTime: 0 };
 
@@ -142,6 +149,14 @@ export class Player extends EventTarget {
     this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
   }
 
+  /** Plays the newest stream from its oldest segment. The replay window can also hold earlier streams. */
+  seekToStreamStart() {
+    const { replayWindowSeconds = 0 } = this.getStatus();
+    this.#context.seeks.recordStart();
+    [this.#request, this.#context.isLive] = [{ position: { offsetSeconds: -replayWindowSeconds, startsStream: true }, isSeek: true }, false];
+    this.#startSources({ previous: (this.#pending.hls ?? this.#shown?.playback)?.source });
+  }
+
   returnToLive() {
     this.seekBehindLive(0);
   }
@@ -164,27 +179,30 @@ export class Player extends EventTarget {
     const { edge, replayWindowSeconds } = this.#pending.hls?.source.getFigures() ?? {};
     const [figures, behindLiveSeconds] = [this.#shown?.engine.getFigures(), this.#getBehindLiveSeconds()];
     return {
-      edge, replayWindowSeconds, bitrate: undefined, maxBitrate: undefined, sequence: undefined, ...figures,
+      edge, replayWindowSeconds, lateSeconds: undefined, bitrate: undefined, maxBitrate: undefined, sequence: undefined, ...figures,
       behindLiveSeconds: behindLiveSeconds === undefined ? undefined : behindLiveSeconds + (this.#context.seeks.deferredSeconds ?? 0),
-      state: this.#getState(), error: this.#error, isLive: this.#context.isLive, transport: this.#shown?.engine.transport,
+      state: this.#getState(figures?.isPictureHeld), error: this.#error, isLive: this.#context.isLive, transport: this.#shown?.engine.transport,
     };
   }
 
   /** Ends playback and releases the video element. */
   destroy() {
     this.#lifetime.abort();
-    [this.#shown, this.#pending, this.#isStarted] = [undefined, {}, false];
+    [this.#shown, this.#pending, this.#isStarted, this.#isSuspended] = [undefined, {}, false, false];
   }
 
-  /** @returns {State} */
-  #getState() {
+  /**
+   * @param {boolean} [isPictureHeld]
+   * @returns {State}
+   */
+  #getState(isPictureHeld) {
     const { paused, ended } = this.#context.video;
     if (this.#error || !this.#isStarted) {
       return this.#error ? "error" : "idle";
     } else if (ended && this.#context.isLive) {
       return "ended";
-    } else if (this.#isReady() && !this.#watchdog.isOverdue()) {
-      return paused ? "paused" : "playing";
+    } else if (this.#isSuspended || (this.#isReady() && !this.#watchdog.isOverdue())) {
+      return paused ? "paused" : isPictureHeld ? "late" : "playing";
     }
     const isFirstStart = this.#reportedState === "idle" || this.#reportedState === "joining";
     const stallState = this.#context.isKeyMissing ? "unreachable" : "slow";
@@ -222,7 +240,7 @@ export class Player extends EventTarget {
    */
   #startSources({ previous, isRetry }) {
     const backoffMs = drawBackoffMs(this.#watchdog.startCount);
-    [this.#error, this.#isStarted] = [undefined, true];
+    [this.#error, this.#isStarted, this.#isSuspended] = [undefined, true, false];
     this.#watchdog.recordStart();
     if (this.#context.isLive && this.#pending.webtransport?.source.continuesSession) {
       this.#pending.webtransport.opened ??= this.#openSource(this.#pending.webtransport);
@@ -423,8 +441,22 @@ export class Player extends EventTarget {
   /** The channel may have started again during a pause, which a playlist that has ended does not show. */
   #handlePlay() {
     const { video, isLive } = this.#context;
-    if (isLive && !this.#request && this.#hasPlayed && !video.ended && this.#shown?.engine.getLastSequence?.()) {
+    if (this.#isSuspended) {
+      this.start();
+    } else if (isLive && !this.#request && this.#hasPlayed && !video.ended && this.#shown?.engine.getLastSequence?.()) {
       this.#startSources({ previous: (this.#pending.hls ?? this.#shown.playback).source });
+    }
+  }
+
+  /** Frees the subject's session for another device. The engine keeps the picture. */
+  #suspendIfPaused() {
+    const playback = this.#shown?.playback;
+    if (!this.#context.video.paused || this.#request || this.#context.video.ended || (this.#context.video.autoplay && !this.#hasPlayed)) {
+      this.#playTime = performance.now();
+    } else if (playback?.source.hasSessionLimit && !this.#pending.hls && !this.#isSuspended && performance.now() > this.#playTime + LIMITED_PAUSE_MS) {
+      this.#isSuspended = true;
+      playback.controller.abort();
+      this.#pending.webtransport?.controller.abort();
     }
   }
 
@@ -469,11 +501,15 @@ export class Player extends EventTarget {
       this.#handleRewind();
     }
     if (this.#isStarted && !this.#error) {
+      this.#suspendIfPaused();
       this.#checkProgress();
     }
     const status = this.getStatus();
     if (status.state === "playing" && status.transport === "hls" && !this.#pending.webtransport && this.#prefersViewer()) {
       this.#upgradeTransport();
+    }
+    if (status.state === "ended") {
+      removeActiveCues(video);
     }
     if (status.state !== this.#reportedState) {
       this.#reportedState = status.state;

@@ -7,3 +7,13 @@ export function adjustTimestampMap(file) {
   const text = new TextDecoder().decode(file);
   return text.startsWith("WEBVTT") ? new TextEncoder().encode(text.replace(/^(X-TIMESTAMP-MAP=.*MPEGTS:)(\d+)/m, (_, prefix, ticks) => prefix + (Number(ticks) + 1))).buffer : file;
 }
+
+/**
+ * Hides the subtitles of a picture that has ended. Their cues last until its time or beyond, and so would stay.
+ * @param {HTMLVideoElement} video
+ */
+export function removeActiveCues({ textTracks }) {
+  for (const track of Array.from(textTracks ?? []).filter(({ mode }) => mode === "showing")) {
+    Array.from(track.activeCues ?? []).forEach((cue) => track.removeCue(cue));
+  }
+}

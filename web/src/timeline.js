@@ -12,7 +12,8 @@
 /**
  * A position is offsetSeconds after the beginning of segment sequence, which may lead into another segment. It
  * means the same in every playlist. Only a request from before the first playlist has no sequence, and counts from the live point.
- * @typedef {{sequence?: number, offsetSeconds: number}} Position
+ * With startsStream, it means the oldest segment of the newest stream.
+ * @typedef {{sequence?: number, offsetSeconds: number, startsStream?: boolean}} Position
  */
 
 /**
@@ -63,6 +64,15 @@ export function findPlayableStart({ fragments }, time) {
 }
 
 /**
+ * Returns the sequence number at which the newest stream of timeline begins.
+ * @param {Timeline} timeline
+ */
+export function findStreamStart({ fragments }) {
+  const starts = fragments.filter((_, index) => index === 0 || (fragments[index - 1].gap && fragments[index - 1].tagList?.some(([name]) => name === "EXT-X-SPILLWAY-STREAM-END")));
+  return starts[starts.length - 1].sn;
+}
+
+/**
  * Returns the time on other that has the date of time. The playlists of two tracks drift apart at each restart of the encoder.
  * @param {Timeline} timeline
  * @param {Timeline} other
@@ -90,7 +100,7 @@ export function findGapEnd(timelines, time) {
 
 /**
  * Reports whether the publisher has generated a segment in place of missing media.
- * @param {Timeline["fragments"][number]} fragment
+ * @param {{tagList?: string[][]}} fragment
  */
 export function isFiller({ tagList = [] }) {
   return tagList.some(([name]) => name === "EXT-X-SPILLWAY-FILLER");

@@ -39,11 +39,14 @@
  * @property {boolean} isLive False during a replay.
  * @property {"hls" | "webtransport" | "native" | undefined} transport
  * @property {number | undefined} behindLiveSeconds The distance to the live point, which also grows while the encoder is late.
+ * @property {number | undefined} lateSeconds The part of behindLiveSeconds that has no media, because the encoder is late.
  * @property {number | undefined} replayWindowSeconds How far back a replay can start. It is an estimate during live playback.
  * @property {number | undefined} bitrate The nominal rate of the playing rendition, in bit/s.
  * @property {number | undefined} maxBitrate The highest rendition that a busy edge grants over HLS, in bit/s.
  * @property {number | undefined} sequence The origin's number of the playing segment.
  * @property {string | undefined} edge
+ * @property {"silent" | "replaced"} [missingAudio] Set while the selected audio track has no sound. Live playback replaces it by another, if there is one.
+ * @property {boolean} [isPictureHeld] Filler has replaced the picture for over a segment. The state is then "late".
  */
 
 /**
@@ -113,6 +116,7 @@
  * @typedef {object} Source
  * @property {"hls" | "webtransport"} transport
  * @property {boolean} [continuesSession] The source has the viewer of the previous stream, and waits for the next.
+ * @property {boolean} [hasSessionLimit] The source takes segments during a pause, and so would keep one of the token's max_sessions.
  * @property {number} [lossRatio]
  * @property {number} [maxRendition]
  * @property {(request: {library: Promise<unknown>, getPosition: () => Position | undefined, isRetry: boolean, followsEnd?: boolean}) => Promise<Start>} open
@@ -122,7 +126,7 @@
  * @property {(url: string, transfer: Transfer, signal: AbortSignal) => Promise<Reply>} readFile
  * @property {() => void} [updateTracks] Follows a change of the context's tracks.
  * @property {() => Condition | undefined} getCondition
- * @property {(timeline?: Timeline) => {edge?: string, replayWindowSeconds?: number, overdueSeconds?: number}} getFigures
+ * @property {(timeline?: Timeline) => {edge?: string, replayWindowSeconds?: number, overdueSeconds?: number, lateSeconds?: number, missingAudio?: Status["missingAudio"]}} getFigures
  * @property {(index: number) => {sequence: number, bitrate?: number} | undefined} describeSegment Takes a media sequence number of its playlists.
  * @property {(timeline: Timeline) => Target | undefined} getTarget
  */

@@ -35,6 +35,8 @@ function listCodecs() {
 export class ViewerSource extends EventTarget {
   /** @readonly */
   transport = "webtransport";
+  /** @type {boolean} */
+  hasSessionLimit;
   #context;
   #signal;
   #handleFailure;
@@ -78,6 +80,7 @@ export class ViewerSource extends EventTarget {
     this.#handleFailure = handleFailure;
     this.#signal = signal;
     this.continuesSession = Boolean(previous);
+    this.hasSessionLimit = Boolean(previous?.hasSessionLimit);
     if (previous) {
       previous.#ownership.abort();
       previous.#successor = this;
@@ -116,10 +119,9 @@ export class ViewerSource extends EventTarget {
     const { tokens, options, video, keepsCodecs = false } = this.#context;
     const { steering, channel, region = "", network = "" } = options;
     const maxBitrate = this.#context.decodableBitrate ?? options.maxBitrate ?? 0;
-    let hasSessionLimit = false;
     if (!this.continuesSession) {
       const token = await tokens.getToken("udp");
-      hasSessionLimit = "max_sessions" in readClaims(token);
+      this.hasSessionLimit = "max_sessions" in readClaims(token);
       this.#copyTracks();
       this.#viewerWorker.postMessage({ kind: "start", config: { token, steering, channel, region, network, maxBitrate, keepsCodecs, codecs: listCodecs(), ...this.#tracks } });
       if (!token || !(await library)) {
@@ -129,7 +131,7 @@ export class ViewerSource extends EventTarget {
     // A picture that plays over HLS changes over once the viewer has its segment.
     let deadline = Infinity;
     await this.#waitUntil(() => {
-      deadline = Math.min(deadline, hasSessionLimit && this.#segments.length > 0 ? performance.now() + MAX_LIMITED_OVERLAP_MS : Infinity);
+      deadline = Math.min(deadline, this.hasSessionLimit && !this.continuesSession && this.#segments.length > 0 ? performance.now() + MAX_LIMITED_OVERLAP_MS : Infinity);
       const playingSequence = this.continuesSession || performance.now() >= deadline || video.paused || video.readyState < video.HAVE_FUTURE_DATA ? undefined : getPosition()?.sequence;
       return this.#segments.some(({ sequence }) => sequence === (playingSequence ?? sequence));
     });
@@ -216,7 +218,7 @@ export class ViewerSource extends EventTarget {
     // After the end, the live point moves only with the segments of the next stream.
     const { sequence } = (this.#successor && this.#successor.#segments[0]) ?? newest;
     const overdueSeconds = this.#condition === "ended" ? (sequence - newest.sequence) * timeline.targetduration : Math.max(0, (getSharedTime() - newest.playTime) / 1000 + newest.startSeconds);
-    return { edge: this.#edge, overdueSeconds, replayWindowSeconds: estimateReplayWindow(sequence, timeline.targetduration) };
+    return { edge: this.#edge, overdueSeconds, lateSeconds: this.#condition === "late" ? overdueSeconds : 0, replayWindowSeconds: estimateReplayWindow(sequence, timeline.targetduration) };
   }
 
   /** @type {Source["describeSegment"]} */

@@ -52,6 +52,8 @@
 // the CDN, until it redirects to the shared playlist 30 s after the join.
 // # Filler and gaps
 //
+// A playlist of the whole channel lists each stream's end as a gap with #EXT-X-SPILLWAY-STREAM-END.
+//
 // Filler plays like media. #EXT-X-SPILLWAY-FILLER precedes it, and its URI has the query v=filler. Media that arrives late
 // replaces filler or a gap in replays, but never in a live playlist. A script player gets a lower rendition's media instead, if
 // it can decode that: in a live playlist, and in place of filler also in a replay.

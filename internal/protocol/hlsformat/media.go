@@ -112,6 +112,9 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 	return playlist
 }
 
+// streamEndTag tells the end of a stream from an entry that only carries late audio. Both are short gaps before a discontinuity.
+const streamEndTag = "#EXT-X-SPILLWAY-STREAM-END\n"
+
 // nameSegment returns the item of segment, which it replaces by its substitute.
 func (p *MediaPlaylist) nameSegment(segment *presentation.Segment) hlsplaylist.Item {
 	entry, source, directory := segment.Entry, p.Track, ""
@@ -126,6 +129,7 @@ func (p *MediaPlaylist) nameSegment(segment *presentation.Segment) hlsplaylist.I
 	} else if segment.StandInID != "" {
 		directory = "../" + segment.StandInID + "/"
 	}
+	isEnd := segment.Content == presentation.ContentEnd
 	if !p.listsData(segment) {
 		segment.Content = presentation.ContentGap
 	}
@@ -138,7 +142,9 @@ func (p *MediaPlaylist) nameSegment(segment *presentation.Segment) hlsplaylist.I
 	if segment.Format.InitLength > 0 {
 		item.InitURI = p.Inline.formatURI(File{Track: source, IsInit: true, Number: uint64(segment.Period)}, directory+FormatInitName(segment.Period))
 	}
-	if p.isInBacklog(segment) {
+	if isEnd {
+		item.Notices = streamEndTag
+	} else if p.isInBacklog(segment) {
 		segment.Content, item.Notices = presentation.ContentGap, hlsplaylist.FormatSkipTag(entry.Sequence, entry.Sequence, "late")
 	}
 	return item

@@ -23,4 +23,9 @@ result = subprocess.run(["./spillway", "watch", "final", "--json", "--token-file
 exit_status, error_text = result.returncode, result.stderr
 if page.get_sample()["state"] != "paused" and exit_status != 0:
     raise RuntimeError(f"the page must be paused, got {page.get_sample()}")
+if exit_status == 0:
+    paused_second = page.get_sample()["picture"]
+    page.run_action("video.play()")
+    page.wait_for_picture(paused_second + 25, 15)
+    page.wait_for_playback(transport)
 report_result(exit_status != 0, f"beside a page that is paused over {transport}, watch exits with {exit_status} after {time.time() - start_time:.1f} s: {error_text.strip()!r}")
