@@ -36,11 +36,11 @@ func TestAudienceLogKeepsALargeChangeAmongManySmallOnes(t *testing.T) {
 	var log audienceLog
 	const failoverSecond, lastSecond = 100, 1800
 	report := loadreport.Report{Name: "edge-1", HasPlayback: true}
-	for second := range time.Duration(lastSecond + 1) {
-		if report.Uptime, report.ResumeCount = second+1, report.ResumeCount+1; second == failoverSecond {
+	for second := range lastSecond + 1 {
+		if report.Uptime, report.ResumeCount = time.Duration(second+1), report.ResumeCount+1; second == failoverSecond {
 			report.ResumeCount += 500
 		}
-		log.recordReport(second*time.Second, &report)
+		log.recordReport(time.Duration(second)*time.Second, &report)
 	}
 	changes, resumedCount := log.listChanges(lastSecond*time.Second), 0
 	for _, change := range changes {
