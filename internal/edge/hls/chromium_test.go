@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -86,4 +88,68 @@ func TestCacheOfChromiumCannotAnswerAReload(t *testing.T) {
 			t.Errorf("Cache-Control is %q, expected no-store", value)
 		}
 	})
+}
+
+func TestRewindOfChromiumContinuesAfterItsLastListedEntryAfterAPause(t *testing.T) {
+	// The longer pause outlasts the session.
+	for _, entryCount := range []int{10, 40} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newTestSource(3, media.ContainerMPEGTS)
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket := edge.issueTicket()
+			edge.getText(ticket, "0/dvr-5.m3u8", chromiumFields...)
+			edge.expectStatus(ticket, "0/3.ts", http.StatusOK, chromiumFields...)
+			for range entryCount {
+				time.Sleep(feedtest.SegmentDuration)
+				appendEntry(source, media.ContainerMPEGTS, 0)
+			}
+			synctest.Wait()
+			for lastSequence := uint64(3); lastSequence < uint64(3+entryCount); {
+				text := edge.getText(ticket, "0/dvr-5.m3u8", chromiumFields...)
+				sequence := findLastSequence(text)
+				if sequence <= lastSequence || sequence > lastSequence+maxAddedFileCount || !strings.Contains(text, fmt.Sprintf("\n%d.ts", lastSequence+1)) {
+					t.Fatalf("after entry %d, expected 1 to 3 new ones, got\n%s", lastSequence, text)
+				}
+				lastSequence = sequence
+				edge.expectStatus(ticket, fmt.Sprintf("0/%d.ts", sequence), http.StatusOK, chromiumFields...)
+			}
+		})
+	}
+}
+
+func findLastSequence(playlist string) uint64 {
+	name := strings.TrimSpace(playlist)
+	sequence, _ := strconv.ParseUint(strings.TrimSuffix(name[strings.LastIndex(name, "\n")+1:], ".ts"), 10, 64)
+	return sequence
+}
+
+func TestChromiumWithSeparateAudioSkipsNothingOfABacklog(t *testing.T) {
+	for interval, expectedSequence := range map[time.Duration]uint64{0: 4, 2 * time.Second: 9} {
+		synctest.Test(t, func(t *testing.T) {
+			source, track := feedtest.NewSource(), media.Track{Name: "English", Container: media.ContainerMPEGTS}
+			appendWithAudio := func() {
+				source.Append(media.Entry{
+					Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
+					Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tracks: []media.Track{track}},
+				}, []byte("video"), []byte("audio"))
+			}
+			appendWithAudio()
+			edge := startTestEdge(t, source, ampleCapacity)
+			ticket, names := edge.issueTicket(), []string{"0/live.m3u8", presentation.FormatTrackID(&track) + "/live.m3u8"}
+			for _, name := range names {
+				edge.getText(ticket, name, chromiumFields...)
+			}
+			edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+			for range 8 { // With the interval, it is the viewer that has paused.
+				time.Sleep(interval)
+				appendWithAudio()
+			}
+			synctest.Wait()
+			for _, name := range names {
+				if text := edge.getText(ticket, name, chromiumFields...); findLastSequence(text) != expectedSequence {
+					t.Errorf("with saves %v apart, expected %s to end with entry %d, got\n%s", interval, name, expectedSequence, text)
+				}
+			}
+		})
+	}
 }

@@ -90,7 +90,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route *hl
 	// The grant of a replay also follows the live window.
 	playlist := h.buildLivePlaylist(ctx, r)
 	playlist.Kind = r.file.Playlist
-	missedSequence := h.findMissedSequence(r)
+	missedSequence, isLimited := h.findMissedSequence(r), h.limitReload(ctx, r, &playlist)
 	hasBacklog := playlist.Kind == hlsformat.LivePlaylist && playlist.Profile == hlsformat.ProfileScript && r.session.reloads.keepOverlap(&playlist, r.wasHeld)
 	header, newest := r.writer.Header(), r.getNewestEntry()
 	if r.file.TrackID == "" {
@@ -118,7 +118,7 @@ func (h *Handler) renderPlaylist(ctx context.Context, r *mediaRequest, route *hl
 			playlist.Reload = h.buildReload(r, offersBlocking)
 		}
 	}
-	if playlist.Kind == hlsformat.RewindPlaylist {
+	if playlist.Kind == hlsformat.RewindPlaylist && !isLimited {
 		playlist.Reload = h.buildReload(r, offersBlocking)
 		text, err = h.getRewindPlaylist(ctx, r, &playlist)
 		r.session.recordListing(&playlist)

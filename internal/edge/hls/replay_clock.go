@@ -2,6 +2,7 @@ package hls
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
@@ -18,6 +19,8 @@ type replayClock struct {
 	maxPlayhead time.Duration
 	// stoppedDuration is the total time that the clock has spent at maxPlayhead.
 	stoppedDuration time.Duration
+	// isBehind says whether limitReload has shortened the latest playlist of a rendition, and of a track.
+	isBehind [2]atomic.Bool
 }
 
 // getPlayhead returns the media time of a player that would be at uninterruptedPlayhead if it had never paused.
@@ -46,11 +49,16 @@ func (c *replayClock) getMaxPlayhead() time.Duration {
 	return c.maxPlayhead
 }
 
-// getReplayPlayhead returns the playhead of a replay that has started at position.
-func (r *mediaRequest) getReplayPlayhead(position time.Duration) time.Duration {
+// loadMaxPlayhead applies the parameter of a redirect.
+func (r *mediaRequest) loadMaxPlayhead() {
 	if maxPlayhead, err := time.ParseDuration(r.URL.Query().Get(maxPlayheadParameter)); err == nil {
 		r.session.replayClock.raiseMaxPlayhead(maxPlayhead)
 	}
+}
+
+// getReplayPlayhead returns the playhead of a replay that has started at position.
+func (r *mediaRequest) getReplayPlayhead(position time.Duration) time.Duration {
+	r.loadMaxPlayhead()
 	return r.session.replayClock.getPlayhead(position + time.Since(r.session.ticket.IssuedAt))
 }
 
