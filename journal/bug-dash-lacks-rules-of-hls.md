@@ -20,3 +20,8 @@ Options that were not built:
 - Resolving a rounded `$Time$` to the nearest segment. Each segment would have thousands of URLs on the CDN.
 - Removing the value from each `emsg` box. No request tells dash.js from Shaka Player, whose applications get the value today.
 - Reading the newest segment for each MPD. Every edge with a DASH viewer would fetch one more rendition, and a replay would still miss its first cue.
+
+## The first cue with a value
+
+An edge now reads the lowest rendition of each new entry before it renders a live or rewind MPD, so the MPD that lists a cue declares it (`TestMPDDeclaresTheValueOfTheFirstEvent`).
+A replay would need every segment of its window read, or the value in the timeline entry, which is a change of the stored format. It stays open.

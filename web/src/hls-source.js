@@ -151,15 +151,17 @@ export class HLSSource {
         await route.reloadPlacement(this.#hasTrackChange());
         hasReloaded = true;
       } else {
-        const needsSubstitute = this.#isLive && selectedTimeline && this.#isInterrupted(selectedTimeline, timeline);
-        const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio() : { audioName: undefined, audioTimeline: selectedTimeline };
+        // An earlier encoder of a replay may have had other tracks, or multiplexed audio.
+        const hasSound = (/** @type {MediaPlaylist} */ { fragments }) => (replayStart ? fragments.some(({ cc, gap }) => cc === replayStart.cc && !gap) : !fragments.slice(-1).some(lacksMedia));
+        const needsSubstitute = selectedTimeline && (replayStart ? !hasSound(selectedTimeline) : this.#isLive && this.#isInterrupted(selectedTimeline, timeline));
+        const { audioName, audioTimeline } = needsSubstitute ? await this.#findSubstituteAudio(hasSound) : { audioName: undefined, audioTimeline: selectedTimeline };
         const multivariant = needsSubstitute && !audioName ? removeAudio(this.#multivariant) : this.#multivariant;
         const { fileURLs, ...start } = await this.#chooseStart(timeline, { audioTimeline, position: getPosition(), isRetry, followsEnd });
-        this.#context.hasAudioStopped = needsSubstitute;
-        this.#interruptedAudio = needsSubstitute ? selectedAudio : undefined;
+        this.#context.hasAudioStopped = this.#isLive && needsSubstitute;
+        this.#interruptedAudio = needsSubstitute && (this.#isLive || audioName) ? selectedAudio : undefined;
         if (!this.#isLive) {
           this.#period = findPlayableStart(timeline, start.time).fragment.cc;
-          this.#boundary = new ReplayBoundary(this.#period, isRetry);
+          this.#boundary = new ReplayBoundary(this.#period, isRetry || Boolean(needsSubstitute));
         }
         (hasLibrary ? fileURLs : []).forEach((url) => this.#prefetchFile(url));
         placement.files.clear();
@@ -228,11 +230,11 @@ export class HLSSource {
     return isInterrupted(audioTimeline, videoTimeline, listTracks(this.#multivariant, "audio").length > 1);
   }
 
-  /** Finds an audio track whose newest segment has sound. */
-  async #findSubstituteAudio() {
+  /** @param {(audioTimeline: MediaPlaylist) => boolean} hasSound */
+  async #findSubstituteAudio(hasSound) {
     for (const { name, uri } of listTracks(this.#multivariant, "audio")) {
       const audioTimeline = uri ? await this.#fetchTimeline(uri) : undefined;
-      if (!uri || audioTimeline?.fragments.slice(-1).some(lacksMedia) === false) {
+      if (!uri || (audioTimeline && hasSound(audioTimeline))) {
         return { audioName: name, audioTimeline };
       }
     }

@@ -13,11 +13,11 @@ export class ReplayBoundary {
 
   /**
    * @param {number} discontinuity The discontinuity number at the start position.
-   * @param {boolean} isRetry An engine has failed, perhaps because it had loaded media from after the next discontinuity.
+   * @param {boolean} isFinal The tracks suit only that number, or an engine has failed, perhaps because it had loaded media from after it.
    */
-  constructor(discontinuity, isRetry) {
+  constructor(discontinuity, isFinal) {
     this.#lastDiscontinuity = discontinuity;
-    this.#isFinal = isRetry;
+    this.#isFinal = isFinal;
   }
 
   /**

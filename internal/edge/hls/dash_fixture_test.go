@@ -121,6 +121,8 @@ type parsedMPD struct {
 	Profiles  string   `xml:"profiles,attr"`
 	Duration  string   `xml:"mediaPresentationDuration,attr"`
 	Depth     string   `xml:"timeShiftBufferDepth,attr"`
+	StartTime string   `xml:"availabilityStartTime,attr"`
+	Delay     string   `xml:"suggestedPresentationDelay,attr"`
 	Update    string   `xml:"minimumUpdatePeriod,attr"`
 	BaseURLs  []string `xml:"BaseURL"`
 	Locations []string `xml:"Location"`

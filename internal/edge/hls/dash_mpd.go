@@ -98,7 +98,11 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	header, envelope := r.writer.Header(), h.getEnvelope(r)
 	header["Content-Type"], header["Cache-Control"] = []string{dashformat.ContentType}, []string{"max-age=1"}
 	encoder := viewerhttp.NewTextEncoder(header, r.Request)
-	prefix := envelope.FormatPrefix(*r.dash.selection, &text.summary, r.findProgress(listed, &text.summary), time.Now())
+	now, clockLag := time.Now(), time.Duration(0)
+	if newest := r.getNewestEntry(); r.session != nil && r.player == hlsformat.PlayerScript && !text.summary.HasEnded { // DASH forbids a change of the clock, which other players may not follow.
+		clockLag = r.dash.selection.MeasureClockLag(now, newest, now.Sub(h.getSavedTime(r, newest)))
+	}
+	prefix := envelope.FormatPrefix(*r.dash.selection, &text.summary, r.findProgress(listed, &text.summary), now, clockLag)
 	body := slices.Concat(encoder.EncodeLiteral(prefix), encoder.EncodePart(text.periods), encoder.EncodeEnd(envelope.FormatSuffix(), mpdFooter))
 	if r.session != nil {
 		h.detectFailover(r)
@@ -225,6 +229,9 @@ func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed present
 			return mpdText{}, err
 		}
 		listed = presentation.SelectRewindable(history, rewindDuration)
+	}
+	if selection.Kind == dashformat.Live || selection.Kind == dashformat.Rewind {
+		h.scanLiveEvents(ctx, r)
 	}
 	h.store.renders.Inc()
 	source := mpd.Source{

@@ -183,10 +183,60 @@ func TestMPDDeclaresTheValueOfTheFirstEvent(t *testing.T) {
 		source := feedtest.NewSource()
 		edge := startTestEdge(t, source, ampleCapacity)
 		appendCueEntry(t, source, 0, 1, "500")
-		text := edge.getText(edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0))
+		ticket, name := edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0)
+		expectContains(t, edge.getText(ticket, name), `value="500"`)
+		appendCueEntry(t, source, 1, 1, "501")
+		expectContains(t, edge.getText(ticket, name), `value="500"`, `value="501"`)
+	})
+}
+
+func TestMPDOfAReplayDeclaresTheValueOfTheFirstEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := feedtest.NewSource()
+		edge := startTestEdge(t, source, ampleCapacity)
+		appendCueEntry(t, source, 0, 1, "500")
+		text := edge.getText(edge.issueTicket(), edge.formatMPDName(dashformat.Replay, time.Millisecond, 0))
 		testutil.ExpectFailure(t, "dash-js-misses-first-inband-cue-with-value", "lacks the value", func() error {
 			if !strings.Contains(text, `value="500"`) {
 				return errors.New("the MPD that lists the first cue lacks the value of its emsg box")
+			}
+			return nil
+		})
+	})
+}
+
+func TestClockOfAScriptPlayerFollowsTheMediaThroughAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encoder := newDASHEncoder(8)
+		edge := startDASHEdge(t, encoder, ampleCapacity)
+		ticket, earlyName := edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0)
+		initial, _ := edge.getMPD(ticket, earlyName)
+		time.Sleep(30 * time.Second)
+		newest, lateJoin := edge.options.Timeline.ListRecent(testChannel)[7], dashformat.Selection{Kind: dashformat.Live}
+		lateJoin.SetClock(time.Now(), newest, 30*time.Second, newest.GetEnd()-2*newest.TargetDuration)
+		for _, name := range []string{earlyName, lateJoin.FormatName()} {
+			parsed, _ := edge.getMPD(ticket, name)
+			lead, delay := time.Since(testutil.RequireValue(time.Parse(time.RFC3339, parsed.StartTime)))-newest.GetEnd(), parseXMLDuration(parsed.Delay)
+			if lead < 0 || lead > 3*newest.TargetDuration/2 || (delay-3*newest.TargetDuration).Abs() > time.Second {
+				t.Errorf("%s: the clock is %v after the last segment with a delay of %v, expected one and three target durations", name, lead, delay)
+			}
+		}
+		if builtIn, _ := edge.getMPD(edge.issueTicket(), earlyName, "Origin", ""); builtIn.StartTime != initial.StartTime {
+			t.Errorf("the clock of a built-in player has changed from %s to %s", initial.StartTime, builtIn.StartTime)
+		}
+	})
+}
+
+func TestPulledMPDOfAJoinInAnOutageHasTheUsualDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newDASHEncoder(8).source)
+		time.Sleep(30 * time.Second)
+		newest, selection := edge.options.Timeline.ListRecent(testChannel)[7], dashformat.Selection{Kind: dashformat.Live}
+		selection.SetClock(time.Now(), newest, 30*time.Second, newest.GetEnd()-2*newest.TargetDuration)
+		delay := parseXMLDuration(parseMPD(edge.sendPull(testChannel + "/" + selection.FormatName()).Body.String()).Delay)
+		testutil.ExpectFailure(t, "shaka-dash-join-in-outage-on-cdn", "includes the outage", func() error {
+			if delay > 4*newest.TargetDuration {
+				return fmt.Errorf("the delay of %v, which Shaka Player counts from the last segment, includes the outage", delay)
 			}
 			return nil
 		})

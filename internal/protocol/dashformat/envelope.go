@@ -73,8 +73,8 @@ const (
 	ProgressComplete
 )
 
-// FormatPrefix returns the text that precedes the periods with summary, at the time now.
-func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progress Progress, now time.Time) string {
+// FormatPrefix returns the text that precedes the periods with summary, at the time now. clockLag is 0, or a result of Selection.MeasureClockLag.
+func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progress Progress, now time.Time, clockLag time.Duration) string {
 	isStatic := summary.HasEnded && (selection.Kind == Clip || selection.IsFinal)
 	text := append(make([]byte, 0, 2*(len(header)+len(e.baseURLs)+len(dvbProfiles))), header...)
 	if summary.MeetsDVBLimits {
@@ -93,9 +93,13 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 		addAttribute("type", "static")
 	} else {
 		addAttribute("type", "dynamic")
-		addAttribute("availabilityStartTime", FormatTime(time.UnixMilli(selection.StartUnixMillis)))
+		addAttribute("availabilityStartTime", FormatTime(time.UnixMilli(selection.StartUnixMillis).Add(clockLag)))
 		addAttribute("publishTime", FormatTime(now))
-		addAttribute("suggestedPresentationDelay", mpd.FormatDuration(selection.Delay))
+		delay := selection.Delay
+		if delay-clockLag >= summary.TargetDuration { // Otherwise the lag has arisen since the join, and the player has chosen its start.
+			delay -= clockLag
+		}
+		addAttribute("suggestedPresentationDelay", mpd.FormatDuration(delay))
 	}
 	if !summary.HasEnded {
 		// The depth reaches the first segment also while the stream is behind the clock. Players would otherwise drop what they have yet to play.

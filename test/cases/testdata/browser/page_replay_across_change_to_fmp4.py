@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""ffmpeg restarts from MPEG-TS to fMP4 with separate audio. A replay must play through that. --control restarts with MPEG-TS."""
+"""ffmpeg restarts from MPEG-TS to fMP4 with separate audio. A replay must play through that. --control restarts with MPEG-TS, and --multiplexed begins without separate audio."""
 from browser_harness import *
 
 deployment = Deployment(edge_counts=(1,), publisher_arguments=())
