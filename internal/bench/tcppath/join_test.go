@@ -53,13 +53,40 @@ func dialLongPath(t *testing.T, forwarderIndex int, address netip.AddrPort, isDr
 	return connection
 }
 
+// replyCheckingListener stands for an overload listener, which takes a connection's first write for the end of the handshake's work.
+type replyCheckingListener struct {
+	net.Listener
+	t *testing.T
+}
+
+func (l replyCheckingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &replyCheckingConn{TCPConn: connection.(*net.TCPConn), t: l.t}, nil
+}
+
+type replyCheckingConn struct {
+	*net.TCPConn
+	t          *testing.T
+	hasWritten atomic.Bool
+}
+
+func (c *replyCheckingConn) Write(data []byte) (int, error) {
+	if !c.hasWritten.Swap(true) && len(data) == 1 {
+		c.t.Error("the listener's first write has 1 byte, expected the ServerHello")
+	}
+	return c.TCPConn.Write(data)
+}
+
 func startJoinServer(t *testing.T, handler http.HandlerFunc) netip.AddrPort {
 	certificateSource, logger := httptest.NewTLSServer(nil), slog.New(slog.DiscardHandler)
 	t.Cleanup(certificateSource.Close)
 	listener := testutil.RequireValue(viewerhttp.Listen(t.Context(), "127.1.2.3:0", logger))
 	var group sync.WaitGroup
 	group.Go(func() {
-		_ = viewerhttp.Serve(t.Context(), listener, handler, viewerhttp.Options{TLSConfig: certificateSource.TLS, GetMaxConnectionCount: func() int { return 10 }, ReceivesJoins: true, Logger: logger})
+		_ = viewerhttp.Serve(t.Context(), replyCheckingListener{listener, t}, handler, viewerhttp.Options{TLSConfig: certificateSource.TLS, GetMaxConnectionCount: func() int { return 10 }, ReceivesJoins: true, Logger: logger})
 	})
 	t.Cleanup(group.Wait)
 	return listener.Addr().(*net.TCPAddr).AddrPort()

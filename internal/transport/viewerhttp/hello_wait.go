@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
 	"github.com/bolero-sports/spillway/internal/transport/tlsrecord"
 )
@@ -36,7 +37,8 @@ func (c *viewerConnection) acknowledgeHello() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if c.stopHelloWait() && c.getTCPInfo().Bytes_received > 0 {
-		w.sentLength, _ = c.Conn.Write([]byte{byte(tlsrecord.TypeHandshake)}) // The send buffer is empty, and the next write reports an error.
+		// An overload.Conn would charge the wait to its gate as processor time. The send buffer is empty, and the next write reports an error.
+		w.sentLength, _ = rawsocket.WriteBursts(c.socket, []byte{byte(tlsrecord.TypeHandshake)}, 0, 0)
 	}
 }
 
