@@ -190,7 +190,6 @@ func (o *origin) applyMove(ctx context.Context, m *move) {
 		o.RequiredGeneration, o.Boundary = o.generation, m.findBoundary()
 	}
 	o.selected, o.start = m.server, nil
-	println(now.Format("04:05.000"), "MOVE", m.offers[0].seen.source.address.String(), len(m.offers), m.measureLag().String())
 	o.saveSelection()
 	for _, t := range o.tracks {
 		t.graceTime = now.Add(m.measureLag())

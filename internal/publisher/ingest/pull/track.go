@@ -313,7 +313,6 @@ func (t *track) commitRecord(next *cursor, passed position, isFetched bool) (isC
 		t.Records = nil // The encoder repeats its bytes, which would all look stale.
 	}
 	passed.Number, next.isRestart = next.number, false
-	println(time.Now().Format("04:05.000"), "PASS", t.address.String(), next.number, isFetched)
 	t.addRecord(passed.record)
 	t.Host, t.LiveTime, t.failureTime = t.address.Host, passed.ListTime, time.Time{}
 	t.IsEnded = next.playlist.isEnded && next.index == len(next.playlist.segments)-1
