@@ -91,6 +91,29 @@ func TestMPDBetweenTwoRenditionsLeavesNoGap(t *testing.T) {
 	})
 }
 
+// With -c copy, ffmpeg can also write its first version before the last rendition's segment. That rendition then has an empty timeline.
+func TestFirstMPDBetweenTwoRenditionsLeavesNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, sources := startFormatPublisher(t), newCMAFSources(dashSegmentLength, 0)[:2]
+		for _, source := range sources {
+			p.expectAccepted(source.name+"/init.mp4", source.encodeHeader())
+		}
+		for segment := range 5 {
+			time.Sleep(2 * time.Second)
+			for index, source := range sources {
+				p.expectAccepted(fmt.Sprintf("%s/%d.m4s", source.name, segment+1), source.encodeFragment(segment*dashSegmentLength, dashSegmentLength))
+				if index == 0 {
+					p.expectAccepted("live.mpd", bytes.Replace(formatSplitMPD(segment+1, segment), []byte(`m4s"></`), []byte(`m4s"><SegmentTimeline/></`), 1))
+				}
+			}
+		}
+		time.Sleep(time.Minute)
+		if actual, expected := p.sink.formatTimeline(), "|2xx 2xx 2xx 2xx 2xx"; actual != expected || p.getChannelStatus().GapCount > 0 {
+			t.Errorf("got the timeline %q after %d gaps, expected %q and none", actual, p.getChannelStatus().GapCount, expected)
+		}
+	})
+}
+
 // Shaka Packager's low-latency mode does so.
 func TestDASHSegmentCanPrecedeTheStartNumber(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

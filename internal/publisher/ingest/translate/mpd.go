@@ -325,6 +325,10 @@ func (t *MPDTrack) addSegments(e *mpdElement, longest []timedSegment, cues []cue
 		t.open = newOpenTimeline(segments, *openRun, hasNumbers, formatURI)
 		return
 	}
+	if len(segments) == 0 && isFirstPeriod && hasNumbers && len(longest) == 1 && longest[0].number == number && longest[0].timeScale == timeScale {
+		// The version lies between the first segments of two renditions.
+		segments = slices.Clone(longest)
+	}
 	if len(segments) == 0 && isFirstPeriod && !t.playlist.IsEnded {
 		t.empty = &emptyTimeline{formatURI, timeScale, hasNumbers}
 	}
