@@ -12,7 +12,7 @@ That covers large timestamps and a restarted publisher. Files with an ID3 timest
 **Failed attempt.** Aligning the oldest early file with every encoder's first video broke streams that had been right, as a second model showed.
 Audio was 1.7 s late if the source began between keyframes, late by the lost time if the first video uploads failed, and 2 s early if a restarted encoder repeated its bytes.
 
-**Open** (`audio-without-timestamps-is-misaligned`). Audio that precedes a video with a first timestamp under 10 s is early by that timestamp: 1.4 s with ffmpeg's default `-muxdelay`.
+**Open** (`audio-without-timestamps-is-early`). Audio that precedes a video with a first timestamp under 10 s is early by that timestamp: 1.4 s with ffmpeg's default `-muxdelay`.
 By its timestamps, that is the same as video that starts later. An encoder's restart can lose or shift such audio, and a splice with a timestamp jump can lose all that follows.
 
-**Tests.** Those in `untimed_audio_test.go`, of which the open cases are expected to fail.
+**Tests.** Those in `untimed_audio_test.go`. `TestEarlyAudioWithoutTimestampsBeginsWithItsVideo` is an expected failure.

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -37,4 +38,35 @@ func TestSkewOfATakeoverRaisesNoAlarm(t *testing.T) {
 	l.uploadRuns(l.scheduleRun("a", 1, 2, 0), l.scheduleRun("b", 3, 10, 900*millisecond))
 	l.uploadAt(l.now, l.newCandidate("a3", withAge(l.now-6*second)))
 	testutil.ExpectFailure(t, "skew-raises-missed-media-alarm", "a3 is missed", func() error { return l.checkState("a3", upload.StateCovered) })
+}
+
+func TestStandbysFramesFromBeforeTheFirstPictureAreKept(t *testing.T) {
+	l := newTestLog(t)
+	// b is 6.3 s behind the source, and has begun with two segments that a lacks.
+	l.uploadRuns(l.scheduleRun("a", 3, 40, 0), l.scheduleRun("b", 1, 20, 6300*millisecond))
+	testutil.ExpectFailure(t, "frames-before-first-picture-are-discarded", "b1 is discarded", func() error {
+		if key := (upload.CandidateKey{Session: 'b', Index: 1}); l.GetDecision("match", key).State == upload.StateCovered && !l.hasCopy("match", key) {
+			return errors.New("b1 is discarded")
+		}
+		return nil
+	})
+}
+
+func TestRestoreWithoutAWitnessUsesNoSequenceNumberAgain(t *testing.T) {
+	l := newTestLog(t)
+	l.uploadRuns(l.scheduleRun("a", 1, 1, 0))
+	backup := l.Clone()
+	lost := l.uploadAt(4*second, l.newCandidate("a2")).Decisions[0]
+	restored := &testLog{T: t, State: backup, now: 2 * second, retention: l.retention, references: map[upload.Segment]int{}, labels: l.labels}
+	for _, segment := range backup.ListSegments() {
+		restored.references[segment]++
+	}
+	restored.applyCommand(Command{ID: 1, Version: CommandVersion, HasNoWitness: true})
+	restored.uploadRuns(restored.scheduleRun("b", 30, 40, 0))
+	testutil.ExpectFailure(t, "restore-without-witness-reuses-numbers", "^sequence 2 has b30", func() error {
+		if rendition := restored.Channels["match"].findEntry(lost.Sequence).Renditions[0]; rendition.HasMedia() {
+			return fmt.Errorf("sequence %d has %s, although a2 had it", lost.Sequence, l.labels[rendition.Digest])
+		}
+		return nil
+	})
 }

@@ -1,0 +1,153 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+// expectLabelFailure expects the bug name to give track other labels than expected, which match symptom.
+func (e *encoder) expectLabelFailure(name, track, expected, symptom string) {
+	e.t.Helper()
+	time.Sleep(2 * pendingTimeout)
+	testutil.ExpectFailure(e.t, name, "^got "+symptom+",", func() error {
+		if actual := e.formatLabels(track); actual != expected {
+			return fmt.Errorf("got %s, expected %s", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestSegmentThatIsOver10SecondsLateIsSavedForReplay(t *testing.T) {
+	runScheduled(t, "15 s", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 12*segmentTicks)
+		source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "v"}), "v/2.seg", 15*time.Second))
+		source.expectLabelFailure("late-segment-is-unplaced", "v", joinNames(segments), `\|p0 p1 - p3 .* p11`)
+	})
+}
+
+func TestEncryptedSegmentWithoutItsPlaylistIsPlayed(t *testing.T) {
+	runScheduled(t, "AES-128", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 3*segmentTicks)
+		source.pushUploads(dropUploads(scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: true}), "v/index.m3u8", 3*roundDuration))
+		source.expectLabelFailure("unlisted-encrypted-segment-is-unplaced", "v", joinNames(segments), `\|p0 p1`)
+	})
+}
+
+func TestSingleLongEncryptedSegmentIsPlayed(t *testing.T) {
+	runScheduled(t, "three usual durations", func(t *testing.T, source *encoder) {
+		segments := slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32))
+		source.pushUploads(scheduleBroadcast(t, segments, testTrack{name: "v", isEncrypted: true}))
+		source.expectLabelFailure("long-encrypted-segment-becomes-gaps", "v", joinNames(segments), `\|p0 p1 - - - q0 q1`)
+	})
+}
+
+func TestLaggingEncryptedRenditionIsAlignedWithoutDates(t *testing.T) {
+	runScheduled(t, "one segment", func(t *testing.T, source *encoder) {
+		uploads := scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "low", isEncrypted: true}, testTrack{name: "high", isEncrypted: true, delay: roundDuration})
+		source.pushUploads(slices.DeleteFunc(uploads, func(next timedUpload) bool { return next.offset > 0 && next.offset < 11*roundDuration }))
+		source.expectLabelFailure("undated-encrypted-rendition-is-misplaced", "high", "|p10 p11", `\|p9 p10 p11`)
+	})
+}
+
+func TestAudioThatOutlastsItsVideoIsSaved(t *testing.T) {
+	runScheduled(t, "three segments", func(t *testing.T, source *encoder) {
+		source.pushUploads(dropUploads(scheduleBroadcast(t, cutPeriod("p", 0, 6*segmentTicks), testTrack{name: "v"}, testTrack{name: "a"}), "v/", 4*roundDuration))
+		time.Sleep(2 * audioQueueTimeout)
+		testutil.ExpectFailure(t, "audio-without-video-is-dropped", `^the audio is \|p0 p1 p2$`, func() error {
+			if labels := source.formatLabels("a"); !strings.Contains(labels, "p5") {
+				return errors.New("the audio is " + labels)
+			}
+			return nil
+		})
+	})
+}
+
+func TestEveryEntryHasSoundWhenThePrimarysAudioStops(t *testing.T) {
+	runScheduled(t, "standby with its own ID", func(t *testing.T, source *encoder) {
+		source.pushUploads(dropUploads(scheduleFFmpeg(t, "p", 9, testTrack{}), "a/", 4*roundDuration), scheduleFFmpeg(t, "q", 9, testTrack{directory: "@backup/", delay: tick}))
+		source.expectLabelFailure("stopped-audio-leaves-silent-entry", "a", "|p0 p1 p2 |q3 q4 q5 q6 q7 q8", `\|p0 p1 p2 - \|.*q8`)
+	})
+}
+
+func TestEncodersWithoutAnyDifferenceAreKeptApart(t *testing.T) {
+	runScheduled(t, "one sender with one cadence", func(t *testing.T, source *encoder) {
+		primary, backup := scheduleFFmpeg(t, "p", 5, testTrack{width: 160}), scheduleFFmpeg(t, "q", 8, testTrack{width: 160, delay: 45 * time.Millisecond})
+		_ = source.pushFromSenders(func(int) uint32 { return 1 }, primary, backup) // The later playlists are refused.
+		source.expectLabelFailure("equal-encoders-are-mixed", "low", "|p0 p1 p2 p3 p4 |q5 q6 q7", `\|p0 p1 p2 p3 p4 q5 q6 q7`)
+	})
+}
+
+func TestEarlyAudioWithoutTimestampsBeginsWithItsVideo(t *testing.T) {
+	runScheduled(t, "video from 1.4 s", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 11, 6*segmentTicks)
+		source.pushUploads(scheduleADTSBroadcast(t, segments, 0, roundDuration+tick))
+		testutil.ExpectFailure(t, "audio-without-timestamps-is-early", "^the audio", func() error { return source.comparePackedAudio(joinNames(segments)) })
+	})
+}
+
+// checkSampleCount returns an error unless the entries have expectedCount samples of source.
+func (p *formatPublisher) checkSampleCount(source cmafSource, expectedCount int) error {
+	count := 0
+	for _, submission := range p.sink.listSubmissions() {
+		count += strings.Count(string(slices.Concat(submission.Segments...)), "<<"+source.name+":")
+	}
+	if count != expectedCount {
+		return fmt.Errorf("the entries have %d of %d samples", count, expectedCount)
+	}
+	return nil
+}
+
+func TestCrashKeepsTheCompleteFragmentsOfALongCMAFRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fragmentLength, sampleCount = 10, 3*dashSegmentLength + 30
+		p, source := startFormatPublisher(t), newCMAFSources(dashSegmentLength, 0)[0]
+		reader, writer := io.Pipe()
+		go p.sendUpload("final/Streams(video)", reader)
+		testutil.RequireValue(writer.Write(source.encodeHeader()))
+		for index := 0; index < sampleCount; index += fragmentLength {
+			time.Sleep(fragmentLength * sampleDuration)
+			testutil.RequireValue(writer.Write(source.encodeFragment(index, fragmentLength)))
+		}
+		synctest.Wait()
+		// The request of the crashed process stays blocked until the end of the test.
+		p.crashAndRestart()
+		p.server.channels.resumeChannels([]string{"final"})
+		time.Sleep(time.Minute)
+		testutil.ExpectFailure(t, "crash-loses-open-cmaf-segment", "^the entries have 150 of 180 samples$", func() error { return p.checkSampleCount(source, sampleCount) })
+		testutil.RequireSuccess(t, writer.Close())
+		synctest.Wait()
+	})
+}
+
+func TestCMAFEncoderThatRestartsEarlyOnTheSameFileIsPlayedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, sources := startFormatPublisher(t), newCMAFSources(dashSegmentLength, 0)
+		p.sendCMAFRun(sources, 2, 0)
+		p.sendCMAFRun(sources, 6, 0)
+		time.Sleep(time.Minute)
+		testutil.ExpectFailure(t, "early-cmaf-restart-is-discarded", "^the entries have 300 of 400 samples$", func() error { return p.checkSampleCount(sources[0], 8*dashSegmentLength) })
+	})
+}
+
+func TestPullSavesASegmentThatFailsForOver10Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Segment 18 is listed from 38 s on, and stays in the ended playlist.
+		origin := newRunOrigin(encoderRun{segmentCount: 20})
+		origin.getView = func(request *http.Request, elapsed time.Duration) originView {
+			return originView{fails: request.URL.Path == "/live/high/18.m4s" && elapsed < 50*time.Second}
+		}
+		p := pullRuns(t, origin, 0, 0)
+		testutil.ExpectFailure(t, "pull-loses-segment-after-long-failure", "^the entries have 950 of 1000 samples$", func() error {
+			return p.checkSampleCount(cmafSource{name: "high"}, 20*dashSegmentLength)
+		})
+	})
+}
