@@ -183,6 +183,13 @@ func (a *Agent) isVoter(address netip.Addr) bool {
 	return a.plan.Load().owners[address].Name != "" && slices.Contains(state.Membership.ListMembers(), a.id)
 }
 
+// getMember returns nil if address has none.
+func (a *Agent) getMember(address netip.Addr) *member {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.membersByAddress[address]
+}
+
 func (a *Agent) listMembers() []*member {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -240,6 +247,8 @@ func (a *Agent) handleDatagram(ctx context.Context, datagramType byte, payload [
 	switch datagramType {
 	case datagramConnections:
 		a.requests.addRecords(payload)
+	case datagramEndedConnections:
+		a.addEndedRecords(payload)
 	case datagramOpening:
 		a.openings.addDatagram(payload)
 	case datagramLease:

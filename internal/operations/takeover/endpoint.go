@@ -190,7 +190,7 @@ func (e *endpoint) replicateConnections(ctx context.Context, capture *dataplane.
 		for _, replica := range m.latestOrder.Load().replicas {
 			replicas = append(replicas, replica.ID)
 		}
-		e.sendRecords(records, m.findPeerAddresses(ctx, replicas))
+		e.sendRecords(datagramConnections, records, m.findPeerAddresses(ctx, replicas))
 	}
 	if err := capture.ReadConnections(replicationInterval, replicate); err != nil {
 		m.logger.Error("cannot read the requests to a service address, so its successors will not probe their connections", "address", e.address, "error", err)

@@ -64,6 +64,8 @@ type member struct {
 	latestOrder atomic.Pointer[order]
 	hasNewOrder chan struct{}
 	verdicts    chan *supervision.Verdict
+	// orphans is that of the takeover in progress, or nil.
+	orphans atomic.Pointer[orphanFilter]
 	// clients holds those that have sent a request to the addresses on this machine, unless they are its own.
 	clients *expiring.Map[netip.Addr, struct{}]
 	// backoffEnd is a time of the participant's clock.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -32,13 +31,22 @@ const (
 
 // ApplyVerdict takes the node's answer to Node.ReportOrphan. It never blocks.
 func (a *Agent) ApplyVerdict(verdict *supervision.Verdict) {
-	a.mutex.Lock()
-	m := a.membersByAddress[verdict.Orphan.Server.Addr()]
-	a.mutex.Unlock()
-	if m != nil {
+	if m := a.getMember(verdict.Orphan.Server.Addr()); m != nil {
 		select {
 		case m.verdicts <- verdict:
 		default: // The next probe reports the orphan again.
+		}
+	}
+}
+
+// addEndedRecords takes the payload of a datagramEndedConnections.
+func (a *Agent) addEndedRecords(records []byte) {
+	if len(records) < recordLength {
+		return
+	}
+	if m := a.getMember(parseRecord([recordLength]byte(records)).Server); m != nil {
+		if filter := m.orphans.Load(); filter != nil {
+			filter.addEndedRecords(time.Now(), records)
 		}
 	}
 }
@@ -75,76 +83,6 @@ func newListenConfig() *net.ListenConfig {
 	return listenConfig
 }
 
-// orphanAction is what a captured segment calls for.
-type orphanAction int
-
-const (
-	orphanIgnore orphanAction = iota
-	orphanProbe
-	orphanReport
-)
-
-// orphanFilter selects the segments that state a client's final position. The acknowledgments of data that the former
-// machine still has in flight do not: a socket that is restored too early can never catch up with its client.
-// It is safe for concurrent use.
-type orphanFilter struct {
-	mutex   sync.Mutex
-	orphans map[netip.AddrPort]orphanState
-}
-
-func newOrphanFilter() *orphanFilter { return &orphanFilter{orphans: map[netip.AddrPort]orphanState{}} }
-
-type orphanState struct {
-	acknowledgment uint32
-	window         uint16
-	// A segment with reportedAcknowledgment is not reported again before retryTime.
-	reportedAcknowledgment uint32
-	retryTime, probeTime   time.Time
-	isRestored             bool
-}
-
-// recordVerdict lets the next answer of client be reported, because the segments of a verdict can be lost. A restored socket repeats its own.
-func (f *orphanFilter) recordVerdict(now time.Time, client netip.AddrPort, isRestored bool) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if state, isKnown := f.orphans[client]; isKnown {
-		state.retryTime, state.isRestored = now.Add(orphanRetryInterval), state.isRestored || isRestored
-		f.orphans[client] = state
-	}
-}
-
-// selectUnresolved omits the connections that this machine has restored, or is about to resolve.
-func (f *orphanFilter) selectUnresolved(now time.Time, connections []dataplane.Connection) []dataplane.Connection {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(connections), func(connection dataplane.Connection) bool {
-		state := f.orphans[connection.Client]
-		return state.isRestored || state.retryTime.Sub(now) > orphanRetryInterval
-	})
-}
-
-func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (action orphanAction) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	state, isKnown := f.orphans[segment.Client]
-	if segment.Flags&tcprepair.FlagRST != 0 || !isKnown && len(f.orphans) >= maxOrphanCount {
-		return orphanIgnore
-	}
-	// A probe queues behind the former machine's packets. A client without duplicate SACK repeats itself in the answer.
-	// One that sends a request, or closes, needs no more of the previous response.
-	isFinal := segment.AnswersProbe || segment.Flags&(tcprepair.FlagPSH|tcprepair.FlagFIN) != 0 ||
-		isKnown && segment.Acknowledgment == state.acknowledgment && segment.Window == state.window
-	switch {
-	case isFinal && (segment.Acknowledgment != state.reportedAcknowledgment || !now.Before(state.retryTime)):
-		state.reportedAcknowledgment, state.retryTime, action = segment.Acknowledgment, now.Add(verdictTimeout), orphanReport
-	case !isFinal && now.Sub(state.probeTime) >= orphanRetryInterval:
-		state.probeTime, action = now, orphanProbe
-	}
-	state.acknowledgment, state.window = segment.Acknowledgment, segment.Window
-	f.orphans[segment.Client] = state
-	return action
-}
-
 // orphanResolver asks the local node about the connections that reach this machine after a takeover, and applies its verdicts.
 type orphanResolver struct {
 	member  *member
@@ -164,12 +102,12 @@ func (o *orphanResolver) reportOrphans(ctx context.Context, capture *dataplane.C
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildProbe())
 		case action == orphanIgnore:
 		case o.continueOpening(ctx, &segment):
-			o.filter.recordVerdict(time.Now(), segment.Client, false)
+			o.filter.recordVerdict(time.Now(), &segment, stageEnded)
 		case o.member.entry.Role == pki.RoleEdge:
 			o.member.node.ReportOrphan(&supervision.Orphan{Segment: segment, Replicas: o.member.listReplicaAddresses()}, nil)
 		default: // A steering node speaks HTTP/2, and has no checkpoints.
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildReset())
-			o.filter.recordVerdict(time.Now(), segment.Client, false)
+			o.filter.recordVerdict(time.Now(), &segment, stageEnded)
 		}
 	})
 }
@@ -191,9 +129,14 @@ func (o *orphanResolver) continueOpening(ctx context.Context, orphan *tcprepair.
 	return true
 }
 
-func (o *orphanResolver) applyVerdicts(ctx context.Context) {
+// applyVerdicts also passes the records of the ended connections to share, so that the other servers stop probing them.
+func (o *orphanResolver) applyVerdicts(ctx context.Context, share func(records []byte)) {
+	ticker := time.NewTicker(replicationInterval)
+	defer ticker.Stop()
 	for {
 		select {
+		case <-ticker.C:
+			share(o.filter.takeEndedRecords())
 		case verdict := <-o.member.verdicts:
 			if verdict.Orphan.Server == o.address { // The node is not privileged to use another port.
 				o.applyVerdict(ctx, verdict)
@@ -207,23 +150,26 @@ func (o *orphanResolver) applyVerdicts(ctx context.Context) {
 // applyVerdict fills a hole with raw segments, because tcprepair.RestoreConnection needs a client without one.
 func (o *orphanResolver) applyVerdict(ctx context.Context, verdict *supervision.Verdict) {
 	orphan, client := &verdict.Orphan, verdict.Orphan.Client.Addr()
-	o.filter.recordVerdict(time.Now(), orphan.Client, false)
 	switch {
 	case o.continueOpening(ctx, orphan): // Another machine has sent it during the node's lookup.
+		o.filter.recordVerdict(time.Now(), orphan, stageEnded)
 	case verdict.Parameters == nil || verdict.Parameters.MSS == 0 || orphan.Flags&tcprepair.FlagFIN != 0:
+		o.filter.recordVerdict(time.Now(), orphan, stageEnded)
 		o.sender.SendSegment(client, orphan.BuildReset())
 	case len(verdict.Data) > 0:
+		o.filter.recordVerdict(time.Now(), orphan, stageOpen)
 		for offset, length := 0, int(verdict.Parameters.MSS); offset < len(verdict.Data); offset += length {
 			o.sender.SendSegment(client, orphan.BuildData(offset, verdict.Data[offset:min(offset+length, len(verdict.Data))]))
 		}
 		o.sender.SendSegment(client, orphan.BuildProbe())
 	default:
+		stage := stageEnded
 		if connection := o.restoreConnection(orphan, *verdict.Parameters, nil); connection != nil {
 			o.member.node.ReportOrphan(&supervision.Orphan{Segment: *orphan}, connection)
 			connection.Close()
-			o.filter.recordVerdict(time.Now(), orphan.Client, true)
+			stage = stageRestored
 		}
-		if verdict.IsComplete {
+		if o.filter.recordVerdict(time.Now(), orphan, stage); verdict.IsComplete {
 			// The socket has no sample of the round trip, so it would repeat a lost FIN only after 1 s.
 			o.sender.SendSegment(client, orphan.BuildFIN())
 		}

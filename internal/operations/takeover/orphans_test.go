@@ -1,10 +1,10 @@
 package takeover
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
-	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
 )
 
@@ -46,21 +46,57 @@ func TestOrphanIsReportedOnlyAtItsFinalPosition(t *testing.T) {
 
 func TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost(t *testing.T) {
 	filter, now, answer := newOrphanFilter(), time.Unix(1, 0), &tcprepair.Segment{Flags: tcprepair.FlagACK, AnswersProbe: true}
-	expectProbe := func(description string, isExpected bool) {
-		if isProbed := len(filter.selectUnresolved(now, []dataplane.Connection{{}})) > 0; isProbed != isExpected {
-			t.Errorf("%s: isProbed is %t", description, isProbed)
+	expectProbes := func(description string, expected ...bool) {
+		for index, isExpected := range expected {
+			if isProbed := filter.takeProbe(now, answer.Client, false); isProbed != isExpected {
+				t.Errorf("%s: isProbed is %t in round %d", description, isProbed, index)
+			}
 		}
 	}
-	expectProbe("before an answer", true)
+	expectProbes("before an answer", true, true)
 	filter.selectAction(now, answer)
-	expectProbe("during the lookup", false)
-	filter.recordVerdict(now, answer.Client, false)
-	expectProbe("after a reset", true)
-	if now = now.Add(orphanRetryInterval); filter.selectAction(now, answer) != orphanReport {
+	expectProbes("during the lookup", false)
+	filter.recordVerdict(now, answer, stageOpen)
+	expectProbes("after the repair of a hole", true, true)
+	filter.recordVerdict(now, answer, stageEnded)
+	expectProbes("while an answer would be ignored", false)
+	now = now.Add(orphanRetryInterval)
+	expectProbes("after a reset", true, false)
+	if !filter.takeProbe(now, answer.Client, true) {
+		t.Error("the final round omits a client that has been reset")
+	}
+	if filter.selectAction(now, answer) != orphanReport {
 		t.Error("a client that has lost its reset is not reported again")
 	}
 	now = now.Add(verdictTimeout)
-	expectProbe("after a lost report", true)
-	filter.recordVerdict(now, answer.Client, true)
-	expectProbe("after the restoration", false)
+	expectProbes("after a lost report", true, true)
+	filter.recordVerdict(now, answer, stageRestored)
+	filter.recordVerdict(now, answer, stageEnded)
+	if now = now.Add(verdictTimeout); filter.takeProbe(now, answer.Client, true) {
+		t.Error("a restored connection is probed")
+	}
+}
+
+func TestOrphanOfAnotherServerIsProbedOnceAfterEachOfItsVerdicts(t *testing.T) {
+	server, prober := newOrphanFilter(), &member{}
+	prober.orphans.Store(newOrphanFilter())
+	answer := &tcprepair.Segment{Server: netip.MustParseAddrPort("192.0.2.1:443"), Client: netip.MustParseAddrPort("198.51.100.1:5"), AnswersProbe: true}
+	agent := &Agent{membersByAddress: map[netip.Addr]*member{answer.Server.Addr(): prober}}
+	server.selectAction(time.Now(), answer)
+	for _, test := range []struct {
+		stage         orphanStage
+		expectedCount int
+	}{{stageOpen, 5}, {stageEnded, 1}, {stageOpen, 0}, {stageEnded, 1}, {stageRestored, 1}} {
+		server.recordVerdict(time.Now(), answer, test.stage)
+		agent.handleDatagram(t.Context(), datagramEndedConnections, server.takeEndedRecords(), netip.AddrPort{})
+		probeCount := 0
+		for range 5 {
+			if prober.orphans.Load().takeProbe(time.Now().Add(time.Second), answer.Client, false) {
+				probeCount++
+			}
+		}
+		if probeCount != test.expectedCount {
+			t.Errorf("%+v: got %d probes", test, probeCount)
+		}
+	}
 }

@@ -36,7 +36,15 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { capture.Close() })
 	resolver := &orphanResolver{member: m, sender: sender, address: e.address, filter: newOrphanFilter()}
 	m.receivers.Go(func() { resolver.reportOrphans(ctx, capture) })
-	m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
+	m.orphans.Store(resolver.filter)
+	context.AfterFunc(ctx, func() { m.orphans.CompareAndSwap(resolver.filter, nil) })
+	m.receivers.Go(func() {
+		resolver.applyVerdicts(ctx, func(records []byte) {
+			if len(records) > 0 {
+				e.sendRecords(datagramEndedConnections, records, e.listOtherServers(ctx))
+			}
+		})
+	})
 	var connections []dataplane.Connection
 	listingCount, hasStrictTracking := 0, dataplane.HasStrictTracking()
 	e.repeatAction(ctx, false, func() (err error) {
@@ -52,7 +60,15 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 		if hasStrictTracking && listingCount <= 2*maxListingCount {
 			err = dataplane.TrackConnections(e.address, m.listConnections(e.address.Addr()))
 		}
-		sender.ProbeConnections(ctx, resolver.filter.selectUnresolved(time.Now(), connections))
+		isFinal := listingCount == len(repetitionPauses)-1 // It is the first round after orphanPeriod.
+		// Each machine has another order, so a verdict that another's probe has caused can still save this one's.
+		sender.ProbeConnections(ctx, func(yield func(dataplane.Connection) bool) {
+			for _, connection := range connections {
+				if resolver.filter.takeProbe(time.Now(), connection.Client, isFinal) && !yield(connection) {
+					return
+				}
+			}
+		})
 		return err
 	})
 	return nil
@@ -76,12 +92,12 @@ func (e *endpoint) shareConnections(ctx context.Context, connections []dataplane
 	for _, connection := range connections {
 		records = appendRecord(records, connection)
 	}
-	e.sendRecords(records, e.listOtherServers(ctx))
+	e.sendRecords(datagramConnections, records, e.listOtherServers(ctx))
 }
 
-func (e *endpoint) sendRecords(records []byte, destinations []netip.AddrPort) {
+func (e *endpoint) sendRecords(datagramType byte, records []byte, destinations []netip.AddrPort) {
 	for batch := range slices.Chunk(records, maxBatchLength) {
-		e.member.transport.sendDatagram(datagramConnections, batch, destinations...)
+		e.member.transport.sendDatagram(datagramType, batch, destinations...)
 	}
 }
 

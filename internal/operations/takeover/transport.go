@@ -28,6 +28,8 @@ const (
 	datagramLease       byte = 1
 	datagramConnections byte = 2
 	datagramOpening     byte = 3
+	// datagramEndedConnections has records of one address, without sequence numbers. Earlier releases ignore it.
+	datagramEndedConnections byte = 4
 
 	tagLength = 16
 	// tagLabel separates this use of a ticket key from the others.

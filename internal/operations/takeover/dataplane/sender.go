@@ -3,6 +3,7 @@ package dataplane
 import (
 	"context"
 	"errors"
+	"iter"
 	"net"
 	"net/netip"
 
@@ -52,13 +53,14 @@ func (s *Sender) SendSegment(client netip.Addr, segment []byte) {
 
 // ProbeConnections makes the clients of connections, which are to the Sender's address, state its sequence numbers. A kernel without the connection
 // answers that with a valid reset.
-func (s *Sender) ProbeConnections(ctx context.Context, connections []Connection) {
+func (s *Sender) ProbeConnections(ctx context.Context, connections iter.Seq[Connection]) {
 	limiter := rate.NewLimiter(maxProbeRate, maxProbeBurst)
-	for _, connection := range connections {
-		if limiter.Wait(ctx) == nil {
-			request := tcprepair.Segment{Server: s.server, Client: connection.Client, Sequence: connection.ClientSequence, Acknowledgment: connection.ServerSequence}
-			s.SendSegment(connection.Client.Addr(), request.BuildProbe())
+	for connection := range connections {
+		if limiter.Wait(ctx) != nil {
+			return
 		}
+		request := tcprepair.Segment{Server: s.server, Client: connection.Client, Sequence: connection.ClientSequence, Acknowledgment: connection.ServerSequence}
+		s.SendSegment(connection.Client.Addr(), request.BuildProbe())
 	}
 }
 

@@ -66,7 +66,7 @@ func TestProbeAcknowledgesNoPacketThatTheServerHasLost(t *testing.T) {
 	testutil.RequireSuccess(t, setDropping(server, true))
 	for _, text := range []string{"first", "second"} {
 		testutil.RequireValue(io.WriteString(client, text))
-		sender.ProbeConnections(t.Context(), []Connection{<-records})
+		sender.ProbeConnections(t.Context(), slices.Values([]Connection{<-records}))
 	}
 	testutil.RequireSuccess(t, errors.Join(setDropping(server, false), server.SetDeadline(time.Now().Add(20*time.Second))))
 	received := make([]byte, len("firstsecond"))

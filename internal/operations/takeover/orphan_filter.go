@@ -1,0 +1,129 @@
+package takeover
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
+	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+)
+
+// orphanAction is what a captured segment calls for.
+type orphanAction int
+
+const (
+	orphanIgnore orphanAction = iota
+	orphanProbe
+	orphanReport
+)
+
+// orphanFilter selects the segments that state a client's final position. The acknowledgments of data that the former
+// machine still has in flight do not: a socket that is restored too early can never catch up with its client.
+// It is safe for concurrent use.
+type orphanFilter struct {
+	mutex   sync.Mutex
+	orphans map[netip.AddrPort]orphanState
+	// endedRecords holds the records of the connections that this machine has reset or restored since takeEndedRecords.
+	endedRecords []byte
+}
+
+func newOrphanFilter() *orphanFilter { return &orphanFilter{orphans: map[netip.AddrPort]orphanState{}} }
+
+type orphanState struct {
+	acknowledgment uint32
+	window         uint16
+	// A segment with reportedAcknowledgment is not reported again before retryTime.
+	reportedAcknowledgment uint32
+	retryTime, probeTime   time.Time
+	stage                  orphanStage
+}
+
+// orphanStage says which probes a connection still needs.
+type orphanStage uint8
+
+const (
+	// stageOpen needs every probe.
+	stageOpen orphanStage = iota
+	// stageEnded follows a reset, or another machine's verdict. One probe finds out whether the client has received that.
+	stageEnded
+	// stageVerified has had that probe, and gets only the final one.
+	stageVerified
+	// stageRestored has a socket on this machine, which repeats its own segments.
+	stageRestored
+)
+
+// recordVerdict lets the next answer of orphan's client be reported, because the segments of a verdict can be lost.
+func (f *orphanFilter) recordVerdict(now time.Time, orphan *tcprepair.Segment, stage orphanStage) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state, isKnown := f.orphans[orphan.Client]
+	if !isKnown || state.stage == stageRestored {
+		return
+	}
+	state.retryTime, state.stage = now.Add(orphanRetryInterval), stage
+	if f.orphans[orphan.Client] = state; stage != stageOpen {
+		f.endedRecords = appendRecord(f.endedRecords, dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client})
+	}
+}
+
+func (f *orphanFilter) takeEndedRecords() (records []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	records, f.endedRecords = f.endedRecords, nil
+	return records
+}
+
+// addEndedRecords takes another server's takeEndedRecords. Only that server gets the answers of these clients.
+func (f *orphanFilter) addEndedRecords(now time.Time, records []byte) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for ; len(records) >= recordLength; records = records[recordLength:] {
+		client := parseRecord([recordLength]byte(records)).Client
+		if state, isKnown := f.orphans[client]; state.stage != stageRestored && (isKnown || len(f.orphans) < maxOrphanCount) {
+			state.retryTime, state.stage = now.Add(orphanRetryInterval), stageEnded
+			f.orphans[client] = state
+		}
+	}
+}
+
+// takeProbe reports whether client needs a probe now, which the caller then sends. isFinal selects every connection without a socket or a pending verdict.
+func (f *orphanFilter) takeProbe(now time.Time, client netip.AddrPort, isFinal bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch state := f.orphans[client]; {
+	case state.stage == stageRestored || state.retryTime.Sub(now) > orphanRetryInterval:
+		return false
+	case state.stage == stageEnded && !now.Before(state.retryTime):
+		state.stage = stageVerified
+		f.orphans[client] = state
+		return true
+	default:
+		return state.stage == stageOpen || isFinal
+	}
+}
+
+func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (action orphanAction) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state, isKnown := f.orphans[segment.Client]
+	if segment.Flags&tcprepair.FlagRST != 0 || !isKnown && len(f.orphans) >= maxOrphanCount {
+		return orphanIgnore
+	}
+	// A probe queues behind the former machine's packets. A client without duplicate SACK repeats itself in the answer.
+	// One that sends a request, or closes, needs no more of the previous response.
+	isFinal := segment.AnswersProbe || segment.Flags&(tcprepair.FlagPSH|tcprepair.FlagFIN) != 0 ||
+		isKnown && segment.Acknowledgment == state.acknowledgment && segment.Window == state.window
+	switch {
+	case isFinal && (segment.Acknowledgment != state.reportedAcknowledgment || !now.Before(state.retryTime)):
+		state.reportedAcknowledgment, state.retryTime, action = segment.Acknowledgment, now.Add(verdictTimeout), orphanReport
+	case !isFinal && now.Sub(state.probeTime) >= orphanRetryInterval:
+		state.probeTime, action = now, orphanProbe
+	}
+	if action != orphanIgnore && state.stage != stageRestored {
+		state.stage = stageOpen
+	}
+	state.acknowledgment, state.window = segment.Acknowledgment, segment.Window
+	f.orphans[segment.Client] = state
+	return action
+}
