@@ -40,6 +40,9 @@ type statusPoller struct {
 	fetchStatus func(ctx context.Context, target string) (hls.Status, error)
 	// wasStaleSince reports whether this edge has missed the origin's heartbeats at any time since startTime.
 	wasStaleSince func(startTime time.Time) bool
+	// isServedLocally, if not nil, reports whether this edge is a successor of the named one, and keeps its viewers. A probe of
+	// the service address would ask this edge too, but waits behind the handshakes of all those viewers.
+	isServedLocally func(name string) bool
 }
 
 type witnessReply struct {
@@ -139,7 +142,7 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Sta
 		return hls.Status{}, nil
 	}
 	nodes := s.peers.Load()
-	poller := statusPoller{own: nodes.own, inquiries: &s.inquiries, fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince}
+	poller := statusPoller{own: nodes.own, inquiries: &s.inquiries, fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince, isServedLocally: s.servesViewersOf}
 	poller.listEdges = func(region string) []loadreport.Peer {
 		return slices.Concat(nodes.listEdges(region, maxServerCount), s.directory.getListed(), peers)
 	}

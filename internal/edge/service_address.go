@@ -56,6 +56,12 @@ func (s *httpsService) serveAddressProbe(writer http.ResponseWriter, request *ht
 	http.NotFound(writer, request)
 }
 
+// servesViewersOf is a statusPoller's isServedLocally.
+func (s *httpsService) servesViewersOf(name string) bool {
+	status := s.env.GetAddressStatus()
+	return status != nil && !s.ShouldViewersMove() && slices.ContainsFunc(status.Adopted, func(adopted loadreport.AdoptedAddress) bool { return adopted.Owner == name })
+}
+
 // applyAddressStatus corrects this edge's status for the viewers that reach other edges at its service address.
 func (s *httpsService) applyAddressStatus(status *hls.Status) {
 	if s.env.CheckServiceAddress() != nil {
@@ -120,7 +126,7 @@ func (w *takeoverWatcher) pollStatus(ctx context.Context, poller *statusPoller, 
 	if !hasSurvivor() {
 		startTime = time.Time{} // A lost region's viewers must not wait for a takeover.
 	}
-	if w.isServed(peer.HTTPSHost, startTime) {
+	if w.isServed(peer.HTTPSHost, startTime) || poller.isServedLocally != nil && poller.isServedLocally(peer.Name) {
 		// The address keeps its viewers, and gets no others.
 		return hls.Status{IsFull: true, HasManyManifests: true}, nil
 	}

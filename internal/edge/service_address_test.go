@@ -28,11 +28,15 @@ func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
 	for name, test := range map[string]struct {
 		isRegionLost                         bool
 		firstAnswer, lastAnswer, minMoveTime time.Duration
+		// This edge is a successor from 1 s until lastLocalTime.
+		lastLocalTime time.Duration
 	}{
-		"takeover":    {false, time.Second, never, never},
-		"no takeover": {false, never, never, takeoverTimeout},
-		"lost region": {true, never, never, 0},
-		"later loss":  {false, time.Second, 10 * time.Second, 10*time.Second + takeoverTimeout - addressProbeInterval},
+		"takeover":                     {false, time.Second, never, never, 0},
+		"no takeover":                  {false, never, never, takeoverTimeout, 0},
+		"lost region":                  {true, never, never, 0, 0},
+		"later loss":                   {false, time.Second, 10 * time.Second, 10*time.Second + takeoverTimeout - addressProbeInterval, 0},
+		"probes wait in the own queue": {false, never, never, never, never},
+		"own share ends":               {false, never, never, 10 * time.Second, 10 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startTime := time.Now()
@@ -40,6 +44,9 @@ func TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent(t *testing.T) {
 				return time.Since(startTime) >= test.firstAnswer && time.Since(startTime) <= test.lastAnswer
 			}}
 			poller := newStatusPoller([]loadreport.Peer{edges[2], edges[0], edges[1], edges[3]}, false)
+			poller.isServedLocally = func(name string) bool {
+				return name == "silent" && time.Since(startTime) >= time.Second && time.Since(startTime) <= test.lastLocalTime
+			}
 			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
 				if strings.HasPrefix(target, "silent") || strings.HasPrefix(target, "neighbor") && test.isRegionLost {
 					<-ctx.Done()
