@@ -76,7 +76,7 @@ idle_cores, idle_kib = measure_cores(processes, IDLE_SECONDS), {role: read_resid
 region.add_viewers("playing", viewer_count, viewer_count / JOINS_PER_SECOND, kinds=get_option("kinds", ",".join(HLS_KINDS)).split(","), rejoins=False, logs_requests=True)
 time.sleep(viewer_count / JOINS_PER_SECOND + WARM_UP_SECONDS)
 start_time = time.time()
-busy_cores = measure_cores({**processes, "audience": [region.processes["audience"].pid]}, duration)
+busy_cores = measure_cores({**processes, "audience": [process.pid for name, process in region.processes.items() if name.startswith("audience")]}, duration)
 end_time = time.time()
 added_kib = {role: read_resident_kib(ids) - idle_kib[role] for role, ids in processes.items()}
 checkpoint_kib, connection_count = read_checkpoint_kib(processes["supervisor"][0]), region.read_edge_state(SERVING_EDGE)["open"]
