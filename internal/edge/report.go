@@ -113,6 +113,7 @@ func (s *server) buildReport() loadreport.Report {
 	report.HasInvalidCertificate, report.TicketKeyIDs = s.env.CheckViewerCertificate() != nil, s.shared.Tickets.Load().ListKeyIDs()
 	report.ServiceAddress, report.Draining = s.env.GetAddressStatus(), report.Draining || s.env.CheckServiceAddress() != nil
 	report.Transfers = s.relay.ListTransfers(time.Now())
+	report.WithheldDemand = int64(s.https.handler.SumWithheldDemand(time.Now()))
 	report.ResumeCount = s.shared.Audience.ResumeCount.Load()
 	report.HomeRegions = departure.ListHomeRegions(s.shared.Ledger, wire.ComputeRegionID(s.env.Region))
 	if report.MeanDemand == 0 {

@@ -60,7 +60,9 @@ func (s *session) renewGrant(entry *media.Entry, variantIndex int) (shareIndex i
 			s.grantedIndex = max(neededIndex, ledger.Grant(s.admission, wireRates))
 		}
 	}
-	return shareIndex, shareIndex < len(wireRates)-1
+	isLimited = shareIndex < len(wireRates)-1
+	s.updateWithheldDemand(entry, len(wireRates)-1, isLimited)
+	return shareIndex, isLimited
 }
 
 // measureExtraAudio returns the bit/s that the group of the viewer's audio adds to the rendition of entry at renditionIndex.

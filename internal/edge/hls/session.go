@@ -119,6 +119,7 @@ type session struct {
 	playlistIndex, segmentIndex int
 	// grantedIndex is the highest rendition that the viewer may fetch.
 	grantedIndex int
+	withheld     withheldDemand
 	// refusedSequence is the entry of the latest refused segment, and servedIndex the variant of the latest granted one.
 	refusedSequence uint64
 	servedIndex     int

@@ -29,7 +29,7 @@ func newEdgeScope(edge *placement.EdgeStatus) Scope {
 	}
 	return Scope{
 		Summary: qoe.SumGroups(edge.Playback), MaxViewers: edge.MaxViewers, RenditionViewerCounts: edge.RenditionViewerCounts, EdgeCount: 1,
-		Egress: edge.Egress, RepairEgress: int64(edge.RepairShare * float64(edge.Egress)), Demand: edge.Demand, Capacity: edge.Capacity,
+		Egress: edge.Egress, RepairEgress: int64(edge.RepairShare * float64(edge.Egress)), Demand: edge.Demand + edge.WithheldDemand, Capacity: edge.Capacity,
 	}
 }
 

@@ -60,6 +60,8 @@ type Report struct {
 	// Demand is the rate that the attached viewers would use if the edge had no
 	// limit. A viewer that is not yet measured counts at MeanDemand.
 	Demand int64 `json:"demand"`
+	// WithheldDemand is what lowered HLS players would add to it. Placement ignores it.
+	WithheldDemand int64 `json:"withheld_demand,omitempty"`
 	// MeanDemand is the expected demand of one new viewer; 0 if unknown.
 	MeanDemand int64 `json:"mean_demand"`
 	// FloorLoad is the sum of the viewers' reserved floors. The edge refuses a
