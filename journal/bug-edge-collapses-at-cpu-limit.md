@@ -72,6 +72,9 @@ A successor takes about 400 connections a second on one core. With 500 moved vie
 A mass rewind left 10 and 18 of about 1,200 viewers without an answer for 5 s while admitted viewers' handshakes had 25 to 50% of the time, and 182 with 10%.
 The pause needs the lower share. A higher one only for an address whose connections have all closed is the next thing to try.
 
+With [cheaper requests](hls-request-cost.md), 3,000 players take about half a core. After the pause, 1 of them waited over 5 s at a load of 45%, and 808 at 58%; none stopped. They dial 4,000 connections a second
+for about 10 s, which brings the edge to its limit of descriptors. After a mass rewind 281 of 3,250 had no answer for 5 s. The shortage and the burst of reloads pass. Each is one run on a loaded machine.
+
 With joins that rose to three times the limit of an edge that was 54% busy, none of its 1,280 viewers and none of the 963 admitted newcomers stopped or waited over 5 s, in one run.
 
 The edge sheds about a fifth more viewers than it must. While a shortage lasts, it probes for its end by admitting newcomers, and sheds some of those again.

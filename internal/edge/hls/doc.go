@@ -92,6 +92,15 @@
 //   - 30 ms or more, with random loss: Also what the edge's slow radio links deliver within the lag limit. A reload waits up to
 //     1.1 s for the next entry.
 //
+// # Caches
+//
+// A request of an admitted viewer repeats little work (journal/hls-request-cost.md). Revocation, countries, address prefixes and
+// session limits are still checked at each one.
+//
+//   - An opened ticket, with its session and its latest steering manifest: Until the keys change, for a minute at most, and never past its expiry.
+//   - A channel's live window and playlists: Until its next entry or revision.
+//   - Parsed paths and queries, and the positions of files: They depend only on their keys, in tables of fixed size.
+//
 // # Limits of requests
 //
 // A session may fetch 2 playlists and initialization sections per variant, and at least 16, in a target duration, after a burst

@@ -18,17 +18,17 @@ const ticketCacheLifetime, maxTicketCacheSize, openedTicketSize = time.Minute, 6
 // openedTicket is an authentic ticket. Only its atomic fields change.
 type openedTicket struct {
 	text string
+	// The ticket has not expired at checkedTime. That has no monotonic reading, because tickets expire by the wall clock.
+	checkedTime time.Time
 	// session has last been admitted for the ticket, and may have ended since.
 	session  atomic.Pointer[session]
 	manifest atomic.Pointer[cachedManifest]
 	auth.Ticket
 }
 
-// ticketCache holds tickets that cipher opens and that do not expire before endTime. So a change of keys and an expiry
-// both replace the cache, and only hlsformat.OpenTicket has their rules.
+// ticketCache holds tickets that cipher opens. A change of keys replaces it.
 type ticketCache struct {
-	cipher *auth.TicketCipher
-	// endTime has no monotonic reading, because tickets expire by the wall clock.
+	cipher  *auth.TicketCipher
 	endTime time.Time
 	size    atomic.Int64
 	// tickets maps a text to its *openedTicket.
@@ -38,31 +38,32 @@ type ticketCache struct {
 func (h *Handler) getTicketCache(now time.Time) *ticketCache {
 	cache, cipher := h.tickets.Load(), h.options.Edge.GetTicketCipher()
 	if cache == nil || cache.cipher != cipher || now.After(cache.endTime) || cache.size.Load() >= maxTicketCacheSize {
-		cache = &ticketCache{cipher: cipher, endTime: now.Round(0).Add(ticketCacheLifetime)}
+		cache = &ticketCache{cipher: cipher, endTime: now.Add(ticketCacheLifetime)}
 		h.tickets.Store(cache)
 	}
 	return cache
 }
 
-// getTicket returns the errors of hlsformat.OpenTicket.
+// getTicket returns the errors of hlsformat.OpenTicket. Only that has the rules of expiry, so it is asked for the ticket's state at later times.
 func (c *ticketCache) getTicket(text string, now time.Time) (*openedTicket, error) {
-	if opened, isKnown := c.tickets.Load(text); isKnown {
-		return opened.(*openedTicket), nil
+	known, isKnown := c.tickets.Load(text)
+	if isKnown && !now.After(known.(*openedTicket).checkedTime) {
+		return known.(*openedTicket), nil
 	}
-	ticket, err := hlsformat.OpenTicket(c.cipher, text, c.endTime)
-	expiresSoon := errors.Is(err, auth.ErrExpiredToken)
-	if expiresSoon {
-		ticket, err = hlsformat.OpenTicket(c.cipher, text, now)
+	for _, lead := range [...]time.Duration{ticketCacheLifetime, ticketCacheLifetime / 8, 0} {
+		checkedTime := now.Round(0).Add(lead)
+		switch ticket, err := hlsformat.OpenTicket(c.cipher, text, checkedTime); {
+		case err == nil:
+			opened := &openedTicket{text: strings.Clone(text), checkedTime: checkedTime, Ticket: ticket}
+			if c.tickets.Store(opened.text, opened); !isKnown {
+				c.size.Add(openedTicketSize)
+			}
+			return opened, nil
+		case !errors.Is(err, auth.ErrExpiredToken):
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	opened := &openedTicket{text: strings.Clone(text), Ticket: ticket}
-	if !expiresSoon {
-		c.tickets.Store(opened.text, opened)
-		c.size.Add(openedTicketSize)
-	}
-	return opened, nil
+	return nil, auth.ErrExpiredToken
 }
 
 // getTicket accepts a ticket that names other edges, because a player cannot replace the ticket in its URLs when it moves.

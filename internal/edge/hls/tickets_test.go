@@ -28,6 +28,15 @@ func TestTicketInUseExpiresOnTime(t *testing.T) {
 	}
 }
 
+func TestTicketIsOpenedOnceUntilItsLastSeconds(t *testing.T) {
+	cipher, now := newTestCipher(t), time.Now()
+	cache, endTime := ticketCache{cipher: cipher}, now.Add(ticketCacheLifetime/2)
+	text := hlsformat.SealTicket(cipher, &auth.Ticket{ExpiresAt: endTime, SessionExpiresAt: endTime}, endTime)
+	if first := testutil.RequireValue(cache.getTicket(text, now)); testutil.RequireValue(cache.getTicket(text, now.Add(5*time.Second))) != first {
+		t.Error("the ticket was opened again after 5 s")
+	}
+}
+
 func TestTicketInUseLosesItsRightsAtTheNextRequest(t *testing.T) {
 	for name, removeRights := range map[string]func(*testEdge){
 		"key": func(e *testEdge) {
