@@ -153,8 +153,10 @@ func (c *loopConn) discardUnread() {
 func (c *loopConn) serveInput(e *exchange) (result overload.TurnResult, needsServer bool) {
 	defer func() { c.handlePanic(recover(), func() { result = overload.TurnLast; c.dropPending() }) }()
 	length, err := e.parseRequest()
-	if (errors.Is(err, http1.ErrIncomplete) || len(c.state.Input) < minRequestStartLength) && c.receiveInput(e) {
-		length, err = e.parseRequest()
+	if initialLength := len(c.state.Input); errors.Is(err, http1.ErrIncomplete) || initialLength < minRequestStartLength {
+		if c.receiveInput(e); len(c.state.Input) > initialLength {
+			length, err = e.parseRequest()
+		}
 	}
 	if err == nil {
 		return c.serveRequest(e, length), false
@@ -181,15 +183,14 @@ func (c *loopConn) getNextTurn(hasInput bool) overload.TurnResult {
 	return overload.TurnIdle
 }
 
-// receiveInput reads once if the socket may have input, and reports whether the plaintext has grown. It does not wait. An error sets readErr.
-func (c *loopConn) receiveInput(e *exchange) bool {
+// receiveInput reads once if the socket may have input. It does not wait. An error sets readErr.
+func (c *loopConn) receiveInput(e *exchange) {
 	hasEvent, mayHaveEnded := c.watch.TakeEvent()
 	if c.mayHaveEnded = c.mayHaveEnded || mayHaveEnded; !hasEvent && !c.mayHaveInput || c.readErr != nil {
-		return false
+		return
 	}
 	buffer := readBuffers.Get().(*[maxReadLength]byte)
 	defer readBuffers.Put(buffer)
-	initialLength := len(c.state.Input)
 	isFull, err := c.receiveInto(buffer[:], e.readSocket)
 	if c.mayHaveInput = err == nil && (isFull || c.mayHaveEnded); err != nil && !errors.Is(err, unix.EAGAIN) {
 		if errno, isErrno := errors.AsType[unix.Errno](err); isErrno {
@@ -199,7 +200,6 @@ func (c *loopConn) receiveInput(e *exchange) bool {
 		defer c.stateMutex.Unlock()
 		c.readErr = err
 	}
-	return len(c.state.Input) > initialLength
 }
 
 var readBuffers = sync.Pool{New: func() any { return new([maxReadLength]byte) }}
