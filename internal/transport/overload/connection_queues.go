@@ -15,10 +15,13 @@ type connectionQueues struct {
 	isProxy     func(client netip.Addr) bool
 
 	queues  map[*Gate][]*queuedConn
-	clients map[netip.Addr]*clientConnections
+	clients map[endpoints]*clientConnections
 	// totalCount connections are open or waiting.
 	totalCount, waitingCount int
 }
+
+// endpoints identifies a player's pool of connections. After a takeover, one edge is several hosts to it.
+type endpoints struct{ client, server netip.Addr }
 
 type clientConnections struct {
 	// activeCount connections have left their queue, or are needed. peakCount is its highest value.
@@ -29,17 +32,17 @@ type clientConnections struct {
 
 type queuedConn struct {
 	*Conn
-	client netip.Addr
+	endpoints
 	// waitingGate is nil once the connection has left its queue.
 	waitingGate *Gate
 }
 
 // addConnection returns the gate at which connection waits.
 func (q *connectionQueues) addConnection(connection *queuedConn) *Gate {
-	state := q.clients[connection.client]
+	state := q.clients[connection.endpoints]
 	if state == nil {
 		state = &clientConnections{peakCount: neededConnectionCount}
-		q.clients[connection.client] = state
+		q.clients[connection.endpoints] = state
 	}
 	q.totalCount, q.waitingCount = q.totalCount+1, q.waitingCount+1
 	if state.activeCount < state.peakCount || q.isProxy != nil && q.isProxy(connection.client) {
@@ -63,7 +66,7 @@ func (q *connectionQueues) takeConnection(gate *Gate) *queuedConn {
 		if connection.waitingGate != gate { // removeConnection has promoted it.
 			continue
 		}
-		if state := q.clients[connection.client]; gate == q.surplusGate {
+		if state := q.clients[connection.endpoints]; gate == q.surplusGate {
 			state.surplus, state.activeCount = state.surplus[1:], state.activeCount+1
 		}
 		connection.waitingGate, q.waitingCount = nil, q.waitingCount-1
@@ -74,20 +77,20 @@ func (q *connectionQueues) takeConnection(gate *Gate) *queuedConn {
 
 // recordPassage follows takeConnection, unless the gate has refused connection.
 func (q *connectionQueues) recordPassage(connection *queuedConn) {
-	state := q.clients[connection.client]
+	state := q.clients[connection.endpoints]
 	state.peakCount = max(state.peakCount, state.activeCount)
 }
 
 // removeConnection takes a result of takeConnection that has closed. If it was the last active
 // one of its address, the newest surplus one is needed. The result is the gate at which that now waits, or nil.
 func (q *connectionQueues) removeConnection(connection *queuedConn) *Gate {
-	state := q.clients[connection.client]
+	state := q.clients[connection.endpoints]
 	q.totalCount, state.activeCount = q.totalCount-1, state.activeCount-1
 	if state.activeCount > 0 {
 		return nil
 	}
 	if len(state.surplus) == 0 {
-		delete(q.clients, connection.client)
+		delete(q.clients, connection.endpoints)
 		return nil
 	}
 	promoted := state.surplus[len(state.surplus)-1]

@@ -4,10 +4,14 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 // maxWaitingCount is four times the kernel's default backlog. None is closed for lack of room while at most minWaitingCount wait.
 const maxWaitingCount, minWaitingCount = 1 << 14, 64
+
+// yieldInterval is the longest that a surplus connection waits after the last needed one.
+const yieldInterval = 5 * time.Millisecond
 
 // QueueOptions configures NewQueuedListener.
 type QueueOptions struct {
@@ -26,7 +30,7 @@ func NewQueuedListener(listener net.Listener, options QueueOptions) net.Listener
 		Listener: listener, getMaxCount: options.GetMaxCount, results: make(chan acceptResult), closed: make(chan struct{}), isServed: map[*Gate]bool{},
 		queues: connectionQueues{
 			selectGate: options.SelectGate, surplusGate: options.SurplusGate, isProxy: options.IsProxy,
-			queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{},
+			queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{},
 		},
 	}
 	l.dequeued.L = &l.mutex
@@ -75,8 +79,9 @@ func (l *queuedListener) enqueueConnections() {
 			l.sendResult(acceptResult{err: err})
 			continue
 		}
-		address, _ := accepted.RemoteAddr().(*net.TCPAddr)
-		connection := &queuedConn{Conn: &Conn{Conn: accepted}, client: address.AddrPort().Addr().Unmap()}
+		client, _ := accepted.RemoteAddr().(*net.TCPAddr)
+		server, _ := accepted.LocalAddr().(*net.TCPAddr)
+		connection := &queuedConn{Conn: &Conn{Conn: accepted}, endpoints: endpoints{client.AddrPort().Addr().Unmap(), server.AddrPort().Addr().Unmap()}}
 		connection.recordClose = sync.OnceFunc(func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
@@ -119,6 +124,9 @@ func (l *queuedListener) serveGate(gate *Gate) {
 // dequeueConnections returns when no connection waits at gate.
 func (l *queuedListener) dequeueConnections(gate *Gate) {
 	for {
+		if gate == l.queues.surplusGate {
+			l.yieldToNeededConnections()
+		}
 		l.mutex.Lock()
 		connection := l.queues.takeConnection(gate)
 		l.isServed[gate] = connection != nil
@@ -130,6 +138,28 @@ func (l *queuedListener) dequeueConnections(gate *Gate) {
 			_ = connection.Close() // Nobody accepts it any more.
 		}
 	}
+}
+
+// yieldToNeededConnections limits the surplus gate to its share while a connection waits at another. Both would otherwise divide the idle time equally.
+func (l *queuedListener) yieldToNeededConnections() {
+	for l.hasNeededConnections() && !l.isClosed() {
+		remaining := time.Until(l.queues.surplusGate.Charge(0))
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, yieldInterval))
+	}
+}
+
+func (l *queuedListener) hasNeededConnections() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for gate, isServed := range l.isServed {
+		if isServed && gate != l.queues.surplusGate {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *queuedListener) sendConnection(connection *queuedConn) bool {

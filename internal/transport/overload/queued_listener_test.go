@@ -34,6 +34,39 @@ func TestConnectionPassesThoseThatWaitAtAnotherGate(t *testing.T) {
 	}
 }
 
+func TestSurplusConnectionGetsNoIdleTimeWhileANeededOneWaits(t *testing.T) {
+	blocked, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour, Share: 0.05}
+	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
+		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &blocked }, SurplusGate: &surplus,
+	})
+	defer listener.Close()
+	blocked.mutex.Lock()
+	defer blocked.mutex.Unlock()
+	debtEndTime := surplus.Charge(time.Hour)
+	for range neededConnectionCount + 1 {
+		defer testutil.RequireValue(net.Dial("tcp", listener.Addr().String())).Close()
+	}
+	if testutil.RequireValue(listener.Accept()).Close(); time.Now().Before(debtEndTime) {
+		t.Errorf("the surplus connection passed %v before its share allowed that", time.Until(debtEndTime))
+	}
+}
+
+func TestClientNeedsItsConnectionsToEachAddressOfTheServer(t *testing.T) {
+	needed, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
+	listener := NewQueuedListener(testutil.RequireValue(net.ListenTCP("tcp4", nil)), QueueOptions{
+		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &needed }, SurplusGate: &surplus,
+	})
+	defer listener.Close()
+	for index := range byte(2 * neededConnectionCount) {
+		server := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1+index/neededConnectionCount), Port: listener.Addr().(*net.TCPAddr).Port}
+		defer testutil.RequireValue(net.DialTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, server)).Close()
+		defer testutil.RequireValue(listener.Accept()).Close()
+	}
+	if count := surplus.TakeUsage().PassedCount; count > 0 {
+		t.Errorf("%d connections were surplus, expected none", count)
+	}
+}
+
 func TestFloodFromOneAddressDoesNotBlockAnother(t *testing.T) {
 	needed, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
 	const maxCount = 2 * minWaitingCount
@@ -61,10 +94,10 @@ func TestFloodFromOneAddressDoesNotBlockAnother(t *testing.T) {
 
 func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	var needed, surplus Gate
-	q := connectionQueues{selectGate: func(netip.Addr) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[netip.Addr]*clientConnections{}}
+	q := connectionQueues{selectGate: func(netip.Addr) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{}}
 	addConnection := func(step string, expected *Gate) *queuedConn {
 		t.Helper()
-		connection := &queuedConn{client: netip.MustParseAddr("192.0.2.1")}
+		connection := &queuedConn{endpoints: endpoints{client: netip.MustParseAddr("192.0.2.1")}}
 		if gate := q.addConnection(connection); gate != expected {
 			t.Fatalf("%s: surplus is %t, expected the opposite", step, gate == &surplus)
 		}
