@@ -26,9 +26,13 @@ type orphanFilter struct {
 	orphans map[netip.AddrPort]orphanState
 	// endedRecords holds the records of the connections that this machine has reset or restored since takeEndedRecords.
 	endedRecords []byte
+	// hasEndedRecords is signalled when endedRecords grows.
+	hasEndedRecords chan struct{}
 }
 
-func newOrphanFilter() *orphanFilter { return &orphanFilter{orphans: map[netip.AddrPort]orphanState{}} }
+func newOrphanFilter() *orphanFilter {
+	return &orphanFilter{orphans: map[netip.AddrPort]orphanState{}, hasEndedRecords: make(chan struct{}, 1)}
+}
 
 type orphanState struct {
 	acknowledgment uint32
@@ -64,6 +68,10 @@ func (f *orphanFilter) recordVerdict(now time.Time, orphan *tcprepair.Segment, s
 	state.retryTime, state.stage = now.Add(orphanRetryInterval), stage
 	if f.orphans[orphan.Client] = state; stage != stageOpen {
 		f.endedRecords = appendRecord(f.endedRecords, dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client})
+		select {
+		case f.hasEndedRecords <- struct{}{}:
+		default: // The pending signal covers this record.
+		}
 	}
 }
 

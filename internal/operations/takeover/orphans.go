@@ -129,14 +129,9 @@ func (o *orphanResolver) continueOpening(ctx context.Context, orphan *tcprepair.
 	return true
 }
 
-// applyVerdicts also passes the records of the ended connections to share, so that the other servers stop probing them.
-func (o *orphanResolver) applyVerdicts(ctx context.Context, share func(records []byte)) {
-	ticker := time.NewTicker(replicationInterval)
-	defer ticker.Stop()
+func (o *orphanResolver) applyVerdicts(ctx context.Context) {
 	for {
 		select {
-		case <-ticker.C:
-			share(o.filter.takeEndedRecords())
 		case verdict := <-o.member.verdicts:
 			if verdict.Orphan.Server == o.address { // The node is not privileged to use another port.
 				o.applyVerdict(ctx, verdict)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 const (
@@ -38,13 +39,8 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 	m.receivers.Go(func() { resolver.reportOrphans(ctx, capture) })
 	m.orphans.Store(resolver.filter)
 	context.AfterFunc(ctx, func() { m.orphans.CompareAndSwap(resolver.filter, nil) })
-	m.receivers.Go(func() {
-		resolver.applyVerdicts(ctx, func(records []byte) {
-			if len(records) > 0 {
-				e.sendRecords(datagramEndedConnections, records, e.listOtherServers(ctx))
-			}
-		})
-	})
+	m.receivers.Go(func() { resolver.applyVerdicts(ctx) })
+	m.receivers.Go(func() { e.shareVerdicts(ctx, resolver.filter) })
 	var connections []dataplane.Connection
 	listingCount, hasStrictTracking := 0, dataplane.HasStrictTracking()
 	e.repeatAction(ctx, false, func() (err error) {
@@ -72,6 +68,19 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 		return err
 	})
 	return nil
+}
+
+// shareVerdicts lets the other servers stop probing the connections that this one has ended. It returns when ctx ends.
+func (e *endpoint) shareVerdicts(ctx context.Context, filter *orphanFilter) {
+	for {
+		select {
+		case <-filter.hasEndedRecords:
+			_ = wait.Sleep(ctx, replicationInterval) // The next iteration ends with ctx.
+			e.sendRecords(datagramEndedConnections, filter.takeEndedRecords(), e.listOtherServers(ctx))
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // shareOpenings sends the unanswered ones among connections to every other server, because only the kernel knows a client's bucket.
