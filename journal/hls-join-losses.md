@@ -47,7 +47,7 @@ With the three that were kept, the p80 of 1,635 joins of each model was 750 ms i
 
 - **Wrong guess, [made earlier](hls-join-tail.md): withholding the acknowledgement gains nothing.** Traces show the client's probe after two round trips. That trial's join that never started fits a client with a congestion window of one packet,
   which Linux has after two lost SYNs. No socket option repeats an acknowledgement, so after 1.4 round trips steering sends the first byte of its reply, which is always 22. A handshake that fails after that has a garbled alert.
-  The first version wrote that byte through the overload listener, which charged the wait to its gate as processor time. The figures below are of that version.
+  The first version wrote that byte through the overload listener, which charged the wait to its gate as processor time. All figures but those of the last table are of that version.
 - An accepted socket does not inherit `SO_PRIORITY`. In a fifth of the losses the hello overtook the handshake's last packet, and was acknowledged before the accept. `TCP_QUICKACK` on the listener should cover those, but would cost an untuned host 40 ms. It was not tried.
 - **RACK finds a loss only when a packet that was sent a quarter of a round trip later has arrived.** At BBR's initial 20 to 30 Mbit/s, that packet is 40 kB further back in a slow link's queue. This is why a slower flight ends sooner.
 - When jitter lets a retransmission overtake the flight's last packet, the viewer discards that packet for its older timestamp (PAWS), which costs another repair.
@@ -62,12 +62,23 @@ Real hls.js at 12 Mbit/s, 60 ms and 5% loss, in alternating runs of about 235 jo
 | 182b8b98 | 678, 636 | 792, 788 | 954, 914 | 1,234, 1,350 |
 | With the three changes | 605, 658 | 696, 760 | 801, 821 | 1,257, 1,122 |
 
+With 8 s of playback on mobile links, in two alternating runs of 320 joins, the browser model's p80 was 735 and 737 ms instead of 749 and 748, and Media3's 791 and 787 instead of 814 and 821.
+Their bitrates differed by under 5% in both directions, and they froze for 4 to 30 ms per join instead of 6 to 40.
+
 `broadcast.yaml` alternated on 32 cores with seeds 20101 to 20103. Only the last pair was valid: in the others the virtual CPUs waited 365 to 560 s for the host, and the p99 was 2,127 and 1,896 ms before, and 2,363 and 1,005 after.
 
 | Seed 20103 | Start p99, ms | Stall ratio | Bitrate ratio | Violations | Waiting for the host, s |
 |---|---|---|---|---|---|
 | Before | 823 | 0.00006 | 0.945 | 0 | 41 |
 | After | 783 | 0.00005 | 0.946 | 0 | 0.4 |
+
+A second benchmark **shows no gain**. It compared 182b8b98 with bc910dea, which has other changes too, on seeds 20201 to 20203. The figure differs between seeds by more than the expected 30 ms.
+The asterisk marks an invalid run, whose generator was once 527 ms late. The two violations were one mobile viewer's wait of 5.1 s, from just before the edge's pause, which was not traced.
+
+| Version | Start p99, ms | Stall ratio | Bitrate ratio | Violations | Waiting for the host, s |
+|---|---|---|---|---|---|
+| 182b8b98 | 767, 775, 737 | 0.00012, 0.00008, 0.00004 | 0.952, 0.948, 0.942 | 0, 2, 0 | 169, 149, 3 |
+| bc910dea | 744\*, 783, 748 | 0.00011\*, 0.00005, 0.00002 | 0.952\*, 0.952, 0.942 | 0\*, 0, 0 | 205, 98, 77 |
 
 ## What stands in the way
 
