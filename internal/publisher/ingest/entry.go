@@ -230,6 +230,10 @@ func (a *assembler) submitEnd(now time.Time) {
 	if a.submitFinalRemainders(now); a.lastHeader != nil {
 		a.outputs, a.lastHeader = append(a.outputs, output{newEndSubmission(a.lastHeader, a.nextProgramTime), &submittedSlot{}, false}), nil
 	}
+	// No successor has the time of this audio, so even one frame is a loss.
+	for _, queued := range a.aligner.audioQueue {
+		a.aligner.recordLostAudio(queued.trackPart)
+	}
 	a.discardQueuedTracks()
 	a.lastSlot = nil
 }

@@ -52,15 +52,10 @@ func (s *slot) newRemainder(now time.Time) *slot {
 	}
 }
 
-// isLeftover reports whether file accompanies the video before remainder. The file with which an encoder ends
-// its track can begin at the end of the video. After a crash, the successor's media or filler has that time instead.
+// isLeftover reports whether file accompanies the video before remainder.
 func (a *assembler) isLeftover(remainder, next *slot, file trackPart) bool {
 	isAfterSplice := next != nil && next.period == file.period && next.lastSplice != remainder.lastSplice && !next.lastSplice.isAfterFile(file)
-	maxStart := remainder.start - audioEndTolerance
-	if _, isEnded := a.catalog.findNextListing(file.track); next == nil && isEnded {
-		maxStart = remainder.start + minAudioSpan
-	}
-	return a.activeLadder.hasAudioTrack(file.track) && remainder.canCarry(file) && !isAfterSplice && file.start < maxStart
+	return a.activeLadder.hasAudioTrack(file.track) && remainder.canCarry(file) && !isAfterSplice && file.start < remainder.start-audioEndTolerance
 }
 
 // awaitsAudio reports whether the encoder has yet to upload audio of track for the time before remainder.
