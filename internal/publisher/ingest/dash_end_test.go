@@ -87,8 +87,8 @@ func TestAudioFileBeyondTheVideoIsCarriedAfterTheLastEntry(t *testing.T) {
 		p.expectAccepted(encoder.formatSegmentPath(audio, segmentCount), audio.encodeFragment(segmentCount*dashSegmentLength, 1))
 		time.Sleep(time.Minute)
 		p.expectOneCleanStream()
-		if entries := p.sink.listSubmissions(); !slices.Contains(entries[len(entries)-1].Omissions, lostAudioOmission) {
-			t.Errorf("the end has the omissions %q, expected them to name the audio", entries[len(entries)-1].Omissions)
+		if end := p.sink.submissions[len(p.sink.submissions)-1]; !end.IsEnd || !slices.Contains(end.Omissions, lostAudioOmission) {
+			t.Errorf("the last submission has IsEnd %t and the omissions %q, expected an end that names the audio", end.IsEnd, end.Omissions)
 		}
 		testutil.ExpectFailure(t, "audio-beyond-last-entry", "^the entries have 200 of 201 audio samples$", func() error {
 			sampleCount := 0
