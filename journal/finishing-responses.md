@@ -86,4 +86,4 @@ and a connection without receiving keys ends after its response. Three weaknesse
 
 - A lookup waits its whole second if two of the three replicas are silent.
 - A replica drops expired copies only when it next uses its table, so an idle one keeps sending keys in memory.
-- A response that a successor finishes is in no session record.
+- A response that a successor finishes was in no session record, [until later](bug-records-lack-bytes-of-successor.md).

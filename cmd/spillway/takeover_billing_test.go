@@ -7,7 +7,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -29,17 +31,28 @@ func TestSessionRecordsCoverAResponseThatASuccessorFinishes(t *testing.T) {
 	if !*isMachineIdle {
 		t.Skip("the test needs -idle-machine")
 	}
-	d := startLinkDeploymentWithRendition(t, 4, 100, "16Mbps")
-	download := testutil.RequireValue(d.startDownload(0, d.findSegment(0)))
-	testutil.RequireSuccess(t, d.supervisors[1].Signal(syscall.SIGTERM))
-	testutil.WaitUntil(t, "a successor holds the address of edge-1", func() bool { return strings.Count(d.readFile("takeover.log"), "acquire 198.18.0.101") >= 2 })
-	receivedLength := testutil.RequireValue(io.Copy(io.Discard, download.response.Body))
-	testutil.WaitUntil(t, "edge-1 has logged the end of the session", func() bool { return d.sumRecordedBytes() > 0 })
-	testutil.RequireSuccess(t, d.waitForViewerCount(0, "edge-2", "edge-3", "edge-4"))
-	testutil.ExpectFailure(t, "records-lack-bytes-of-successor", `the session records have`, func() error {
-		if recordedLength := d.sumRecordedBytes(); recordedLength < receivedLength {
-			return fmt.Errorf("the session records have %d bytes, expected at least the %d that the viewer received", recordedLength, receivedLength)
-		}
-		return nil
-	})
+	// A successor admits no session whose last request is older than its idle timeout of 8 s.
+	for name, downloadAge := range map[string]time.Duration{"admitted": 0, "not admitted": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			d := startLinkDeploymentWithRendition(t, 4, 100, "16Mbps")
+			download := testutil.RequireValue(d.startDownload(0, d.findSegment(0)))
+			var receivedLength int64
+			for startTime := time.Now(); time.Since(startTime) < downloadAge; time.Sleep(downloadAge / 16) {
+				receivedLength += testutil.RequireValue(io.CopyN(io.Discard, download.response.Body, download.response.ContentLength/32))
+			}
+			testutil.RequireSuccess(t, d.supervisors[1].Signal(syscall.SIGTERM))
+			testutil.WaitUntil(t, "a successor holds the address of edge-1", func() bool { return strings.Count(d.readFile("takeover.log"), "acquire 198.18.0.101") >= 2 })
+			receivedLength += testutil.RequireValue(io.Copy(io.Discard, download.response.Body))
+			testutil.RequireSuccess(t, download.socket.Close())
+			testutil.RequireSuccess(t, wait.PollUntilSuccess(t.Context(), 100*time.Millisecond, 30*time.Second, func() error {
+				if recordedLength := d.sumRecordedBytes(); recordedLength < receivedLength || recordedLength > receivedLength*5/4 {
+					return fmt.Errorf("the session records have %d bytes, expected slightly more than the %d that the viewer received", recordedLength, receivedLength)
+				}
+				return nil
+			}))
+			if hasOwnRecord := strings.Contains(d.readFile("cluster.log"), `"end_reason":"not_admitted"`); hasOwnRecord != (downloadAge > 0) {
+				t.Errorf("hasOwnRecord is %t", hasOwnRecord)
+			}
+		})
+	}
 }

@@ -117,6 +117,6 @@ func (l *Ledger) ReserveTransfer(kind TransferKind, bitCount float64) bool {
 	if t.totalBits < limit {
 		t.totalBits += bitCount
 	}
-	l.addBacklog(bitCount)
+	l.backlogBits += bitCount
 	return true
 }

@@ -2,11 +2,13 @@ package audience
 
 import (
 	"cmp"
+	"crypto/rand"
 	"net/http"
 	"net/netip"
 	"strings"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -48,6 +50,20 @@ type Record struct {
 	// Lag and IsFrozen are from the last report.
 	Lag      time.Duration
 	IsFrozen bool
+}
+
+func newRecord(openTime time.Duration, ticket *auth.Ticket, player wire.PlayerKind) Record {
+	record := Record{OpenTime: openTime, Session: ticket.Session, Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player}
+	_, _ = rand.Read(record.ID[:]) // crypto/rand.Read never fails.
+	return record
+}
+
+// RecordUnadmitted writes the only record of a stock player whose response the edge has finished without admitting it. It counts in no figure.
+func (c *Collector) RecordUnadmitted(openTime, now time.Duration, ticket *auth.Ticket, sentBytes int64) {
+	s := Session{collector: c, openTime: openTime, record: newRecord(openTime, ticket, wire.PlayerHLS)}
+	s.record.Transport, s.record.Reason, s.record.EndReason = "hls", wire.ReasonFailover, "not_admitted"
+	s.SentBytes.Store(sentBytes)
+	s.offerRecord(now)
 }
 
 // SetClient takes the latest transport, and the first user agent and CMCD session ID.

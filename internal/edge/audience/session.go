@@ -1,7 +1,6 @@
 package audience
 
 import (
-	"crypto/rand"
 	"math"
 	"sync/atomic"
 	"time"
@@ -60,12 +59,10 @@ type Session struct {
 
 // OpenSession counts the holder of ticket as a viewer until Session.Close.
 func (c *Collector) OpenSession(now time.Duration, ticket *auth.Ticket, player wire.PlayerKind) *Session {
-	var id [16]byte
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
 	return &Session{
 		collector: c, openTime: now, contactTime: now, reportTime: now - maxCarriedDuration,
 		key:    c.Add(now, qoe.Key{Channel: ticket.Channel, Player: player.String()}, &qoe.Summary{ViewerCount: 1}),
-		record: Record{ID: id, OpenTime: now, Session: ticket.Session, Subject: ticket.Subject, Channel: ticket.Channel, Address: ticket.Address, Player: player},
+		record: newRecord(now, ticket, player),
 	}
 }
 

@@ -104,7 +104,7 @@ func (h *Handler) AdmitInherited() {
 }
 
 // RestoreSession admits the session that the connection of request has had in another process, if the edge has room.
-// Otherwise the viewer's next request is treated like any first one.
+// Otherwise the viewer's next request is treated like any first one, and the rest of its response gets a record of its own.
 func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 	inherited := h.decodeSession(state)
 	if inherited == nil {
@@ -115,7 +115,12 @@ func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 	h.AdmitInherited()
 	if s, _ := h.admitSaved(inherited); s != nil {
 		h.bindConnection(request, s, new(audience.ParseCMCD(request)))
+		return
 	}
+	ticket, openTime := inherited.ticket, h.options.Edge.GetTime()
+	viewerhttp.ReportUncountedBytes(request, func(byteCount int64) {
+		h.options.Edge.GetAudience().RecordUnadmitted(openTime, h.options.Edge.GetTime(), &ticket, byteCount)
+	})
 }
 
 func (h *Handler) admitSaved(inherited *inheritedSession) (_ *session, hasTimeline bool) {

@@ -195,6 +195,7 @@ func (c *viewerConnection) Close() error {
 func (c *viewerConnection) releaseSocket() error {
 	if c.meter != nil {
 		c.meter.reconcileClosing(c)
+		c.account.reportUncountedBytes()
 	}
 	return c.Conn.Close()
 }

@@ -92,7 +92,9 @@ func (l *viewerListener) continueConnection(connection *viewerConnection, contin
 	connection.meter.limitUnsentLength(connection, 0)
 	saved, offsets := continued.continuation.Checkpoint, continued.continuation.Offsets
 	continued.continuation = checkpoint.Continuation{}
-	return l.secure.ContinueConn(connection, saved, offsets, continuer{connection, l, offsets.Sent < saved.GetEndOffset()})
+	isInResponse := offsets.Sent < saved.GetEndOffset()
+	connection.account.sentBytes.continuesResponse = isInResponse || info.Notsent_bytes > 0
+	return l.secure.ContinueConn(connection, saved, offsets, continuer{connection, l, isInResponse})
 }
 
 // continuer implements httpsconn.Continuer.

@@ -23,11 +23,35 @@ func CountSentBytes(request *http.Request, counter *atomic.Int64) {
 	connection.account.sentBytes.extraHeaderLength = wire.GetIPOverhead(GetRemoteAddress(request).Addr()) - wire.IPOverhead
 }
 
+// ReportUncountedBytes makes a connection that finishes another process's response call report when it ends, with the bytes that no
+// counter of CountSentBytes has got. It does nothing for any other connection. report must not block.
+func ReportUncountedBytes(request *http.Request, report func(byteCount int64)) {
+	if connection, ok := httpsconn.GetConnection(request).(*viewerConnection); ok && connection.account.sentBytes.continuesResponse {
+		connection.account.mutex.Lock()
+		defer connection.account.mutex.Unlock()
+		connection.account.sentBytes.reportUncounted = report
+		connection.account.sentBytes.extraHeaderLength = wire.GetIPOverhead(GetRemoteAddress(request).Addr()) - wire.IPOverhead
+	}
+}
+
+// reportUncountedBytes follows the last reconciliation.
+func (a *account) reportUncountedBytes() {
+	a.mutex.Lock()
+	report, length := a.sentBytes.reportUncounted, a.sentBytes.pendingLength
+	a.sentBytes.reportUncounted = nil
+	if a.mutex.Unlock(); report != nil && length > 0 {
+		report(int64(length))
+	}
+}
+
 // sentByteState is the state of CountSentBytes. The account's mutex guards its changes.
 type sentByteState struct {
 	counter atomic.Pointer[atomic.Int64]
 	// pendingLength awaits the first counter. extraHeaderLength is what IPv6 adds to a packet.
 	pendingLength, extraHeaderLength int
+	// continuesResponse is constant. reportUncounted is from ReportUncountedBytes.
+	continuesResponse bool
+	reportUncounted   func(byteCount int64)
 }
 
 // addPackets counts packetCount packets that would have wireLength bytes in IPv4.
