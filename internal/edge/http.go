@@ -145,10 +145,10 @@ func (s *httpsService) getMaxConnectionCount() int {
 	return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
 }
 
-// getPriority puts the requests of CDNs, health checks and tunnels at the head of the queue.
+// getPriority lets the requests of CDNs, health checks and tunnels overtake a backlog.
 func (s *httpsService) getPriority(request *http.Request) overload.Priority {
 	if !strings.HasPrefix(request.URL.Path, hlsformat.PathPrefix) {
-		return overload.Priority{MaxQueueTime: time.Nanosecond}
+		return overload.Priority{MaxQueueTime: overload.MinQueueTime}
 	}
 	return s.handler.GetPriority(request, viewerhttp.GetPathObserver(request))
 }

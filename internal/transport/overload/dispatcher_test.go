@@ -88,7 +88,7 @@ func TestTurnsFollowThePrioritiesBehindABacklog(t *testing.T) {
 		priority Priority
 	}{
 		{0, Priority{Slack: 1500 * time.Millisecond}}, {10 * time.Millisecond, Priority{}}, {150 * time.Millisecond, Priority{}}, {time.Second, Priority{}},
-		{1100 * time.Millisecond, Priority{MaxQueueTime: 200 * time.Millisecond}}, {1200 * time.Millisecond, Priority{MaxQueueTime: 1}}, {2 * time.Second, Priority{}},
+		{1100 * time.Millisecond, Priority{MaxQueueTime: 200 * time.Millisecond}}, {1200 * time.Millisecond, Priority{MaxQueueTime: time.Second}}, {2 * time.Second, Priority{}},
 	}
 	var queue turnQueue
 	watches := make([]Watch, len(arrivals))
@@ -104,7 +104,35 @@ func TestTurnsFollowThePrioritiesBehindABacklog(t *testing.T) {
 			order = append(order, watch.index)
 		}
 	}
-	if expected := []int32{5, 1, 2, 4, 3, 0, 6}; !slices.Equal(order, expected) {
+	if expected := []int32{1, 2, 4, 3, 5, 0, 6}; !slices.Equal(order, expected) {
 		t.Errorf("got the order %v, expected %v", order, expected)
+	}
+}
+
+func TestStreamOfUrgentOrIncompleteRequestsStarvesNobody(t *testing.T) {
+	for _, isRequest := range []bool{true, false} {
+		var queue turnQueue
+		urgent, viewers := make([]Watch, 8), make([]Watch, 20)
+		for index := range urgent {
+			queue.addArrival(&urgent[index], 0)
+		}
+		for index := range viewers {
+			viewers[index].index = 1
+			queue.addArrival(&viewers[index], time.Duration(1+index)*10*time.Millisecond)
+		}
+		servedCount := 0
+		for now := time.Second; now < time.Second+200*time.Microsecond; now += time.Microsecond {
+			switch watch := queue.takeNext(); {
+			case watch.index == 1:
+				servedCount++
+			case isRequest && !watch.turn.isRanked && queue.rankTurn(watch, Priority{MaxQueueTime: time.Nanosecond}):
+				queue.addRanked(watch)
+			default:
+				queue.addArrival(watch, now)
+			}
+		}
+		if servedCount != len(viewers) {
+			t.Errorf("isRequest=%t: %d of %d viewers were served in 200 turns", isRequest, servedCount, len(viewers))
+		}
 	}
 }

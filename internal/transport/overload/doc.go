@@ -16,7 +16,7 @@
 // # Requests
 //
 // An edge's requests wait in a [Dispatcher], which refuses none. While they queue, every other goroutine gets a turn after each 250 µs
-// of them. Requests of CDNs, health checks and tunnels wait for at most about 200 ms of a backlog.
+// of them. Requests of CDNs, health checks and tunnels overtake all but the oldest 200 ms of a backlog.
 //
 // # Shields and steering nodes
 //

@@ -6,13 +6,19 @@ import (
 	"time"
 )
 
-// maxUnrankedBacklog is the backlog up to which a request is read only at its turn. No Priority.MaxQueueTime has an effect below it.
-const maxUnrankedBacklog = 2 * MaxQueueDelay
+const (
+	// MinQueueTime is the least Priority.MaxQueueTime of a Dispatcher. Each request that overtakes lets the head of the queue advance by at least that, so a
+	// stream of them starves nobody. Up to such a backlog, a request is read only at its turn.
+	MinQueueTime = 2 * MaxQueueDelay
+	// maxEarlyCount consecutive turns go to unranked sockets, whose input may never be a request.
+	maxEarlyCount = 4
+)
 
 // turnQueue orders the sockets that have input. It has no I/O, and is not safe for concurrent use. Times are since processStartTime.
 type turnQueue struct {
 	// ranked is in order of rank. unranked holds those that arrived behind a backlog, which get an early turn to learn their Priority.
 	ranked, unranked turnList
+	earlyCount       int
 }
 
 type queuedTurn struct {
@@ -51,7 +57,7 @@ func (q *turnQueue) isEmpty() bool { return q.ranked.isEmpty() && q.unranked.isE
 // addArrival takes a watch whose input has arrived now.
 func (q *turnQueue) addArrival(watch *Watch, now time.Duration) {
 	watch.turn = turnState{arrivalTime: now}
-	if watch.turn.isEarly = !q.ranked.isEmpty() && now-q.ranked.getHeadRank() > maxUnrankedBacklog; watch.turn.isEarly {
+	if watch.turn.isEarly = !q.ranked.isEmpty() && now-q.ranked.getHeadRank() > MinQueueTime; watch.turn.isEarly {
 		q.unranked.insertTurn(queuedTurn{now, watch})
 	} else {
 		q.ranked.insertTurn(queuedTurn{now, watch})
@@ -60,9 +66,11 @@ func (q *turnQueue) addArrival(watch *Watch, now time.Duration) {
 
 // takeNext requires a queue that is not empty.
 func (q *turnQueue) takeNext() *Watch {
-	if !q.unranked.isEmpty() {
+	if !q.unranked.isEmpty() && (q.earlyCount < maxEarlyCount || q.ranked.isEmpty()) {
+		q.earlyCount++
 		return q.unranked.takeHead()
 	}
+	q.earlyCount = 0
 	return q.ranked.takeHead()
 }
 
@@ -71,6 +79,9 @@ func (q *turnQueue) rankTurn(watch *Watch, priority Priority) (isOvertaken bool)
 	turn := &watch.turn
 	if turn.isRanked, turn.slack = true, priority.Slack; q.ranked.isEmpty() {
 		return false
+	}
+	if priority.MaxQueueTime > 0 {
+		priority.MaxQueueTime = max(priority.MaxQueueTime, MinQueueTime)
 	}
 	turn.rank = priority.computeRank(turn.arrivalTime, q.ranked.getHeadRank())
 	return q.ranked.getHeadRank() < turn.rank
