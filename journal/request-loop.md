@@ -62,7 +62,7 @@ Smaller steps are below the spread of the runs, so each is the time of its funct
 | A parsed header cached for each connection | It would be cold, and add about 1 kB to each. We estimated a gain of 1.5 µs. |
 | A small goroutine for each idle connection | It needs no second epoll set, but 2 to 4 KiB of stack, which every collection scans. |
 | The polling goroutine serves the request itself | It would save the wake-up of a second thread. But a handler that blocks needs another poller, and every way to prepare one wakes that thread too. |
-| Returning a connection from net/http | No stock player mixes the two kinds of request. |
+| Returning a connection from net/http | We know of no player that mixes the two kinds of request. |
 | Removing the write modes of `httpsconn` | The node port, steering and HTTP/1.0 still write through net/http, the last with checkpoints. |
 
 ## What the tests found
@@ -81,7 +81,7 @@ now runs with and without the loop, which passes connections to net/http in betw
 
 ## What stands in the way
 
-The budget for this path was 15 µs. It takes about 30 on two cores that are 16% busy, and about 21 on one.
+The budget for this path was 15 µs. It takes about 30 on two cores that are 16% busy, and about 22 on one.
 
 | µs for each request, one profile each | Two cores | One core |
 |---|---|---|
@@ -90,12 +90,12 @@ The budget for this path was 15 µs. It takes about 30 on two cores that are 16%
 | Read and decryption | 4.6 | 4.3 |
 | Parsing | 4.4 | 3.7 |
 | The response's header | 2.2 | about 2 |
-| Context, timer and pools | 2.2 | 2.1 |
+| Context, timer and pools | 2.2 | 2.3 |
 
-The first two rows are mostly sleeping and waking. In the closed loop, they fall to about 1 µs together. The runtime's poller wakes for every packet of a `net.TCPConn`, so batching them needs sockets outside package `net`.
+The first two rows are mostly sleeping and waking. In the closed loop, they fall to about 1.5 µs together. The runtime's poller wakes for every packet of a `net.TCPConn`, so batching them needs sockets outside package `net`.
 
 **A new connection** costs as much as eight real requests: one core completes 1,310 to 1,380 a second with a request and a close, and nginx 1,710 to 1,740. `crypto/tls` takes 53% of that,
 X25519 alone 23%, and collections 8%. The listeners take 8%. So the gates' shares, and not this path, limit how fast a busy edge takes viewers.
 
 **A collection** now has twice the viewers to scan on one core. With 3,000 viewers and half a core, one stops most requests for 0.5 s, which can still begin a [collapse](bug-edge-collapses-at-cpu-limit.md#what-remains).
-The shortage of that entry passed in two of three runs at 3,000 viewers, and failed in the one run of 182b8b98 at 2,035. A fourth run was void, because its audience lacked CPU time. The pause passed in two of three.
+The shortage of that entry passed in two of three runs at 3,000 viewers (38 to 55% of the core before it), and failed in the one run of 182b8b98 at 2,035. A fourth run was void, because its audience lacked CPU time. The pause passed in two of three.
