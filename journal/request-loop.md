@@ -77,6 +77,7 @@ now runs with and without the loop, which passes connections to net/http in betw
 | A shard whose last turn blocked kept reporting a backlog, which the estimator counts as saturation. | Reading |
 | A pooled buffer that had held a long playlist could hold the header of each slow segment. | Reading |
 | The check for a departure read the input's length without its mutex. | Concurrent clients under the race detector |
+| A socket that is reset while it passes between processes has no peer address, which would have crashed the accepting goroutine. | 4,000 seeds of the crash test |
 | Requests at the head of the queue [starved the others](bug-health-checks-starve-viewers.md). | An independent model |
 
 ## What stands in the way

@@ -188,6 +188,14 @@ func (c *Conn) closeLogs() {
 	c.logs = nil
 }
 
+// RemoteAddr never returns nil, as that of a socket does that was reset before this process got its descriptor.
+func (c *Conn) RemoteAddr() net.Addr {
+	if address := c.Conn.RemoteAddr(); address != nil {
+		return address
+	}
+	return &net.TCPAddr{}
+}
+
 // SetReadDeadline implements net.Conn.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	if !c.maxReadDeadline.IsZero() && deadline.After(c.maxReadDeadline) {

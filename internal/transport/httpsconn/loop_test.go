@@ -229,3 +229,20 @@ func TestEachTimeoutEndsAConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestSocketThatWasResetBeforeItsTransferIsClosed(t *testing.T) {
+	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client, accepted := testutil.RequireValue(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn), testutil.RequireValue(listener.Accept()).(*net.TCPConn)
+	defer accepted.Close()
+	_, _ = client.SetLinger(0), client.Close()
+	_, _ = io.Copy(io.Discard, accepted)
+	file := testutil.RequireValue(accepted.File())
+	defer file.Close()
+	socket := testutil.RequireValue(net.FileConn(file))
+	connection := NewServer(Options{TLSConfig: getServerConfig()}).NewConn(socket)
+	loop := testutil.RequireValue(NewLoop(newTestServer(http.NotFoundHandler()), newSingleListener(connection), LoopOptions{Handler: http.NotFoundHandler()}))
+	defer loop.CloseConnections()
+	defer loop.Close()
+	testutil.WaitUntil(t, "the loop has closed the socket", func() bool { return socket.SetWriteDeadline(time.Time{}) != nil })
+}
