@@ -18,3 +18,10 @@ By the source of 5.3.8, it fixes its start time and its delay at the first MPD. 
 | A `mediaPresentationDuration` one segment beyond the newest | It froze for 0 s, but `isLive()` was false from then on. Every viewer's application would get that wrong answer after any outage, so it was rejected. |
 | A later start of the next period for each viewer | Not built. An outage need not begin a period, a backlog looks like one, and viewers share the text of the periods. |
 | `ServiceDescription` for the delay of dash.js | Not needed with the moved clock. Shaka Player would change its speed for it. |
+
+## Two older bugs that the checks of this fix found
+
+Both also show without the moved clock, and are open.
+
+- dash.js repeated the last 5 to 6 s in 4 of 8 players when the end came 10 s after the last segment, and in none of 4 after 1 s. By its source, it seeks back by its delay if the playhead passes the window's end. The playhead stood at 40.0 s, the end of the period, and the media reached 40.08 s. Letting the clock run on after the end did not help. A longer period was not tried.
+- video.js skipped 4 s after an outage of 25 s, and with `dvr` did not resume. The cause was not traced.

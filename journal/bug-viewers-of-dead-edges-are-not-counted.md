@@ -40,3 +40,5 @@ A model that used the dashboard as an operator killed two of four edges 3 to 4 s
 
 The same model saw the headline turn to "80 viewers are playing smoothly" after 2 minutes while 30 had no room, and stay red for 2 minutes after the edges had returned and those viewers had gone.
 Steering now keeps the 60 largest changes of the last hour, and the time of each edge's return. A viewer that has not taken a free slot by then has left or stopped for good, and counts only in the upper bound. Fixed buckets of a minute would have let the audience's earlier growth cancel a loss. `TestAlarmFollowsTheRoomAndNotATimer` shows both cases.
+
+A model that tested this change found that the upper bound stayed for the hour in which an edge was down, although all its viewers had joined again. After 2 minutes the free slots now reduce it too (`TestUpperBoundEndsOnceThereHasBeenRoomForTwoMinutes`).

@@ -221,3 +221,17 @@ func TestAlarmFollowsTheRoomAndNotATimer(t *testing.T) {
 		}
 	}
 }
+
+func TestUpperBoundEndsOnceThereHasBeenRoomForTwoMinutes(t *testing.T) {
+	m := newAudienceModel(12, 12)
+	m.killEdge(0, func() int { return 0 })
+	for m.retrySeconds = nil; m.edges[1].viewerCount < 24; {
+		m.admitViewer(0) // They join again.
+	}
+	for _, expected := range []string{"24 viewers are connected. Up to 12 viewers of failed edges may not have resumed.", "24 viewers are playing smoothly."} {
+		m.runSeconds(60)
+		if built := m.buildOverview(); describeViewers(built) != expected || built.HasExpiringLoss() {
+			t.Errorf("at second %d, got %q and HasExpiringLoss %t, expected %q and false", m.second, describeViewers(built), built.HasExpiringLoss(), expected)
+		}
+	}
+}

@@ -19,10 +19,13 @@ func (o *Overview) applyAccount(account *audienceAccount) {
 	for _, loss := range account.listOpenLosses() {
 		if loss.hasTimedOut() { // Those that have not taken a free slot have left, or stopped for good.
 			leftCount := min(loss.minCount, unusedSlotCount)
+			if loss.Age > maxRecentLossAge {
+				loss.maxCount = max(loss.maxCount-unusedSlotCount, 0)
+			}
 			loss.minCount, unusedSlotCount = loss.minCount-leftCount, unusedSlotCount-leftCount
 		}
 		o.unresumedCount, lostCount = o.unresumedCount+loss.maxCount, lostCount+loss.minCount
-		o.hasExpiringLoss = o.hasExpiringLoss || loss.Age > account.getMaxAge(&loss)-logMargin
+		o.hasExpiringLoss = o.hasExpiringLoss || loss.minCount > 0 && loss.Age > maxRecentLossAge-logMargin
 		if loss.Age > FailoverReportDelay && !account.hasCDN {
 			overdueCounts[loss.region] += loss.minCount
 			overdueCount += loss.minCount
@@ -57,7 +60,7 @@ func (o *Overview) HasUnresumedViewers() bool {
 	return o.unresumedCount >= minFrozenCount || o.MissingViewerCount > 0
 }
 
-// HasExpiringLoss reports whether viewers that have not resumed are about to leave the account.
+// HasExpiringLoss reports whether viewers that have not resumed can leave the account at any time.
 func (o *Overview) HasExpiringLoss() bool { return o.hasExpiringLoss }
 
 // describeUnresumedViewers returns a sentence with a leading space, or "" if statedCount covers the viewers that may not have resumed.
