@@ -151,3 +151,39 @@ func TestPullSavesASegmentThatFailsForOver10Seconds(t *testing.T) {
 		})
 	})
 }
+
+func TestMoveToALaggingBackupWithoutDatesRepeatsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerPair(20)
+		servers.backup.startTime = time.Now().Add(4300 * time.Millisecond)
+		servers.primary.failBetween("/", 15*time.Second, time.Hour)
+		p := servers.pullFrom(t, 3*time.Second)
+		testutil.ExpectFailure(t, "undated-pull-repeats-lag-of-backup", "^the entries have 1[01][05]0 of 1000 samples$", func() error {
+			return p.checkSampleCount(cmafSource{name: "low"}, 20*dashSegmentLength)
+		})
+	})
+}
+
+func TestPullSavesARenditionThatOnlyThePausedPrimaryHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerPair(20)
+		servers.lacksTrack, servers.backup.startTime = "high", time.Now().Add(-300*time.Millisecond)
+		servers.primary.failBetween("/", 15*time.Second, 22*time.Second)
+		p := servers.pullFrom(t, 3*time.Second)
+		testutil.ExpectFailure(t, "pull-loses-rendition-that-backup-lacks", `^the entries have \d{3} of 1000 samples$`, func() error {
+			return p.checkSampleCount(cmafSource{name: "high"}, 20*dashSegmentLength)
+		})
+	})
+}
+
+func TestPullNoticesAnUnseenRestartWithTheSameBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The playlists fail until the second run has filled its window.
+		origin := newRunOrigin(encoderRun{segmentCount: 15}, encoderRun{start: 31 * time.Second, segmentCount: 20})
+		origin.failBetween("/", 30900*time.Millisecond, 41500*time.Millisecond)
+		p := pullRuns(t, origin, 0, 0)
+		testutil.ExpectFailure(t, "undated-pull-misses-restart-with-equal-bytes", "^the entries have 1000 of 1750 samples$", func() error {
+			return p.checkSampleCount(cmafSource{name: "low"}, 35*dashSegmentLength)
+		})
+	})
+}

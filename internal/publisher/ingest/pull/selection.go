@@ -139,6 +139,16 @@ func (o *origin) measureDelivery(now time.Time) (delivered coverage) {
 	return delivered
 }
 
+// isPassingSegment reports whether a track has just passed on a segment that another delivering track has yet to poll.
+func (o *origin) isPassingSegment(now time.Time) bool {
+	isMedia := func(t *track) bool { return !t.isText && t.passed.hasRecords() }
+	return o.hasTrack(func(leading *track) bool {
+		return isMedia(leading) && now.Sub(leading.passed.ProgressTime) < leading.passedTargetDuration/4 && o.hasTrack(func(other *track) bool {
+			return isMedia(other) && other.isDelivering(now) && leading.passed.getPosition().measureLead(other.passed.getPosition()) > other.passed.getLast().Duration/2
+		})
+	})
+}
+
 // findSource returns the server from which the track in directory gets its playlist while selected is selected, or nil. If that one
 // does not list the track, it is borrowed from another, preferably a live one. A restored server that is not listed borrows nothing.
 func (o *origin) findSource(selected *server, directory string, now time.Time) (source *server) {
@@ -185,7 +195,9 @@ func (o *origin) applyMove(ctx context.Context, m *move) {
 	if !slices.Contains(o.servers, m.server) || o.generation != m.generation || !m.isGain(now) || !m.measureCoverage().exceeds(o.measureDelivery(now)) {
 		return
 	}
-	if m.changesEncoder() {
+	if m.changesEncoder() && o.isPassingSegment(now) {
+		return // The boundary would follow that segment, which the other tracks would then lack.
+	} else if m.changesEncoder() {
 		o.generation++
 		o.RequiredGeneration, o.Boundary = o.generation, m.findBoundary()
 	}
