@@ -55,6 +55,8 @@ type testEdge struct {
 	sentBytes    atomic.Int64
 	unsentLimit  atomic.Int64
 	pathObserver atomic.Pointer[viewerhttp.PathObserver]
+	// hasObserver is false once pathObserver has been removed.
+	hasObserver atomic.Bool
 	// peer is another edge, and placement is the answer of steering.
 	peer                      *testEdge
 	placement                 []wire.Candidate
@@ -118,7 +120,7 @@ func (e *testEdge) FetchStatus(ctx context.Context, id wire.EdgeID) (Status, err
 }
 
 func (e *testEdge) SetPathObserver(_ *http.Request, observer viewerhttp.PathObserver) {
-	if observer != nil {
+	if e.hasObserver.Store(observer != nil); observer != nil {
 		e.pathObserver.Store(&observer)
 	}
 }

@@ -296,6 +296,8 @@ var (
 func (h *Handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	if denial, isDenial := errors.AsType[wire.Denial](err); isDenial {
 		h.metrics.errors.WithLabelValues(denial.GetCode()).Inc()
+		// The acknowledgements of a player that retries would otherwise keep its session.
+		h.options.Meter.SetPathObserver(request, nil)
 		viewerhttp.WriteForbidden(writer, denial)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
 func TestBlockingReloadOfARevokedViewerEndsWithTheReason(t *testing.T) {
@@ -39,4 +40,26 @@ func TestSessionThatTakesOnlyAudioCountsTowardItsLimit(t *testing.T) {
 			t.Errorf("got the records %v, expected one", records)
 		}
 	})
+}
+
+func TestRetriesOfADeniedPlayerDoNotKeepItsSession(t *testing.T) {
+	for _, target := range []string{"0/live.m3u8", "0/2.ts", "steering.json"} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startTestEdge(t, newTestSource(2, media.ContainerMPEGTS), 10e6)
+			ticket := edge.issueTicket()
+			edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+			edge.options.Ledger.IsRevoked = func(string, time.Time) bool { return true }
+			for range 10 {
+				edge.expectStatus(ticket, target, http.StatusForbidden)
+				if edge.hasObserver.Load() {
+					(*edge.pathObserver.Load()).ObservePath(viewerhttp.PathMeasurement{AcknowledgedLength: 300, PacketLength: 1500})
+				}
+				time.Sleep(time.Second)
+			}
+			synctest.Wait()
+			if !edge.sessions.listSessions()[0].isIdle {
+				t.Errorf("GET %s: the session is open 10 s after the first denial", target)
+			}
+		})
+	}
 }
