@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,16 +39,30 @@ type BurstSizer struct {
 	sampleStart                TCPState
 }
 
-// ChooseLength returns a whole number of packets, in bytes. Only the kernel's default may exceed maxLength.
-func (s *BurstSizer) ChooseLength(state TCPState, maxLength int) int {
+// BurstHistory passes the latest sample of one viewer's connections to those that have none. A connection that carries
+// only audio needs half a minute for its own. The zero value is ready for concurrent use.
+type BurstHistory struct {
+	// provenDuration is 0 before the first sample.
+	provenDuration atomic.Int64
+}
+
+// ChooseLength returns a whole number of packets, in bytes. Only the kernel's default may exceed maxLength. history may be nil.
+func (s *BurstSizer) ChooseLength(state TCPState, maxLength int, history *BurstHistory) int {
 	if state.AcknowledgedLength >= s.sampleStart.WrittenLength+burstSampleLength {
 		lostCount, deliveredCount := int32(state.LostCount-s.sampleStart.LostCount), state.DeliveredCount-s.sampleStart.DeliveredCount
 		s.applySample(float64(lostCount) / float64(max(deliveredCount, 1)))
 		s.sampleStart = state
+		if history != nil { // s.duration may be a probe, and the next connection may have another path.
+			history.provenDuration.Store(int64(min(max(s.duration/2, kernelBurstDuration), firstProbeDuration)))
+		}
 	}
 	getLength := func(duration time.Duration) int { return int(float64(state.PacingRate) * duration.Seconds()) }
-	duration := s.duration
-	if s.sampleStart != (TCPState{}) {
+	duration, hasSample := s.duration, s.sampleStart != (TCPState{})
+	if !hasSample && history != nil {
+		duration = time.Duration(history.provenDuration.Load())
+		hasSample = duration > 0
+	}
+	if hasSample {
 		duration = max(duration, min(state.QueueDelay/2, longestBurstDuration))
 	}
 	length := max(min(getLength(duration), maxLength), getLength(kernelBurstDuration))

@@ -2,6 +2,7 @@ package viewerhttp
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
@@ -38,6 +39,8 @@ func (s *burstSetting) newBurstState() *burstState {
 // burstState belongs to a connection's writer.
 type burstState struct {
 	sizer pacing.BurstSizer
+	// history is that of the latest PathLimits, which the Meter stores too.
+	history atomic.Pointer[pacing.BurstHistory]
 	// openLength bytes have been written since the end of the previous burst.
 	openLength int
 }
@@ -75,7 +78,7 @@ func (c *viewerConnection) chooseBurstLength(length int) int {
 		DeliveredCount: info.Delivered, LostCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss),
 		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-	}, maxLength)
+	}, maxLength, state.history.Load())
 	if info.Notsent_bytes == 0 || state.openLength >= burstLength {
 		state.openLength = 0
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
+	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 // minStallDuration without an acknowledgement, beyond two round trips, takes about five losses in a row on a working path.
@@ -50,6 +51,8 @@ type PathLimits struct {
 	MinRate, MaxRate float64
 	// BypassesCut is set if the path avoids the bottleneck to which the pacer's rate has been cut.
 	BypassesCut bool
+	// BurstHistory is optional, and shared by one viewer's connections.
+	BurstHistory *pacing.BurstHistory
 }
 
 // SetPathObserver replaces the observer of the request's connection.
@@ -103,6 +106,9 @@ func (c *viewerConnection) applyLimits() (limits PathLimits) {
 		limits.MinRate, limits.MaxRate = 0, min(cmp.Or(limits.MaxRate, rate), rate)
 	}
 	c.bypassesCut.Store(limits.BypassesCut)
+	if c.bursts != nil {
+		c.bursts.history.Store(limits.BurstHistory)
+	}
 	if byteRate := int(min(limits.MaxRate/8, math.MaxInt32)); byteRate != c.path.maxPacingRate {
 		c.path.maxPacingRate = byteRate
 		// The kernel reads -1 as no limit. Only a closed socket fails.
