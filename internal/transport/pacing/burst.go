@@ -16,6 +16,8 @@ const (
 	burstSampleLength = 200_000
 	// A sample is clean if under cleanLoss of its packets were lost, and shows an overflow above overflowLoss.
 	cleanLoss, overflowLoss = 0.01, 0.04
+	// A peak under minPeakDelay can be that of a short queue. A peak falls by 1/peakDecayDivisor at each measurement.
+	minPeakDelay, peakDecayDivisor = 30 * time.Millisecond, 64
 )
 
 // TCPState is the kernel's view of one connection before a write. The counters are cumulative, and may wrap.
@@ -27,6 +29,8 @@ type TCPState struct {
 	PacingRate, PayloadLength int
 	// QueueDelay is the smoothed round trip less the shortest one.
 	QueueDelay time.Duration
+	// PeakQueueDelay is the result of UpdatePeakDelay.
+	PeakQueueDelay time.Duration
 }
 
 // BurstSizer chooses how many bytes a TCP connection sends at one pacing timer. Each timer costs as much CPU time as encrypting
@@ -65,8 +69,16 @@ func (s *BurstSizer) ChooseLength(state TCPState, maxLength int, history *BurstH
 	if hasSample {
 		duration = max(duration, min(state.QueueDelay/2, longestBurstDuration))
 	}
+	if state.PeakQueueDelay >= minPeakDelay {
+		duration = max(duration, min(state.PeakQueueDelay/2, longestBurstDuration))
+	}
 	length := max(min(getLength(duration), maxLength), getLength(kernelBurstDuration))
 	return max(length/state.PayloadLength, minBurstPacketCount) * state.PayloadLength
+}
+
+// UpdatePeakDelay takes a QueueDelay from the middle of a transfer. At its start, delayed acknowledgements would pass for a deep queue.
+func UpdatePeakDelay(peak, queueDelay time.Duration) time.Duration {
+	return max(peak-peak/peakDecayDivisor, queueDelay)
 }
 
 func (s *BurstSizer) applySample(loss float64) {

@@ -114,3 +114,18 @@ func TestConnectionWithoutASampleUsesWhatAnotherHasProven(t *testing.T) {
 		}
 	}
 }
+
+func TestLossyPathGetsHalfOfARecentDeepQueue(t *testing.T) {
+	path := newTestPath()
+	for _, step := range []struct {
+		queueDelay                 time.Duration
+		measurementCount, expected int
+	}{{25 * time.Millisecond, 10, 2}, {50 * time.Millisecond, 1, 25}, {0, 10, 21}, {0, 30, 2}, {time.Second, 1, 32}} {
+		for range step.measurementCount {
+			path.state.PeakQueueDelay = UpdatePeakDelay(path.state.PeakQueueDelay, step.queueDelay)
+		}
+		if actual := path.sendSamples(1, 1e6, func(int) float64 { return 0.05 })[0]; actual != step.expected {
+			t.Errorf("after step %+v, the burst has %d packets", step, actual)
+		}
+	}
+}

@@ -39,8 +39,9 @@ func (s *burstSetting) newBurstState() *burstState {
 // burstState belongs to a connection's writer.
 type burstState struct {
 	sizer pacing.BurstSizer
-	// history is that of the latest PathLimits, which the Meter stores too.
-	history atomic.Pointer[pacing.BurstHistory]
+	// The Meter stores these. history is that of the latest PathLimits.
+	history   atomic.Pointer[pacing.BurstHistory]
+	peakDelay atomic.Int64
 	// openLength bytes have been written since the end of the previous burst.
 	openLength int
 }
@@ -77,7 +78,7 @@ func (c *viewerConnection) chooseBurstLength(length int) int {
 		WrittenLength: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes), AcknowledgedLength: info.Bytes_acked,
 		DeliveredCount: info.Delivered, LostCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss),
-		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond, PeakQueueDelay: time.Duration(state.peakDelay.Load()),
 	}, maxLength, state.history.Load())
 	if info.Notsent_bytes == 0 || state.openLength >= burstLength {
 		state.openLength = 0

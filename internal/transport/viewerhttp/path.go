@@ -21,6 +21,9 @@ const bbrDrainGain = 0.35
 // minBacklogLossCount lost packets take the path long enough to count as unsent data.
 const minBacklogLossCount = 10
 
+// minPeakPacketCount acknowledged packets have mostly replaced an earlier delay in the smoothed round trip.
+const minPeakPacketCount = 16
+
 // PathMeasurement is what the kernel has learned of a connection's path since the previous measurement.
 type PathMeasurement struct {
 	// Lengths are IP bytes, and PacketLength is that of a full packet.
@@ -150,6 +153,9 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, uncharg
 	hasBacklog := info.Unacked > 0 && (info.Notsent_bytes > 0 || info.Lost > minBacklogLossCount)
 	if hasBacklog && !path.backlogTime.IsZero() {
 		measurement.BacklogDuration = now.Sub(path.backlogTime)
+		if c.bursts != nil && measurement.AcknowledgedLength > minPeakPacketCount*packetLength {
+			c.bursts.peakDelay.Store(int64(pacing.UpdatePeakDelay(time.Duration(c.bursts.peakDelay.Load()), measurement.RTT-measurement.MinRTT)))
+		}
 	}
 	if path.backlogTime = now; !hasBacklog {
 		path.backlogTime = time.Time{}
