@@ -107,7 +107,7 @@ func (s *session) ObservePath(measurement viewerhttp.PathMeasurement) {
 func (s *session) GetPathLimits() viewerhttp.PathLimits {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	limits := viewerhttp.PathLimits{MaxRate: s.path.ceiling.getRate(s.options.Edge.GetTime()), BypassesCut: s.admission.BypassesCut(), BurstHistory: &s.burstHistory}
+	limits := viewerhttp.PathLimits{MaxRate: s.path.ceiling.getRate(s.options.Edge.GetTime()), BypassesCut: s.admission.BypassesCut()}
 	// The kernel holds up to a segment from before a deep cut, which no pacer of the edge can delay.
 	if share := s.options.Ledger.GetOvercommittedShare(s.admission); share > 0 {
 		limits.MaxRate = min(cmp.Or(limits.MaxRate, share), share)

@@ -137,9 +137,8 @@ type session struct {
 	// segmentBitrate is 0 before the first segment.
 	segmentBitrate int64
 	// listings has nil for a variant without a live playlist so far.
-	listings     [media.MaxRenditionCount]*listing
-	path         PathEstimator
-	burstHistory pacing.BurstHistory
+	listings [media.MaxRenditionCount]*listing
+	path     PathEstimator
 	// latestPlaylists holds the latest playlist of a rendition, and of a track.
 	latestPlaylists [2]playlistVersion
 }

@@ -2,7 +2,6 @@ package pacing
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,8 +15,6 @@ const (
 	burstSampleLength = 200_000
 	// A sample is clean if under cleanLoss of its packets were lost, and shows an overflow above overflowLoss.
 	cleanLoss, overflowLoss = 0.01, 0.04
-	// A peak under minPeakDelay can be that of a short queue. A peak falls by 1/peakDecayDivisor at each measurement.
-	minPeakDelay, peakDecayDivisor = 30 * time.Millisecond, 64
 )
 
 // TCPState is the kernel's view of one connection before a write. The counters are cumulative, and may wrap.
@@ -29,8 +26,6 @@ type TCPState struct {
 	PacingRate, PayloadLength int
 	// QueueDelay is the smoothed round trip less the shortest one.
 	QueueDelay time.Duration
-	// PeakQueueDelay is the result of UpdatePeakDelay.
-	PeakQueueDelay time.Duration
 }
 
 // BurstSizer chooses how many bytes a TCP connection sends at one pacing timer. Each timer costs as much CPU time as encrypting
@@ -43,42 +38,20 @@ type BurstSizer struct {
 	sampleStart                TCPState
 }
 
-// BurstHistory passes the latest sample of one viewer's connections to those that have none. A connection that carries
-// only audio needs half a minute for its own. The zero value is ready for concurrent use.
-type BurstHistory struct {
-	// provenDuration is 0 before the first sample.
-	provenDuration atomic.Int64
-}
-
-// ChooseLength returns a whole number of packets, in bytes. Only the kernel's default may exceed maxLength. history may be nil.
-func (s *BurstSizer) ChooseLength(state TCPState, maxLength int, history *BurstHistory) int {
+// ChooseLength returns a whole number of packets, in bytes. Only the kernel's default may exceed maxLength.
+func (s *BurstSizer) ChooseLength(state TCPState, maxLength int) int {
 	if state.AcknowledgedLength >= s.sampleStart.WrittenLength+burstSampleLength {
 		lostCount, deliveredCount := int32(state.LostCount-s.sampleStart.LostCount), state.DeliveredCount-s.sampleStart.DeliveredCount
 		s.applySample(float64(lostCount) / float64(max(deliveredCount, 1)))
 		s.sampleStart = state
-		if history != nil { // s.duration may be a probe, and the next connection may have another path.
-			history.provenDuration.Store(int64(min(max(s.duration/2, kernelBurstDuration), firstProbeDuration)))
-		}
 	}
 	getLength := func(duration time.Duration) int { return int(float64(state.PacingRate) * duration.Seconds()) }
-	duration, hasSample := s.duration, s.sampleStart != (TCPState{})
-	if !hasSample && history != nil {
-		duration = time.Duration(history.provenDuration.Load())
-		hasSample = duration > 0
-	}
-	if hasSample {
+	duration := s.duration
+	if s.sampleStart != (TCPState{}) {
 		duration = max(duration, min(state.QueueDelay/2, longestBurstDuration))
-	}
-	if state.PeakQueueDelay >= minPeakDelay {
-		duration = max(duration, min(state.PeakQueueDelay/2, longestBurstDuration))
 	}
 	length := max(min(getLength(duration), maxLength), getLength(kernelBurstDuration))
 	return max(length/state.PayloadLength, minBurstPacketCount) * state.PayloadLength
-}
-
-// UpdatePeakDelay takes a QueueDelay from the middle of a transfer. At its start, delayed acknowledgements would pass for a deep queue.
-func UpdatePeakDelay(peak, queueDelay time.Duration) time.Duration {
-	return max(peak-peak/peakDecayDivisor, queueDelay)
 }
 
 func (s *BurstSizer) applySample(loss float64) {

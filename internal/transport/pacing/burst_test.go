@@ -8,9 +8,8 @@ import (
 
 // testPath paces 1,000 packets of 1,000 bytes in each second, so that a burst has one packet for each millisecond.
 type testPath struct {
-	sizer   BurstSizer
-	state   TCPState
-	history *BurstHistory
+	sizer BurstSizer
+	state TCPState
 }
 
 func newTestPath() *testPath {
@@ -20,7 +19,7 @@ func newTestPath() *testPath {
 // sendSamples returns the packets per burst of each of count writes of one sample, which lose the fraction that getLoss returns.
 func (p *testPath) sendSamples(count, maxLength int, getLoss func(packetCount int) float64) (packetCounts []int) {
 	for range count {
-		packetCount := p.sizer.ChooseLength(p.state, maxLength, p.history) / p.state.PayloadLength
+		packetCount := p.sizer.ChooseLength(p.state, maxLength) / p.state.PayloadLength
 		packetCounts = append(packetCounts, packetCount)
 		p.state.WrittenLength += burstSampleLength
 		p.state.AcknowledgedLength += burstSampleLength
@@ -92,40 +91,7 @@ func TestBurstsGrowOnlyAfterTheirOwnBytesAreAcknowledged(t *testing.T) {
 }
 
 func TestBurstIsNeverBelowTheKernelsDefault(t *testing.T) {
-	if length := new(BurstSizer).ChooseLength(TCPState{PacingRate: 1024 * 20_500, PayloadLength: 1000}, 0, nil); length != 20_000 {
+	if length := new(BurstSizer).ChooseLength(TCPState{PacingRate: 1024 * 20_500, PayloadLength: 1000}, 0); length != 20_000 {
 		t.Errorf("the burst has %d bytes, expected 20000", length)
-	}
-}
-
-func TestConnectionWithoutASampleUsesWhatAnotherHasProven(t *testing.T) {
-	for name, test := range map[string]struct {
-		queueCapacity int
-		expected      []int
-	}{"deep queue": {1000, []int{2, 4, 8, 8, 8}}, "queue of 5 ms": {5, []int{2, 4, 2, 2, 2}}} {
-		video, audio := newTestPath(), newTestPath()
-		video.history = &BurstHistory{}
-		var actual []int
-		for range test.expected {
-			video.sendSamples(1, 1e6, func(count int) float64 { return max(0, 1-float64(test.queueCapacity)/float64(count)) })
-			actual = append(actual, audio.sizer.ChooseLength(audio.state, 1e6, video.history)/audio.state.PayloadLength)
-		}
-		if !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: the bursts have %v packets, expected %v", name, actual, test.expected)
-		}
-	}
-}
-
-func TestLossyPathGetsHalfOfARecentDeepQueue(t *testing.T) {
-	path := newTestPath()
-	for _, step := range []struct {
-		queueDelay                 time.Duration
-		measurementCount, expected int
-	}{{25 * time.Millisecond, 10, 2}, {50 * time.Millisecond, 1, 25}, {0, 10, 21}, {0, 30, 2}, {time.Second, 1, 32}} {
-		for range step.measurementCount {
-			path.state.PeakQueueDelay = UpdatePeakDelay(path.state.PeakQueueDelay, step.queueDelay)
-		}
-		if actual := path.sendSamples(1, 1e6, func(int) float64 { return 0.05 })[0]; actual != step.expected {
-			t.Errorf("after step %+v, the burst has %d packets", step, actual)
-		}
 	}
 }

@@ -2,7 +2,6 @@ package viewerhttp
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
@@ -39,9 +38,6 @@ func (s *burstSetting) newBurstState() *burstState {
 // burstState belongs to a connection's writer.
 type burstState struct {
 	sizer pacing.BurstSizer
-	// The Meter stores these. history is that of the latest PathLimits.
-	history   atomic.Pointer[pacing.BurstHistory]
-	peakDelay atomic.Int64
 	// openLength bytes have been written since the end of the previous burst.
 	openLength int
 }
@@ -78,8 +74,8 @@ func (c *viewerConnection) chooseBurstLength(length int) int {
 		WrittenLength: info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes), AcknowledgedLength: info.Bytes_acked,
 		DeliveredCount: info.Delivered, LostCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 		PacingRate: int(min(info.Pacing_rate, math.MaxInt32)), PayloadLength: int(info.Snd_mss),
-		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond, PeakQueueDelay: time.Duration(state.peakDelay.Load()),
-	}, maxLength, state.history.Load())
+		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+	}, maxLength)
 	if info.Notsent_bytes == 0 || state.openLength >= burstLength {
 		state.openLength = 0
 	}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
-	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
 // minStallDuration without an acknowledgement, beyond two round trips, takes about five losses in a row on a working path.
@@ -20,9 +19,6 @@ const bbrDrainGain = 0.35
 
 // minBacklogLossCount lost packets take the path long enough to count as unsent data.
 const minBacklogLossCount = 10
-
-// minPeakPacketCount acknowledged packets have mostly replaced an earlier delay in the smoothed round trip.
-const minPeakPacketCount = 16
 
 // PathMeasurement is what the kernel has learned of a connection's path since the previous measurement.
 type PathMeasurement struct {
@@ -54,8 +50,6 @@ type PathLimits struct {
 	MinRate, MaxRate float64
 	// BypassesCut is set if the path avoids the bottleneck to which the pacer's rate has been cut.
 	BypassesCut bool
-	// BurstHistory is optional, and shared by one viewer's connections.
-	BurstHistory *pacing.BurstHistory
 }
 
 // SetPathObserver replaces the observer of the request's connection.
@@ -109,9 +103,6 @@ func (c *viewerConnection) applyLimits() (limits PathLimits) {
 		limits.MinRate, limits.MaxRate = 0, min(cmp.Or(limits.MaxRate, rate), rate)
 	}
 	c.bypassesCut.Store(limits.BypassesCut)
-	if c.bursts != nil {
-		c.bursts.history.Store(limits.BurstHistory)
-	}
 	if byteRate := int(min(limits.MaxRate/8, math.MaxInt32)); byteRate != c.path.maxPacingRate {
 		c.path.maxPacingRate = byteRate
 		// The kernel reads -1 as no limit. Only a closed socket fails.
@@ -153,9 +144,6 @@ func (c *viewerConnection) reportPath(now time.Time, info *unix.TCPInfo, uncharg
 	hasBacklog := info.Unacked > 0 && (info.Notsent_bytes > 0 || info.Lost > minBacklogLossCount)
 	if hasBacklog && !path.backlogTime.IsZero() {
 		measurement.BacklogDuration = now.Sub(path.backlogTime)
-		if c.bursts != nil && measurement.AcknowledgedLength > minPeakPacketCount*packetLength {
-			c.bursts.peakDelay.Store(int64(pacing.UpdatePeakDelay(time.Duration(c.bursts.peakDelay.Load()), measurement.RTT-measurement.MinRTT)))
-		}
 	}
 	if path.backlogTime = now; !hasBacklog {
 		path.backlogTime = time.Time{}
