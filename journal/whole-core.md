@@ -201,3 +201,86 @@ In the second series, the machine waited for its host for up to 72 s in a minute
 
 **The rule's gain is within the spread of these runs.** It removes a sixth and a quarter of the sends, which the profile values at about 5% of the cost at 2.5 Mbit/s, and less at 8.
 CUBIC's bitrate ratio was 0.84 to 0.85 and 0.93 to 0.95, against the edge's 0.93 to 0.96 and 0.99. The untuned edge had stall ratios of up to 0.0009, the tuned one up to 0.0001, and CUBIC up to 0.001.
+
+## After the request loop
+
+The targets were then twice nginx with BBR, and no fewer viewers than tuned nginx. The request loop, the handler and the checkpoints have their own entries. This one covers the rest of the core.
+
+### Results
+
+Viewers per core on an idle AMD EPYC guest with 32 cores, with seeds 21 to 26, 110 and 280 viewers, and four series side by side. The servers ran in turn, and all runs were valid.
+
+| Server | 8 Mbit/s | 2.5 Mbit/s |
+|---|---|---|
+| Tuned edge, 293b9ee2 | 201, 214, 237, 251, 234, 230 | 476, 497, 510, 533, 526, 496 |
+| Tuned edge, 40d16d83 | 287, 282, 276, 310, 278, 281 | 666, 628, 690, 708, 647, 665 |
+| nginx with BBR | 161, 159, 147, 163, 153, 159 | 453, 415, 404, 428, 414, 431 |
+| Tuned nginx | 277, 295, 272, 300, 263, 270 | 788, 742, 738, 776, 681, 701 |
+| 40d16d83 over nginx with BBR | **1.77 to 1.90** | **1.47 to 1.71** |
+| Over tuned nginx | **0.95 to 1.06** | **0.85 to 0.95** |
+
+Twice nginx is missed at both bitrates. Tuned nginx is matched at 8 Mbit/s, and missed at 2.5.
+
+### The core by cause
+
+Percent of the server's core, from one `perf` profile of 6 s each with seed 21, on an Intel Xeon guest. Other programs took 2 to 24% of that core and are left out, so the same work differs by up to a third between columns, and by 60% for the cipher.
+"After" is 8074cd6f. nginx's cipher is in its last row. `perf` misses the entry into an interrupt, which is 1 to 4 more here, and much more on the EPYC guest.
+
+| Work | 8 Mbit/s: before | After | Tuned nginx | With BBR | 2.5 Mbit/s: before | After | Tuned nginx | With BBR |
+|---|---|---|---|---|---|---|---|---|
+| Acknowledgements, with their interrupts | 12.5 | 12.9 | 12.7 | 12.8 | 14.8 | 11.3 | 12.5 | 12.9 |
+| Pacing timers and sending | 3.9 | 3.1 | 6.1 | 9.7 | 4.3 | 2.4 | 2.0 | 7.9 |
+| The copy into the kernel | 2.5 | 2.6 | 2.2 | 2.3 | 3.7 | 2.0 | 2.7 | 2.7 |
+| The cipher | 4.5 | 4.4 | | | 4.7 | 2.9 | | |
+| The meter and its reconciliation | 0.8 | 0.4 | | | 1.4 | 0.6 | | |
+| The scheduler, its monitor and the collector | 0.9 | 0.6 | | | 2.5 | 0.4 | | |
+| Requests, system calls and the upstream fetch | 6.4 | 3.7 | 9.6 | 9.9 | 14.4 | 4.8 | 10.9 | 11.3 |
+| All | 31.5 | 27.8 | 30.6 | 34.9 | 45.7 | 24.4 | 28.2 | 34.9 |
+
+Tuned nginx's 6.1 is an outlier: an earlier profile with 100 viewers had 2.2.
+
+**The floor** is the first four rows: 23.0 and 18.6, so the edge is at 1.2 and 1.3 times it. A server whose requests cost nothing would reach 1.5 and 1.9 times nginx with BBR on this guest.
+A pacing timer costs about three times as much on the EPYC guest, which is why the ratios above are higher. **Half of the core is now acknowledgements**, one for each 2.5 kB whoever sends.
+
+### What we kept
+
+| Change | Effect |
+|---|---|
+| No `ppoll` while the connection's writes since it was last idle cannot fill the socket | 0.89 calls for each request became none |
+| Writes, polls and options bypass Go's scheduler, and allocate nothing. A write's bursts take one `sendmmsg`. | None alone, because any ordinary call wakes the monitor thread. With the request loop's raw reads, `nanosleep` fell from 1.0 to 0.14 calls. |
+| A header takes no lock, channel or timer while no overhead write waits | Not measured alone |
+| BBR restarts before a write of over 3,000 bytes, not at each request | `setsockopt` from 0.72 to 0.45 calls, and `getsockopt` from 0.79 to 0.64 |
+| `TCP_NOTSENT_LOWAT` has 6 significant bits | It was set at most requests while viewers joined |
+
+With 1,500 players and small segments, the first four took a request from 212 to 168 µs. That is one pair of runs on a busy machine, in which an unchanged process fell by as much, so only the counts of calls are evidence.
+The meter now takes about 5 µs of a request in that profile, half of it for `TCP_INFO` and its observer. On lossy links between machines its reconciliation was 6.7% of a saturated edge, because a response there spans several.
+
+### Bursts, a third time
+
+A trace of every send with 280 viewers at 2.5 Mbit/s had 2,980 sends a second from pacing timers, against 2,020 for tuned nginx and 1,960 for an edge that never divides a write.
+At about 20 µs each on the EPYC guest, that is most of the remaining gap. Half of the excess is connections that carry only audio, which need 25 s for their first sample. The other half is mobile links.
+
+The quality runs had 130 to 240 viewers for 30 or 35 s, on broadband, mobile links, and queues of 20 and 5 ms. The rules of one series ran side by side on the same seeds, and cells are means.
+
+| Rule | Timers a second | Behind 5 ms: bitrate ratio | Overhead | Stall ratio, in 10⁻⁵ | Mobile stall ratio |
+|---|---|---|---|---|---|
+| Six seeds: BBR restarts for playlists too | | 0.59 | 13.1% | 113 | 66 |
+| **The kept rule** | 2,980 | 0.61 | 13.4% | 63 | 36 |
+| A first sample of 30 kB | 2,490 | 0.59 | 13.6% | 200 | 36 |
+| That, and 3/4 of the longest queue at a sample's end | 2,200 | 0.56 | 13.6% | 68 | 33 |
+| Eight seeds: the kept rule, in two series | | 0.61, 0.63 | 12.7%, 12.7% | 10, 11 | 14, 18 |
+| A viewer's connections share their samples | | 0.59 | 14.4% | 179 | 20 |
+| That, and half of the longest queue within a transfer | 2,230 | 0.60 | 13.4% | 88 | 11 |
+
+Each rule would save 2 to 4% of the core by that estimate, and each costs viewers behind short queues, so we kept none. We had expected the last two to be safe by construction, and do not know why they are not.
+They are the commits "Let a viewer's connections share what one has learned about bursts" and "Give a lossy path half of the deepest queue that it has just held".
+
+### What else failed
+
+- **Dropping 7 of 8 selective acknowledgements** within 40 kB of the cumulative one, with a socket filter. In one run their row fell from 10.0 to 7.1, and the stall ratio rose from 0 to 0.0013, also on fiber. That would still not be twice nginx.
+- **Wrong guess: the cipher waits for memory.** It seals 2.4 GB/s in the edge and 4.3 in a loop. With variants chosen at random for each write, the median was 425 ps per byte; 501 and 518 after loading the record's source, or that and its
+  destination; and 455 after touching each page. Batches of 64 kB had 419, and made the write 30 slower. Interrupts and the core's other thread are the remaining candidates.
+- **Wrong guess: the `setsockopt` of a request was BBR's restart.** Most of it marks a connection whose close is withheld.
+- **Not built: sealing into pages that `sendfile` lends to the kernel.** It would save the zeroing and the copy, 1.6 of 26. On loopback or a veth pair, the receiver holds such a page after it has acknowledged it, so no moment is safe for its reuse.
+- The kernel has AES-GCM with VAES, but these guests offer neither kernel TLS nor `AF_ALG`. They lack `fq` too, whose one timer serves all connections.
+- The UDP workers, the supervisor and the other periodic loops take under 0.2% of the core together, so we left them and the collector's settings as they are.
