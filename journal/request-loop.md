@@ -22,7 +22,7 @@ Handlers stay `http.Handler`. The memory of a request belongs to the pool and no
 - **Priorities are lazy.** A request is ranked only if it has waited for 10 ms, or arrives behind a backlog of 200 ms. An overtaken one is parsed again at its turn.
 - **The context looks at the socket only when asked.** An event during a turn sets a flag, and starts a read only if somebody has called `Done`.
 - **One timer for each connection** has its idle, header and write deadlines. It is not moved when a deadline becomes later.
-- **One checkpoint for each request.** The request stays peeked in the socket until its response's barrier. A request that crashes its handler is then in no checkpoint, so unread bytes count towards the limit of three continuations.
+- **One checkpoint for each request.** The request stays peeked in the socket until its response's barrier. A request that crashes its handler is then in no checkpoint, so a continued connection saves after each read until its next response. Such a request can end five processes before its connection is reset, instead of four.
 
 `beginOutputs` is still the only way to the sender. What is new for the record numbers is that the collected plaintext is pooled. A buffer returns only in `sendRecords`, once the sender is done
 and the checkpoint's outputs are cleared, and never after an error.
@@ -78,6 +78,7 @@ now runs with and without the loop, which passes connections to net/http in betw
 | A pooled buffer that had held a long playlist could hold the header of each slow segment. | Reading |
 | The check for a departure read the input's length without its mutex. | Concurrent clients under the race detector |
 | A socket that is reset while it passes between processes has no peer address, which would have crashed the accepting goroutine. | 4,000 seeds of the crash test |
+| We counted unread bytes as a suspect request. One that had arrived between two processes then survived only two further crashes. | 8 resets in 16,000 seeds of the crash test |
 | Requests at the head of the queue [starved the others](bug-health-checks-starve-viewers.md). | An independent model |
 
 ## What stands in the way

@@ -102,29 +102,28 @@ func TestNothingIsSealedIfTheLastCheckpointCannotBeWithdrawn(t *testing.T) {
 	}
 }
 
-// A request that crashes its handler is in no checkpoint, but stays in the socket.
-func TestUnreadRequestCountsItsContinuations(t *testing.T) {
+// A request that crashes its handler is at first in no checkpoint, but stays in the socket.
+func TestRequestThatCrashesEachProcessEndsItsConnection(t *testing.T) {
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	client, socket := testutil.RequireValue(net.Dial("tcp", listener.Addr().String())), testutil.RequireValue(listener.Accept()).(*net.TCPConn)
 	defer client.Close()
 	defer socket.Close()
 	keys := tlsrecord.Keys{Suite: tls.TLS_AES_128_GCM_SHA256, Secret: make([]byte, 32)}
-	latest := checkpoint.Checkpoint{SendKeys: keys, Receiver: tlsrecord.ReceiverState{Keys: keys}}
-	store := functionStore(func(saved *checkpoint.Checkpoint) error { latest = *saved; return nil })
-	countContinuations := func() (count int) {
+	latest := (&checkpoint.Checkpoint{SendKeys: keys, Receiver: tlsrecord.ReceiverState{Keys: keys}}).Encode(nil)
+	store := functionStore(func(saved *checkpoint.Checkpoint) error { latest = saved.Encode(nil); return nil })
+	record := tlsrecord.NewCipher(keys).SealRecord(nil, 0, tlsrecord.TypeApplicationData, []byte("request"), nil, 0)
+	testutil.RequireValue(client.Write(record))
+	crashCount := 0
+	for ; crashCount < 10; crashCount++ {
+		saved := testutil.RequireValue(checkpoint.Decode(latest))
 		secure := NewServer(Options{TLSConfig: getServerConfig(), Stores: []checkpoint.Store{store}, Lifetime: t.Context()})
-		for count < 10 && secure.ContinueConn(socket, new(latest), checkpoint.Offsets{}, &crashProcess{}).establish() == nil {
-			count++
+		if _, err := secure.ContinueConn(socket, saved, saved.Offsets, &crashProcess{}).Read(make([]byte, 1)); err != nil {
+			break
 		}
-		return count
 	}
-	if count := countContinuations(); count != 10 {
-		t.Errorf("an idle connection was continued only %d times", count)
-	}
-	testutil.RequireValue(io.WriteString(client, "request"))
-	testutil.WaitUntil(t, "the request has arrived", (&Conn{socket: testutil.RequireValue(socket.SyscallConn())}).hasUnreadBytes)
-	if count := countContinuations(); count != maxContinuationCount {
-		t.Errorf("a connection with a request was continued %d times, expected %d", count, maxContinuationCount)
+	// The first of these processes cannot tell the request from one that has arrived after the crash.
+	if crashCount != 1+maxContinuationCount {
+		t.Errorf("%d further processes have read the request, expected %d", crashCount, 1+maxContinuationCount)
 	}
 }

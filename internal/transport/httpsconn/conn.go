@@ -98,6 +98,8 @@ type Conn struct {
 	readErr    error
 	// peekedLength bytes of state are still in the socket, because no checkpoint has them yet.
 	peekedLength int
+	// savesEachRead is set from a continuation until the next response, so that ContinuationCount covers a request that crashes its handler.
+	savesEachRead bool
 	// discardBytes is a closure of discardPeeked, which would otherwise be allocated for each request.
 	discardBytes func(descriptor uintptr)
 	// logs is empty if the connection cannot be continued any more. While isStreaming, they hold no checkpoint.

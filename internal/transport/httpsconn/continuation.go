@@ -33,7 +33,7 @@ type Continuer interface {
 // ContinueConn returns a connection whose first Read sends the rest of saved, after offsets. The unanswered requests follow.
 // If saved is the result of Checkpoint.GetResponse, the connection then ends without a further record.
 func (s *Server) ContinueConn(transport net.Conn, saved *checkpoint.Checkpoint, offsets checkpoint.Offsets, continuer Continuer) *Conn {
-	c := &Conn{Conn: transport, server: s, state: *saved}
+	c := &Conn{Conn: transport, server: s, state: *saved, savesEachRead: true}
 	c.establish = sync.OnceValue(func() error {
 		isLast := !saved.Receiver.Keys.IsValid() || slices.ContainsFunc(saved.Outputs, func(output checkpoint.Output) bool { return output.Type == tlsrecord.TypeAlert })
 		err := c.restoreState(offsets)
@@ -71,7 +71,7 @@ func (c *Conn) restoreState(offsets checkpoint.Offsets) error {
 	if err := c.discardPeeked(); err != nil {
 		return err
 	}
-	if len(c.state.Input) == 0 && !c.hasUnreadBytes() {
+	if len(c.state.Input) == 0 {
 		c.state.ContinuationCount = 0 // Only a request can have caused a crash.
 	}
 	c.receiver = tlsrecord.NewReceiver(&c.state.Receiver)

@@ -83,7 +83,7 @@ func (c *Conn) receiveInto(buffer []byte, read func([]byte) (int, error)) (isFul
 	if c.state.Offsets.Received += uint64(length); c.socket != nil {
 		c.peekedLength = length
 	}
-	if c.openRecords(buffer[:partialLength+length]); !c.needsInputSaved() {
+	if c.openRecords(buffer[:partialLength+length]); c.savesEachRead || !c.needsInputSaved() {
 		err = c.saveInput()
 	}
 	return partialLength+length == len(buffer), err
@@ -160,13 +160,6 @@ func (c *Conn) discardPeeked() error {
 		return err
 	}
 	return io.ErrUnexpectedEOF
-}
-
-// hasUnreadBytes reports whether the kernel holds received bytes.
-func (c *Conn) hasUnreadBytes() bool {
-	length := 0
-	_ = c.socket.Control(func(descriptor uintptr) { length, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // A closed socket has none.
-	return length > 0
 }
 
 // removeRequest removes the first request, which has no body, from the checkpoint. It requires stateMutex.

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/checkpoint"
 )
@@ -109,4 +111,11 @@ func (s testSetup) dial(t *testing.T) *tls.Conn {
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _, _, _ = connection.Close(), listener.Close(), server.Close() })
 	return connection
+}
+
+// hasUnreadBytes reports whether the kernel holds received bytes.
+func (c *Conn) hasUnreadBytes() bool {
+	length := 0
+	_ = c.socket.Control(func(descriptor uintptr) { length, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // A closed socket has none.
+	return length > 0
 }

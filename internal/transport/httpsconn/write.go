@@ -126,6 +126,7 @@ func (c *Conn) beginOutputs(outputs []checkpoint.Output, body []byte, endsRespon
 	}
 	if len(c.logs) > 0 && endsResponse {
 		c.removeRequest()
+		c.savesEachRead = false
 		c.state.SendKeys, c.state.Offsets.Sent, c.state.Outputs, c.state.ContinuationCount = keys, offset, outputs, 0
 	}
 	if c.isClosed || len(c.logs) > 0 && (endsResponse || !c.isStreaming) {
