@@ -135,12 +135,21 @@ func (p *Parser) parseFields(request *http.Request, lines string) bool {
 		if lines = lines[lineLength:]; !hasCRLF || !hasColon || index == maxFieldCount || name == "" || !hasOnlyClass(name, className) || !hasOnlyClass(value, classValue) {
 			return false
 		}
-		name, p.values[index] = textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(value)
-		if !p.addField(request, name, p.values[index:index+1:index+1]) {
+		if p.values[index] = textproto.TrimString(value); !p.addField(request, canonicalizeName(name), p.values[index:index+1:index+1]) {
 			return false
 		}
 	}
 	return true
+}
+
+// canonicalizeName spares a valid name in the usual form the second validation.
+func canonicalizeName(name string) string {
+	for index, startsWord := 0, true; index < len(name); index, startsWord = index+1, name[index] == '-' {
+		if character := name[index]; startsWord && 'a' <= character && character <= 'z' || !startsWord && 'A' <= character && character <= 'Z' {
+			return textproto.CanonicalMIMEHeaderKey(name)
+		}
+	}
+	return name
 }
 
 // addField retains values, which has one element.

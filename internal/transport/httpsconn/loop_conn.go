@@ -51,6 +51,7 @@ func newLoopConn(loop *Loop, conn *Conn) *loopConn {
 // begin performs the handshake, or sends the rest of a continued response.
 func (c *loopConn) begin() {
 	defer func() { c.handlePanic(recover(), c.close) }()
+	growStack(0)
 	deadline := time.Now().Add(c.loop.server.ReadTimeout)
 	_ = c.SetReadDeadline(deadline) // The handshake reports a closed connection.
 	if c.establish() != nil {
@@ -71,6 +72,14 @@ func (c *loopConn) begin() {
 	if c.isWatched.Store(true); !c.isOpen() || c.timer.hasExpired() {
 		c.wake()
 	}
+}
+
+// growStack gives a new goroutine the 16 KiB of a handshake at once, while it has few frames to copy. index keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [12 << 10]byte
+	return frame[index]
 }
 
 func (c *loopConn) isOpen() bool { return c.rawConn.Control(func(uintptr) {}) == nil }
