@@ -255,6 +255,9 @@ A pacing timer costs about three times as much on the EPYC guest, which is why t
 With 1,500 players and small segments, the first four took a request from 212 to 168 µs. That is one pair of runs on a busy machine, in which an unchanged process fell by as much, so only the counts of calls are evidence.
 The meter now takes about 5 µs of a request in that profile, half of it for `TCP_INFO` and its observer. On lossy links between machines its reconciliation was 6.7% of a saturated edge, because a response there spans several.
 
+On an edge of 200 Mbit/s with 120 HLS viewers on the links of the next section, the capacity held in three seeds before and after. Each side had one `live_lag` violation.
+Before and after, the bitrate ratio was 0.83 to 0.85 and 0.84 to 0.86, the stall ratio 34, 73, 273 and 88, 10, 129 in 10⁻⁵, and the median start 538 to 650 and 512 to 660 ms. The machine was busy, and "after" includes the changes to the request loop and the join.
+
 ### Bursts, a third time
 
 A trace of every send with 280 viewers at 2.5 Mbit/s had 2,980 sends a second from pacing timers, against 2,020 for tuned nginx and 1,960 for an edge that never divides a write.
