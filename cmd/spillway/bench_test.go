@@ -150,6 +150,16 @@ func TestBenchOnTwoMachines(t *testing.T) {
 	w.expectFailure(exitUsage, "the results are of another scenario", "bench", "merge", "other.yaml", "0.json", "1.json")
 }
 
+func TestBenchKeepsItsResultIfAMachineWithViewersIsSilent(t *testing.T) {
+	testutil.SkipIfShort(t)
+	w := newBenchWorkspace(t, smallScenario+"faults: [{at: 1s, action: kill, role: edge, count: 1, select: busiest}]")
+	w.requireCommand("bench", "secrets", "secrets")
+	hosts := fmt.Sprintf("127.%[1]d.%[2]d.1,127.%[1]d.%[2]d.2", 1+rand.IntN(254), rand.IntN(256))
+	w.requireCommand("bench", "scenario.yaml", "--hosts", hosts, "--machine-index", "0", "--viewer-machines", "1",
+		"--start", time.Now().Add(5*time.Second).Format(time.RFC3339Nano), "--secrets", "secrets", "--partial", "0.json")
+	w.expectFailure(exitFailure, "machine 0 may have selected other edges for the fault at 1s", "bench", "merge", "scenario.yaml", "0.json")
+}
+
 func (w *workspace) expectFailure(expectedCode int, expectedText string, arguments ...string) {
 	w.t.Helper()
 	if output, exitCode := w.runCommand(arguments...); exitCode != expectedCode || !strings.Contains(output, expectedText) {

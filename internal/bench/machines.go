@@ -21,7 +21,7 @@ const (
 
 	// viewerCountLead is how long before a fault the machines count viewers, so that all have the sum in time.
 	viewerCountLead = 500 * time.Millisecond
-	// viewerCountTimeout ends a run in which a machine with viewers has failed.
+	// viewerCountTimeout invalidates a run in which a machine with viewers has failed.
 	viewerCountTimeout = 10 * time.Second
 )
 
@@ -76,6 +76,7 @@ func (r *run) followPublisher(ctx context.Context) error {
 	})
 	if followCtx.Err() == context.DeadlineExceeded {
 		r.invalidateRun("the publisher's observations are incomplete: %v", err)
+		r.generator.RecordTruncatedUploads()
 		return nil
 	} else if err != nil {
 		return err
@@ -83,7 +84,7 @@ func (r *run) followPublisher(ctx context.Context) error {
 	return inspector.inspectRecovery(ctx)
 }
 
-// countViewersBeforeFault returns each edge's viewers on the machines of the fault's region. Every machine gets the same result.
+// countViewersBeforeFault returns each edge's viewers on the machines of the fault's region. In a valid run, every machine gets the same result.
 func (r *run) countViewersBeforeFault(ctx context.Context, faultIndex int) ([]int, error) {
 	fault := &r.Scenario.Faults[faultIndex]
 	countTime := fault.At
@@ -102,14 +103,14 @@ func (r *run) countViewersBeforeFault(ctx context.Context, faultIndex int) ([]in
 	r.viewerCounts[faultIndex].Append(localCounts)
 	r.viewerCounts[faultIndex].Close()
 
-	ctx, cancel := context.WithTimeout(ctx, viewerCountTimeout)
+	followCtx, cancel := context.WithTimeout(ctx, viewerCountTimeout)
 	defer cancel()
 	var group errgroup.Group
 	var mutex sync.Mutex
 	totals := make([]int, r.Scenario.EdgeCount)
 	for _, machine := range r.cluster.Layout.ListViewerMachines(fault.Region) {
 		group.Go(func() error {
-			return followLog(ctx, r, machine, formatViewerCountLogName(faultIndex), &r.viewerCounts[faultIndex], func(counts map[int]int) {
+			return followLog(followCtx, r, machine, formatViewerCountLogName(faultIndex), &r.viewerCounts[faultIndex], func(counts map[int]int) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				for edge := range totals {
@@ -118,5 +119,8 @@ func (r *run) countViewersBeforeFault(ctx context.Context, faultIndex int) ([]in
 			})
 		})
 	}
-	return totals, group.Wait()
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		r.invalidateRun("machine %d may have selected other edges for the fault at %v: %v", r.Cluster.MachineIndex, fault.At, err)
+	}
+	return totals, ctx.Err()
 }

@@ -93,6 +93,14 @@ func TestIntegrity(t *testing.T) {
 			s.Uploads[2].IsAcknowledged = false
 			s.Start(0, 5)
 		}, nil},
+		{"beyond a truncated record", func(s *historytest.Script) {
+			s.Start(0, 6)
+			s.Uploads, s.Trailer.ReadBacks, s.Trailer.HasTruncatedUploads = s.Uploads[:4], nil, true
+		}, nil},
+		{"other bytes within a truncated record", func(s *historytest.Script) {
+			s.Start(0, 6).Events[3].Digest[0]++
+			s.Uploads, s.Trailer.ReadBacks, s.Trailer.HasTruncatedUploads = s.Uploads[:4], nil, true
+		}, counts{checker.Integrity: 1}},
 	})
 }
 

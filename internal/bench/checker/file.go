@@ -73,6 +73,7 @@ func (r *historyReplay) applyTrailer(trailer *history.Trailer) error {
 			r.run.AddSentBytes(edge, history.GetTickTime(tick), byteCount)
 		}
 	}
+	r.run.HasTruncatedUploads.Store(trailer.HasTruncatedUploads)
 	r.result = Finish(r.run, []*Checker{r.checker}, trailer.ReadBacks)
 	r.result.Merge(CheckCapacity(r.run.Scenario, r.run.GetEdgeLoads()))
 	r.result.Merge(CheckCopies(r.run.Scenario, &trailer.Copies))

@@ -80,8 +80,16 @@ func indexUploads(run *history.Run) map[segmentKey]*publishedEntry {
 
 // checkIntegrity compares each delivery with the upload of its rendition. An
 // upload without an acknowledgement counts, because it may have been saved.
+// A truncated record gives no verdict on its last sequence number, which may lack renditions, or on later ones.
 func (c *Checker) checkIntegrity(published map[segmentKey]*publishedEntry, result *Result) {
+	lastSequences := make(map[int]uint64)
+	for key := range published {
+		lastSequences[key.channel] = max(lastSequences[key.channel], key.sequence)
+	}
 	for delivered, counter := range c.deliveries {
+		if c.run.HasTruncatedUploads.Load() && delivered.sequence >= lastSequences[delivered.channel] {
+			continue
+		}
 		channel := &c.run.Scenario.Channels[delivered.channel]
 		result.markChecked(Integrity)
 		isPublished := false

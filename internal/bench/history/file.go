@@ -46,6 +46,8 @@ type Trailer struct {
 	ReadBacks []ReadBack `json:"read_backs"`
 	// Copies covers the origin replicas of this generator's machine.
 	Copies Copies `json:"copies,omitzero"`
+	// HasTruncatedUploads is Run.HasTruncatedUploads.
+	HasTruncatedUploads bool `json:"truncated_uploads,omitempty"`
 }
 
 // Writer writes a history file as JSON lines. It is safe for concurrent use.

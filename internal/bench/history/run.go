@@ -18,6 +18,8 @@ type Save struct {
 // and the methods that are called for each packet or event take no lock.
 type Run struct {
 	Scenario *scenario.Scenario
+	// HasTruncatedUploads is set if the end of the publisher's record did not reach this machine.
+	HasTruncatedUploads atomic.Bool
 
 	faults     appendOnlyList[*Fault]
 	nodeFaults []appendOnlyList[*Fault]

@@ -260,6 +260,9 @@ func (g *Generator) RecordPublisherEvent(event publisher.Event) {
 	g.run.AddUpload(upload)
 }
 
+// RecordTruncatedUploads tells the checker that RecordPublisherEvent has missed the last events.
+func (g *Generator) RecordTruncatedUploads() { g.run.HasTruncatedUploads.Store(true) }
+
 // RecordReadBack tells the checker what the origin returned after Run. Each
 // acknowledged segment that is absent or different violates durability. One
 // generator of a run must get this call, before Finish.
@@ -307,7 +310,7 @@ func (g *Generator) Finish() (*report.Result, error) {
 	if g.history == nil {
 		return result, nil
 	}
-	trailer := &history.Trailer{SentBytes: make(map[int]history.Series), ReadBacks: g.readBacks, Copies: g.copies}
+	trailer := &history.Trailer{SentBytes: make(map[int]history.Series), ReadBacks: g.readBacks, Copies: g.copies, HasTruncatedUploads: g.run.HasTruncatedUploads.Load()}
 	for edge, load := range result.Edges {
 		trailer.SentBytes[edge] = load.SentBytes
 	}
