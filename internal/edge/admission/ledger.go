@@ -135,8 +135,9 @@ type Ledger struct {
 	observedSessions []*Session
 	controlByteCount atomic.Int64
 	evictionCount    atomic.Uint64
-	// hlsShare is nil after a change of the totals or the limits. It changes only under mutex.
-	hlsShare atomic.Pointer[HLSShare]
+	// hlsShare and hasRoomForAll change only under mutex, and clearSummaries resets them.
+	hlsShare      atomic.Pointer[HLSShare]
+	hasRoomForAll atomic.Bool
 	// hasEndedSessions is set once endedSessions has a key.
 	hasEndedSessions atomic.Bool
 	// deliveredTime is a time.Duration.
@@ -172,7 +173,7 @@ func (l *Ledger) SetUncutCapacity(capacity float64) {
 }
 
 func (l *Ledger) setCapacity(capacity float64) {
-	l.hlsShare.Store(nil)
+	l.clearSummaries()
 	l.load.Capacity = capacity
 	l.load.FloorCapacity = l.computeFloorCapacity(capacity)
 	if l.load.Granted > overcommitFraction*capacity {
@@ -205,7 +206,12 @@ func (l *Ledger) AdvanceTime(interval time.Duration) (dueTime, deliveredTime tim
 func (l *Ledger) AddBacklog(excessBits float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.backlogBits = max(l.backlogBits+excessBits, 0)
+	l.addBacklog(excessBits)
+}
+
+func (l *Ledger) addBacklog(bitCount float64) {
+	l.backlogBits = max(l.backlogBits+bitCount, 0)
+	l.clearSummaries()
 }
 
 // RecordUplinkCut adds to the backlog what HLS viewers were granted beyond their part of capacity, if that is far too low.
@@ -216,6 +222,7 @@ func (l *Ledger) RecordUplinkCut(capacity float64) {
 	if l.load.Granted > overcommitFraction*capacity {
 		excessRate := l.load.TransportGranted[TransportHLS] * (1 - grantFraction*capacity/l.load.Granted)
 		l.backlogBits = max(l.backlogBits, min(excessRate, maxCutBacklogRatio*capacity)*backlogClearTime.Seconds())
+		l.clearSummaries()
 	}
 }
 
@@ -241,16 +248,30 @@ func (l *Ledger) isBacklogged(request *Request) bool {
 // next. wireRates is ascending and not empty, includes the viewer's repair, and
 // ends at the highest rendition that its link carries.
 func (l *Ledger) Grant(s *Session, wireRates []float64) int {
+	if l.isGrantUnchanged(s, wireRates) {
+		return len(wireRates) - 1
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if s.isReleased {
 		return 0
 	}
+	rendition := l.computeGrant(s, wireRates)
+	l.recordFullGrant(s, wireRates)
+	return rendition
+}
+
+// getBudget returns the rate that the renditions share.
+func (l *Ledger) getBudget() float64 {
+	return grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
+}
+
+func (l *Ledger) computeGrant(s *Session, wireRates []float64) int {
 	l.accountSession(s, -1)
 	previousRendition := int(s.rendition)
 	s.floor, s.demand, s.isMeasured = wireRates[0], wireRates[len(wireRates)-1], true
 
-	budget := grantFraction*l.load.Capacity - l.backlogBits/backlogClearTime.Seconds()
+	budget := l.getBudget()
 	hasPriority := s.IsRebalanced && l.elapsedTime < s.admissionTime+rebalancedPriorityTime
 	// The other viewers' floors come before a kept rendition, so that it causes no refusal.
 	available := budget - l.load.Floor - l.keptExtraGrants
@@ -373,27 +394,6 @@ func (l *Ledger) GetLoad() Load {
 	return load
 }
 
-// HLSShare is the part of the link that the HLS viewers have. It is zero while they have no grants.
-type HLSShare struct {
-	// Capacity divides the link's capacity by the grants, and SpareRate what is not granted by the HLS viewers.
-	Capacity, SpareRate float64
-}
-
-// GetHLSShare takes no lock unless the Ledger has changed since the previous call.
-func (l *Ledger) GetHLSShare() HLSShare {
-	if share := l.hlsShare.Load(); share != nil {
-		return *share
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	load, share := &l.load, &HLSShare{}
-	if granted := load.TransportGranted[TransportHLS]; granted > 0 {
-		*share = HLSShare{load.LinkCapacity * granted / load.Granted, (load.LinkCapacity - load.Granted) / float64(max(1, load.TransportViewerCounts[TransportHLS]))}
-	}
-	l.hlsShare.Store(share)
-	return *share
-}
-
 // GetEvictionCount returns the number of evictions so far. It takes no lock.
 func (l *Ledger) GetEvictionCount() uint64 { return l.evictionCount.Load() }
 
@@ -407,10 +407,11 @@ func (l *Ledger) GetExcess() float64 {
 
 // accountSession adds s to the totals if sign is 1, and removes it if sign is -1.
 func (l *Ledger) accountSession(s *Session, sign int) {
+	l.clearSummaries()
+	s.fullGrant.renditionCount.Store(0)
 	if s.isVacant {
 		return
 	}
-	l.hlsShare.Store(nil)
 	// Whole numbers keep the sums exact, so they return to zero with the last viewer.
 	factor := float64(sign)
 	floor, demand, grant := math.Round(s.floor), math.Round(s.demand), math.Round(s.grant)

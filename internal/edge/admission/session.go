@@ -122,6 +122,7 @@ type Session struct {
 	prefixState *prefixState
 	bypassesCut atomic.Bool
 	eviction    atomic.Uint32
+	fullGrant   fullGrant
 	// hasRequestedMedia changes only under the Ledger's mutex.
 	hasRequestedMedia atomic.Bool
 	// moveCondition is the wouldGain of a pending request of RequestMoves, or nil.
@@ -183,7 +184,7 @@ func (l *Ledger) Open(request Request) *Session {
 	}
 	if joinBits := joinBufferSegments * request.SegmentDuration.Seconds() * request.Floor; joinBits > 0 && !bypassesCut {
 		l.joins.recordJoin(request.Subject, joinBits, l.backlogBits)
-		l.backlogBits += joinBits
+		l.addBacklog(joinBits)
 	}
 	l.admittedCount++
 	s := &Session{

@@ -117,6 +117,6 @@ func (l *Ledger) ReserveTransfer(kind TransferKind, bitCount float64) bool {
 	if t.totalBits < limit {
 		t.totalBits += bitCount
 	}
-	l.backlogBits += bitCount
+	l.addBacklog(bitCount)
 	return true
 }
