@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// hlsModelEdge has HLS viewers with a ladder of 14 to 170 kbit/s, whose requests take nearly all of their CPU time.
+// hlsModelEdge has HLS viewers with a ladder of 6 to 68 kbit/s, whose requests take nearly all of their CPU time.
 type hlsModelEdge struct {
 	ledger    *Ledger
 	estimator *ProcessorEstimator
@@ -18,9 +18,9 @@ type hlsModelEdge struct {
 	isChannelPaused             bool
 }
 
-const modelRequestCost, modelConnectionCost = 200e-6, 600e-6
+const modelRequestCost, modelConnectionCost = 75e-6, 800e-6
 
-var hlsModelRates = []float64{14e3, 60e3, 170e3}
+var hlsModelRates = []float64{6e3, 24e3, 68e3}
 
 // newHLSModelEdge returns an edge whose viewers have used utilization of its core for a while.
 func newHLSModelEdge(utilization float64) *hlsModelEdge {
@@ -219,6 +219,17 @@ func TestLastingOrRepeatedDeepProcessorShortageSheds(t *testing.T) {
 		}
 		if count := edge.ledger.GetLoad().ViewerCount; count > len(edge.sessions)/2 {
 			t.Errorf("interruption %s: %d of %d viewers remain after %s, expected at most half", interruption, count, len(edge.sessions), timeout)
+		}
+	}
+}
+
+func TestBurstOfConnectionsShedsNobodyFromABusyEdge(t *testing.T) {
+	for _, utilization := range []float64{0.6, 0.7, 0.8} {
+		edge := newHLSModelEdge(utilization)
+		edge.connectionRate = 3 / modelConnectionCost
+		edge.runFor(5 * time.Second)
+		if shedCount := edge.ledger.GetLoad().DepartureCount; shedCount > 0 {
+			t.Errorf("utilization %g: %d of %d viewers were shed, expected none", utilization, shedCount, len(edge.sessions))
 		}
 	}
 }
