@@ -17,8 +17,12 @@ It then finished the response, and the bytes were in no record. The same held fo
 A connection already keeps the bytes that no session has claimed. If it has continued a response, it reports them at its end, and the edge writes one record with the end reason `not_admitted`.
 A request that admits the viewer on that connection takes them instead. We did not open a session without a slot, because it would count in the figures of viewers and stalls.
 
+We then removed the fix to see the test fail, and the sum of the records was still complete. An exiting edge counted the bytes in its socket's queue as sent, here 1.9 MB, which the successor now counted too.
+The test had passed only because it summed before the second record. So an edge that exits after a handover no longer counts its unsent bytes, which its fenced kernel never sends.
+Our first rule did that at every exit. A model that read it saw that in a restart, the kernel sends most of them before the next process counts. So a restart still bills twice what remains queued for that long.
+
 The raw segments with which a supervisor fills a client's holes stay uncounted. They repeat bytes that the former edge has sent.
 
 ## Test
 
-`TestSessionRecordsCoverAResponseThatASuccessorFinishes` in `cmd/spillway` has both cases, and needs `-idle-machine`. It now waits for the records, and also rejects too many bytes.
+`TestSessionRecordsCoverAResponseThatASuccessorFinishes` in `cmd/spillway` has both cases, and needs `-idle-machine`. It now waits for both records, and also rejects 10% too many bytes.

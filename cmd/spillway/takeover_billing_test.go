@@ -45,11 +45,14 @@ func TestSessionRecordsCoverAResponseThatASuccessorFinishes(t *testing.T) {
 			receivedLength += testutil.RequireValue(io.Copy(io.Discard, download.response.Body))
 			testutil.RequireSuccess(t, download.socket.Close())
 			testutil.RequireSuccess(t, wait.PollUntilSuccess(t.Context(), 100*time.Millisecond, 30*time.Second, func() error {
-				if recordedLength := d.sumRecordedBytes(); recordedLength < receivedLength || recordedLength > receivedLength*5/4 {
-					return fmt.Errorf("the session records have %d bytes, expected slightly more than the %d that the viewer received", recordedLength, receivedLength)
+				if count := strings.Count(d.readFile("cluster.log"), `"msg":"session ended"`); count < 2 {
+					return fmt.Errorf("%d sessions have ended, expected one on edge-1 and one on its successor", count)
 				}
 				return nil
 			}))
+			if recordedLength := d.sumRecordedBytes(); recordedLength < receivedLength || recordedLength > receivedLength*11/10 {
+				t.Errorf("the session records have %d bytes, expected slightly more than the %d that the viewer received", recordedLength, receivedLength)
+			}
 			if hasOwnRecord := strings.Contains(d.readFile("cluster.log"), `"end_reason":"not_admitted"`); hasOwnRecord != (downloadAge > 0) {
 				t.Errorf("hasOwnRecord is %t", hasOwnRecord)
 			}

@@ -45,6 +45,7 @@ func (s *httpsService) newCheckpointOptions(ctx context.Context) viewerhttp.Chec
 	options.Stores, options.Continuations = []checkpoint.Store{s.connections}, s.continuations
 	if s.env.GetNode().HasServiceAddress() {
 		options.Stores = append(options.Stores, s.startResumer(ctx))
+		options.IsHandedOver = func() bool { return ctx.Err() != nil && (s.isHandingOver.Load() || s.env.CheckServiceAddress() != nil) }
 	}
 	go func(inherited []checkpoint.Continuation) {
 		for _, continuation := range inherited {

@@ -55,6 +55,7 @@ func (l *viewerListener) Accept() (net.Conn, error) {
 	}
 	connection := &viewerConnection{Conn: accepted, socket: accepted.(*connlimit.Conn).GetSocket(), meter: l.options.Meter, use: &connectionUse{}}
 	connection.bursts, connection.lingering = l.bursts.newBurstState(), &l.lingering
+	connection.isHandedOver = l.options.Checkpoints.IsHandedOver
 	if continued, isContinued := accepted.(*connlimit.Conn).Conn.(*continuedConn); isContinued {
 		return l.continueConnection(connection, continued), nil
 	}
@@ -84,6 +85,8 @@ type viewerConnection struct {
 	bursts      *burstState
 	// lingering is nil for a connection of TrackPeer.
 	lingering *lingerSet
+	// isHandedOver is CheckpointOptions.IsHandedOver.
+	isHandedOver func() bool
 	// isAuthenticated is set by SetOwner.
 	isAuthenticated atomic.Bool
 	// framedLength counts the handshake and the HTTP/2 frames, including those that the kernel has yet to get. It omits the records' overhead.

@@ -29,6 +29,8 @@ type CheckpointOptions struct {
 	OpenFile func(name string) ([]byte, error)
 	// RecordEgress counts the IP bytes of the continued responses.
 	RecordEgress func(byteCount int)
+	// IsHandedOver, if not nil, reports whether the server has left its connections to other machines, which count what they have yet to send.
+	IsHandedOver func() bool
 }
 
 type continuedConn struct {

@@ -187,10 +187,10 @@ func (m *Meter) reconcileActive() {
 	m.spareActive, m.spareResuming = connections[:0], resuming[:0]
 }
 
-// reconcileClosing charges the unsent bytes too, because the kernel sends them after the close.
+// reconcileClosing charges the unsent bytes too, because the kernel sends them after the close, unless a successor does.
 func (m *Meter) reconcileClosing(connection *viewerConnection) {
 	info := connection.getTCPInfo()
-	if info.State != unix.BPF_TCP_CLOSE && info.Snd_mss > 0 { // After a reset, it discards them.
+	if info.State != unix.BPF_TCP_CLOSE && info.Snd_mss > 0 && (connection.isHandedOver == nil || !connection.isHandedOver()) { // After a reset, it discards them.
 		info.Segs_out += info.Notsent_bytes / info.Snd_mss
 		info.Bytes_sent += uint64(info.Notsent_bytes)
 		info.Bytes_acked += uint64(info.Notsent_bytes)
