@@ -42,7 +42,7 @@ Two locks of the whole edge remain on a request's path: the segment cache's and 
 ## The CPU's model
 
 The estimator counted a request as a quarter of a connection. With costs of 75 and 800 µs in its simulation, a burst of connections for 5 s then looked like a loss of capacity:
-it shed 10% of the viewers at a load of 60 and 70%, and 28% at 80%. At a tenth it shed nobody. The simulation now has those costs, and a ladder that is lower by the same factor as the weight.
+it shed 10% of the viewers at a load of 60 and 70%, and 28% at 80%. At a tenth it still shed 10% at 80%, and at 0.09, just under the ratio of those costs, nobody. So a connection that costs more than the model assumes makes a busy edge shed in a long burst. The simulation now has those costs, and a ladder at 0.4 of its former rates.
 
 ## What failed, or was left
 

@@ -9,7 +9,7 @@ const (
 	// a value admits viewers that lower renditions do not make room for; too high a one only admits them later.
 	viewerWork = 600e3
 	// requestWork and connectionWork, in bits, cost as much CPU as an HTTP request and a TLS connection.
-	requestWork, connectionWork = 200e3, 2000e3
+	requestWork, connectionWork = 180e3, 2000e3
 	// averagingTime is long beside the bursts of requests and connections that a move or a stall causes.
 	averagingTime = 10 * time.Second
 )
