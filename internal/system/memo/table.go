@@ -6,11 +6,10 @@ import (
 	"sync/atomic"
 )
 
-var seed = maphash.MakeSeed()
-
 // Table is a cache of fixed size in which a key has two possible slots. Any SetValue can therefore evict another key.
 // It is safe for concurrent use.
 type Table[Key comparable, Value any] struct {
+	seed    maphash.Seed
 	buckets [][2]atomic.Pointer[element[Key, Value]]
 }
 
@@ -21,11 +20,11 @@ type element[Key comparable, Value any] struct {
 
 // NewTable returns an empty Table for up to capacity elements. capacity must be at least 2.
 func NewTable[Key comparable, Value any](capacity int) Table[Key, Value] {
-	return Table[Key, Value]{make([][2]atomic.Pointer[element[Key, Value]], capacity/2)}
+	return Table[Key, Value]{maphash.MakeSeed(), make([][2]atomic.Pointer[element[Key, Value]], capacity/2)}
 }
 
 func (t Table[Key, Value]) getBucket(key Key) *[2]atomic.Pointer[element[Key, Value]] {
-	return &t.buckets[maphash.Comparable(seed, key)%uint64(len(t.buckets))]
+	return &t.buckets[maphash.Comparable(t.seed, key)%uint64(len(t.buckets))]
 }
 
 // GetValue returns nil if the table lacks key. The caller must not modify the value.
