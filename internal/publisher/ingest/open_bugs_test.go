@@ -187,3 +187,16 @@ func TestPullNoticesAnUnseenRestartWithTheSameBytes(t *testing.T) {
 		})
 	})
 }
+
+func TestPullSavesARenditionThatFailedBeforeTheBackupReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerPair(20)
+		servers.backup.startTime = time.Now().Add(-300 * time.Millisecond)
+		servers.primary.failBetween("/low/", 15*time.Second, time.Hour)
+		servers.backup.failBetween("/", -1, 22*time.Second)
+		p := servers.pullFrom(t, 3*time.Second)
+		testutil.ExpectFailure(t, "pull-loses-backlog-behind-leading-rendition", `^the entries have \d{3} of 1000 samples$`, func() error {
+			return p.checkSampleCount(cmafSource{name: "low"}, 20*dashSegmentLength)
+		})
+	})
+}

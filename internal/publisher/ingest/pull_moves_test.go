@@ -117,12 +117,37 @@ func TestMoveOfAPullWaitsUntilItsTracksHaveTheSameSegment(t *testing.T) {
 func TestPullFollowsAServerWhoseHostChangesWithEachPlaylist(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		servers := newServerPair(30)
-		servers.listServers = func(elapsed time.Duration) []string { return []string{fmt.Sprintf("edge%d.test", elapsed/time.Second)} }
+		servers.listServers = func(elapsed time.Duration) []string {
+			return []string{fmt.Sprintf("edge%d.test/token%[1]d", elapsed/time.Second)}
+		}
 		servers.primary.getView = func(request *http.Request, elapsed time.Duration) originView {
 			return originView{fails: elapsed > time.Duration(parseDigits(numberPattern.FindString(request.URL.Host))+12)*time.Second}
 		}
 		p := servers.pullFrom(t, 3*time.Second)
 		p.expectPulledSegments(pulledTracks, 0, 30)
-		p.expectSessionCount(1)
+		if p.expectSessionCount(1); p.getChannelStatus().ErrorCount > 0 {
+			t.Errorf("got the error %q, expected none", p.getChannelStatus().LastError)
+		}
+	})
+}
+
+func TestPullLosesNothingInAnOutageOfBothServers(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		servers, path := newServerPair(20), chooseValue(random, "/", ".m4s")
+		end := time.Duration(20000+random.IntN(3800)) * time.Millisecond
+		servers.primary.failBetween(path, 15*time.Second, end)
+		servers.backup.failBetween(path, 15*time.Second, end-time.Duration(random.IntN(2)*random.IntN(600))*time.Millisecond)
+		t.Logf("%s fails until %v", path, end)
+		servers.pullFrom(t, drawStartDelay(random)).expectEverySegment(pulledTracks, 20, 0)
+	})
+}
+
+func TestMoveOfAPullBeginsAfterItsLastPictures(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		servers := newServerPair(20)
+		servers.primary.failBetween("/low/", 15*time.Second, time.Hour)
+		servers.primary.failBetween("/high/", 15*time.Second, time.Hour)
+		servers.backup.failBetween("/", -1, time.Duration(19000+random.IntN(2500))*time.Millisecond)
+		servers.pullFrom(t, drawStartDelay(random)).expectPulledSegments(pulledTracks, 0, 7, 107, 120)
 	})
 }

@@ -130,11 +130,13 @@ func (m *move) measureLag() (lag time.Duration) {
 	return lag
 }
 
-// findBoundary returns the start of the segment that follows all media that the tracks have passed on. The caller holds the origin's mutex.
+// findBoundary returns the start of the segment that follows all video that the tracks have passed on, or without any all audio.
+// Ingest drops audio for a time without video. The caller holds the origin's mutex.
 func (m *move) findBoundary() *boundary {
 	reference, end := m.findOwnOffer(), time.Duration(math.MinInt64)
+	hasVideo := m.origin.hasTrack(func(t *track) bool { return !t.isText && !t.isAudio && t.passed.hasRecords() })
 	for _, t := range m.origin.listMediaTracks() {
-		if !t.passed.hasRecords() {
+		if !t.passed.hasRecords() || t.isAudio && hasVideo {
 			continue
 		}
 		// A server can list one track later than another, so each is compared with itself if possible.

@@ -17,7 +17,7 @@ import (
 //  2. It moves to a server that delivers more than the selected one, and has media that a stalled track has not passed on.
 //  3. A playlist counts only with evidence that it is of this stream: it advances, has a current date, or continues the history.
 //  4. If that server continues the timestamps, each track continues at its own position. Otherwise all begin a generation at one
-//     boundary, which follows all media that any of them has passed on.
+//     boundary, which follows all video that any of them has passed on.
 //  5. While another server can be live, a track delays what a move could not undo: a segment that another track lacks, a skip, a restart and the end.
 //
 // track_source.go has a track's part. See journal/bug-pull-server-selection.md.
@@ -47,6 +47,8 @@ type selection struct {
 	// generation is the highest of any track. firstRecordTime is when this process passed on the pull's first segment, or zero.
 	generation      int
 	firstRecordTime time.Time
+	// recoveryTime is when a track has last passed on a segment after a stall.
+	recoveryTime time.Time
 	// start is nil, or where the last track without a history has begun on the selected server.
 	start *boundary
 }
@@ -86,7 +88,7 @@ func (o *origin) restoreSelection(ctx context.Context) {
 
 // setServers takes the URLs of a multivariant playlist. The caller holds the origin's mutex.
 func (o *origin) setServers(tracks map[string][]resource) {
-	if o.servers = updateServers(o.servers, o.selected, tracks); len(o.servers) == 0 {
+	if o.servers = updateServers(o.servers, o.selected, tracks, o.Identity != nil); len(o.servers) == 0 {
 		return
 	}
 	o.selected = cmp.Or(o.selected, o.servers[0])
@@ -139,8 +141,12 @@ func (o *origin) measureDelivery(now time.Time) (delivered coverage) {
 	return delivered
 }
 
-// isPassingSegment reports whether a track has just passed on a segment that another delivering track has yet to poll.
+// isPassingSegment reports whether a track has just passed on a segment that another delivering track has yet to poll,
+// or its first after a stall, which the other tracks can be about to retry.
 func (o *origin) isPassingSegment(now time.Time) bool {
+	if now.Sub(o.recoveryTime) < retryInterval {
+		return true
+	}
 	isMedia := func(t *track) bool { return !t.isText && t.passed.hasRecords() }
 	return o.hasTrack(func(leading *track) bool {
 		return isMedia(leading) && now.Sub(leading.passed.ProgressTime) < leading.passedTargetDuration/4 && o.hasTrack(func(other *track) bool {

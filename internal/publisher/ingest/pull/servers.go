@@ -102,8 +102,12 @@ func (s *server) compareIdentity(other *server) int {
 }
 
 // updateServers returns the servers of tracks, and reuses those of known. selected, unless nil, is in the result even if it is no longer listed.
-func updateServers(known []*server, selected *server, tracks map[string][]resource) []*server {
+// Unless wasRedundant, an only server is the known one, because a CDN can name another host with each playlist.
+func updateServers(known []*server, selected *server, tracks map[string][]resource, wasRedundant bool) []*server {
 	listed := groupAddresses(tracks)
+	if !wasRedundant && len(listed) == 1 && len(known) == 1 {
+		known[0].identity = listed[0].identity
+	}
 	for row, column := range matchPairs(len(listed), len(known), func(row, column int) int { return listed[row].compareIdentity(known[column]) }) {
 		if column >= 0 {
 			known[column].addresses, known[column].identity = listed[row].addresses, listed[row].identity

@@ -317,6 +317,9 @@ func (t *track) commitRecord(next *cursor, passed position, isFetched bool) (isC
 	t.Host, t.LiveTime, t.failureTime = t.address.Host, passed.ListTime, time.Time{}
 	t.IsEnded = next.playlist.isEnded && next.index == len(next.playlist.segments)-1
 	if isFetched {
+		if !t.isText && !t.ProgressTime.IsZero() && time.Now().After(t.getStallTime()) {
+			t.origin.recoveryTime = time.Now()
+		}
 		t.ProgressTime, t.isTrusted, t.firstSighting = time.Now(), true, nil
 		clear(t.contents)
 	}
