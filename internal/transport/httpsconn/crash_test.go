@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -193,17 +194,30 @@ func (w *crashWorld) runProcess() bool {
 	hasEnded := make(chan struct{})
 	p.recordClose = sync.OnceFunc(func() { close(hasEnded) })
 	server := newTestServer(http.HandlerFunc(w.serveRequest))
-	var listener net.Listener = newSingleListener(connection)
-	interrupt := func() {}
-	if w.usesLoop {
-		loop := testutil.RequireValue(NewLoop(server, listener, LoopOptions{Handler: http.HandlerFunc(w.serveRequest)}))
-		defer loop.CloseConnections()
-		listener, interrupt = loop, func() { wakeConnections(loop) }
+	// goroutines has Serve and its connection. No handler may outlive its process.
+	var goroutines sync.WaitGroup
+	handleState := server.ConnState
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if handleState(connection, state); state == http.StateNew {
+			goroutines.Add(1)
+		} else if state == http.StateClosed {
+			goroutines.Done()
+		}
 	}
-	defer listener.Close()
-	defer context.AfterFunc(p.lifetime, func() { _ = p.TCPConn.Close(); interrupt() })()
-	go func() { _ = server.Serve(listener) }()
-	<-hasEnded
+	var listener net.Listener = newSingleListener(connection)
+	loop := &Loop{}
+	if w.usesLoop {
+		loop = testutil.RequireValue(NewLoop(server, listener, LoopOptions{Handler: http.HandlerFunc(w.serveRequest)}))
+		defer loop.CloseConnections()
+		listener = loop
+	}
+	defer context.AfterFunc(p.lifetime, func() { _ = p.TCPConn.Close(); wakeConnections(loop) })()
+	goroutines.Go(func() { _ = server.Serve(listener) })
+	for <-hasEnded; wakeConnections(loop) > 0; {
+		runtime.Gosched()
+	}
+	_ = listener.Close()
+	goroutines.Wait()
 	return p.lifetime.Err() != nil
 }
 

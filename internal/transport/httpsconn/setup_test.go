@@ -56,13 +56,14 @@ func (l singleListener) Close() error {
 	return nil
 }
 
-// wakeConnections is what a listener does after it has closed a transport.
-func wakeConnections(loop *Loop) {
+// wakeConnections is what a listener does after it has closed a transport. It returns their number.
+func wakeConnections(loop *Loop) int {
 	loop.mutex.Lock()
 	defer loop.mutex.Unlock()
 	for c := range loop.connections {
 		c.wake()
 	}
+	return len(loop.connections)
 }
 
 // testSetup describes a server with one connection. Only handler is required.
