@@ -21,7 +21,7 @@ By the source of 5.3.8, it fixes its start time and its delay at the first MPD. 
 
 ## Two older bugs that the checks of this fix found
 
-Both also show without the moved clock, and are open.
+Both also show without the moved clock.
 
-- dash.js repeated the last 5 to 6 s in 4 of 8 players when the end came 10 s after the last segment, and in none of 4 after 1 s. By its source, it seeks back by its delay if the playhead passes the window's end. The playhead stood at 40.0 s, the end of the period, and the media reached 40.08 s. Letting the clock run on after the end did not help. A longer period was not tried.
-- video.js skipped 4 s after an outage of 25 s, and with `dvr` did not resume. The cause was not traced.
+- dash.js repeated the last 5 to 6 s in 4 of 8 players when the end came 10 s after the last segment, and in none of 4 after 1 s. By its source, it seeks back by its delay if the playhead passes the window's end. The playhead stood at 40.0 s, the end of the period, and the media reached 40.08 s. Letting the clock run on after the end did not help. A live MPD's last period now lasts 0.25 s longer, and none of 8 players repeated (`dash_js_repeats_last_segments_at_late_end`). With `dvr` it stays open: viewers that are behind share that text, and their ends were not checked with a longer period.
+- video.js skipped 4 s after an outage of 25 s, and with `dvr` did not resume. It is open, and its cause was not traced.

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,7 +15,8 @@ import (
 const maxAddedFileCount = 3
 
 // limitReload makes the live or rewind playlist of Chromium's own player add no more files than it takes, and reports whether that has changed playlist.
-// A rewind playlist thus continues after the viewer's pause. A live one keeps separate audio in step through a backlog, and otherwise returns to the live point.
+// A rewind playlist thus continues after the viewer's pause. A live one keeps separate audio in step through any delay,
+// and returns to the live point only after a pause that has outlasted the session's slot.
 func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist) (isLimited bool) {
 	if r.player != hlsformat.PlayerChromium || playlist.Kind == hlsformat.ReplayPlaylist {
 		return false
@@ -25,25 +27,23 @@ func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hl
 		return false
 	}
 	listedSequences := r.session.getListedSequences()
-	if isRewind {
-		r.loadMaxPlayhead()
-	}
+	r.loadMaxPlayhead()
+	hasLapsed := r.session.replayClock.hasLapsed[index].Swap(false)
 	entries, listedIndex := h.findLastListed(ctx, r, listedSequences[index])
-	if listedIndex >= 0 && (isRewind || r.session.replayClock.isBehind[index].Load() || precedesBacklog(entries[listedIndex:])) {
+	if listedIndex >= 0 && (isRewind || !hasLapsed || precedesBacklog(entries[listedIndex:])) {
 		stream := presentation.SelectStream(entries, listedIndex)
 		listed := entries[listedIndex]
-		if count := countAddedEntries(feed.ClipEntries(stream.Entries, listed.Sequence+1, len(entries)), playlist.Track, r.session.getRequestedSequence()); listed.Sequence+uint64(count) < newest.Sequence {
+		if count := countAddedEntries(feed.ClipEntries(stream.Entries, listed.Sequence+1, len(entries)), playlist.Track, cmp.Or(r.session.getRequestedSequence(), listed.Sequence)); listed.Sequence+uint64(count) < newest.Sequence {
 			stream.ClipEnd(listed.Start, 1+count)
 			stream.ClipStart(entries[max(listedIndex-feed.WindowLength/2, 0)].Start)
 			playlist.Presentation, isLimited = stream, true
 		}
 	}
-	r.session.replayClock.isBehind[index].Store(isLimited)
 	// A later session continues after the entry that both tracks were listed.
 	if listedSequences[index] = playlist.GetLastEntry().Sequence; !hasSeparateAudio {
 		listedSequences[1] = listedSequences[0]
 	}
-	if common := feed.ClipEntries(entries, min(listedSequences[0], listedSequences[1]), 1); isRewind && len(common) > 0 {
+	if common := feed.ClipEntries(entries, min(listedSequences[0], listedSequences[1]), 1); len(common) > 0 {
 		r.session.replayClock.recordListing(common[0])
 	}
 	return isLimited

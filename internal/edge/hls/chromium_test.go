@@ -123,24 +123,29 @@ func findLastSequence(playlist string) uint64 {
 	return sequence
 }
 
+// startEdgeWithSeparateAudio returns an edge with one entry, and the names of its live playlists of video and audio.
+func startEdgeWithSeparateAudio(t *testing.T) (edge *testEdge, names []string, appendWithAudio func()) {
+	source, track := feedtest.NewSource(), media.Track{Name: "English", Container: media.ContainerMPEGTS}
+	appendWithAudio = func() {
+		source.Append(media.Entry{
+			Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
+			Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tracks: []media.Track{track}},
+		}, []byte("video"), []byte("audio"))
+	}
+	appendWithAudio()
+	return startTestEdge(t, source, ampleCapacity), []string{"0/live.m3u8", presentation.FormatTrackID(&track) + "/live.m3u8"}, appendWithAudio
+}
+
 func TestChromiumWithSeparateAudioSkipsNothingOfABacklog(t *testing.T) {
-	for interval, expectedSequence := range map[time.Duration]uint64{0: 4, 2 * time.Second: 9} {
+	for interval, expectedSequence := range map[time.Duration]uint64{0: 4, 800 * time.Millisecond: 4, 2 * time.Second: 9, 10 * time.Second: 9} {
 		synctest.Test(t, func(t *testing.T) {
-			source, track := feedtest.NewSource(), media.Track{Name: "English", Container: media.ContainerMPEGTS}
-			appendWithAudio := func() {
-				source.Append(media.Entry{
-					Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS,
-					Renditions: []media.Rendition{{Bitrate: 8}}, Program: media.Program{Tracks: []media.Track{track}},
-				}, []byte("video"), []byte("audio"))
-			}
-			appendWithAudio()
-			edge := startTestEdge(t, source, ampleCapacity)
-			ticket, names := edge.issueTicket(), []string{"0/live.m3u8", presentation.FormatTrackID(&track) + "/live.m3u8"}
+			edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
+			ticket := edge.issueTicket()
 			for _, name := range names {
 				edge.getText(ticket, name, chromiumFields...)
 			}
 			edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
-			for range 8 { // With the interval, it is the viewer that has paused.
+			for range 8 { // With a long interval, the viewer has paused for longer than it keeps its slot.
 				time.Sleep(interval)
 				appendWithAudio()
 			}
@@ -148,6 +153,30 @@ func TestChromiumWithSeparateAudioSkipsNothingOfABacklog(t *testing.T) {
 			for _, name := range names {
 				if text := edge.getText(ticket, name, chromiumFields...); findLastSequence(text) != expectedSequence {
 					t.Errorf("with saves %v apart, expected %s to end with entry %d, got\n%s", interval, name, expectedSequence, text)
+				}
+			}
+		})
+	}
+}
+
+func TestChromiumWithSeparateAudioSkipsNothingAfterADelayOrAMove(t *testing.T) {
+	for _, query := range []string{"", "?" + maxPlayheadParameter + "=1s"} {
+		synctest.Test(t, func(t *testing.T) {
+			edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
+			ticket := edge.issueTicket()
+			for index := 0; index < len(names) && query == ""; index++ {
+				edge.getText(ticket, names[index], chromiumFields...)
+			}
+			for range 5 {
+				time.Sleep(2 * time.Second)
+				if appendWithAudio(); query == "" {
+					edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+				}
+			}
+			synctest.Wait()
+			for _, name := range names {
+				if text := edge.getText(ticket, name+query, chromiumFields...); findLastSequence(text) != 4 {
+					t.Errorf("expected %s to end with entry 4, got\n%s", name+query, text)
 				}
 			}
 		})

@@ -267,7 +267,7 @@ func TestRewindReplayAndClipListTheirIntervals(t *testing.T) {
 		ticket := edge.issueTicket()
 		ended, text := edge.getMPD(ticket, edge.formatMPDName(dashformat.Live, 0, 0))
 		expectContains(t, text, `<Event id="3" presentationTime="81000" duration="3600000">`)
-		expectContains(t, text, `start="PT0S" duration="PT82S">`)
+		expectContains(t, text, `start="PT0S" duration="PT82.25S">`)
 		if behind, _ := edge.getMPD(ticket, path.Base(ended.Locations[0])); behind.Type != "dynamic" {
 			t.Errorf("the MPD is %s before the viewer has requested the last segment, expected dynamic", behind.Type)
 		}

@@ -19,8 +19,8 @@ type replayClock struct {
 	maxPlayhead time.Duration
 	// stoppedDuration is the total time that the clock has spent at maxPlayhead.
 	stoppedDuration time.Duration
-	// isBehind says whether limitReload has shortened the latest playlist of a rendition, and of a track.
-	isBehind [2]atomic.Bool
+	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse, until limitReload has seen that.
+	hasLapsed [2]atomic.Bool
 }
 
 // getPlayhead returns the media time of a player that would be at uninterruptedPlayhead if it had never paused.
@@ -31,6 +31,11 @@ func (c *replayClock) getPlayhead(uninterruptedPlayhead time.Duration) time.Dura
 		c.stoppedDuration = max(c.stoppedDuration, uninterruptedPlayhead-c.maxPlayhead)
 	}
 	return uninterruptedPlayhead - c.stoppedDuration
+}
+
+func (c *replayClock) recordLapse() {
+	c.hasLapsed[0].Store(true)
+	c.hasLapsed[1].Store(true)
 }
 
 func (c *replayClock) recordListing(last *media.Entry) {

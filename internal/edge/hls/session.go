@@ -234,6 +234,9 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	s.options.Ledger.ExtendSession(opened, s.endTime)
 	if s.isIdle {
 		s.isIdle = false
+		if s.replayClock.getMaxPlayhead() != 0 {
+			s.replayClock.recordLapse()
+		}
 		s.openPlayback(now)
 	}
 	return true

@@ -32,6 +32,8 @@ type Source struct {
 	presentation.Presentation
 	// IsStatic makes the presentation time begin at 0 with the first entry.
 	IsStatic bool
+	// PeriodEndMargin lengthens the last period of an ended stream, unless IsStatic.
+	PeriodEndMargin time.Duration
 	// RenditionCount, unless 0, omits the higher renditions, except the lowest of each video codec.
 	RenditionCount int
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
@@ -48,7 +50,7 @@ type Summary struct {
 	Start, End     time.Duration
 	TargetDuration time.Duration
 	HasEnded       bool
-	// HasPeriodDuration is set if the last period states End.
+	// HasPeriodDuration is set if the last period states its end.
 	HasPeriodDuration bool
 	// MeetsDVBLimits is false for multiplexed audio, and beyond the limits of DVB-DASH.
 	MeetsDVBLimits bool
@@ -101,7 +103,7 @@ func (s *Source) Render() (text []byte, summary Summary, err error) {
 			summary.End = p.listedEnd - endMargin
 		}
 		if summary.HasEnded && index == len(periods)-1 && !s.IsStatic && summary.End > p.start {
-			element.Duration, summary.HasPeriodDuration = FormatDuration(summary.End-p.start), true
+			element.Duration, summary.HasPeriodDuration = FormatDuration(summary.End-p.start+s.PeriodEndMargin), true
 		}
 		encoded, _ := xml.Marshal(element) // No field has a type that can fail.
 		text = append(append(text, encoded...), '\n')

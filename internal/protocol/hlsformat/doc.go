@@ -75,7 +75,7 @@
 //
 // Chromium's own player can fail on an unchanged playlist, so its reload blocks for up to 5 minutes, and after an outage until it
 // has two new entries. If audio segments are shorter than the video's, it blocks for one entry, and only once the player has
-// requested all audio. With dvr, and with separate audio after a backlog, a reload adds at most the 3 files that it takes. That player would also repeat a dated segment of under 1 s, so it gets neither dates nor date ranges,
+// requested all audio. With dvr, and with separate audio, a reload adds at most the 3 files that it takes. That player would also repeat a dated segment of under 1 s, so it gets neither dates nor date ranges,
 // except for audio tracks whose media sequence numbers differ from each other.
 //
 // A stream is late once its newest entry is 1.5 target durations old. For script players, and built-in ones that are neither

@@ -9,7 +9,7 @@ players = [Player(browser, "dash.js") for _ in range(4)]
 encoder = Encoder(deployment, media).start_push(history_count=12, has_end=True)
 deployment.wait_for_sequence(13)
 for player in players:
-    player.start_playback(deployment.get_dash_url())
+    player.start_playback(deployment.get_dash_url(query="dvr=1m" if "--dvr" in sys.argv else ""))
 encoder.thread.join()
 time.sleep(22)
 steps = []
