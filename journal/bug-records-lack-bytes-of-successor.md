@@ -26,3 +26,4 @@ The raw segments with which a supervisor fills a client's holes stay uncounted. 
 ## Test
 
 `TestSessionRecordsCoverAResponseThatASuccessorFinishes` in `cmd/spillway` has both cases, and needs `-idle-machine`. It now waits for both records, and also rejects 10% too many bytes.
+`TestSessionRecordsCoverAResponseOnceAcrossARestart` is the expected failure for the restart.
