@@ -200,3 +200,15 @@ func TestPullSavesARenditionThatFailedBeforeTheBackupReturned(t *testing.T) {
 		})
 	})
 }
+
+func TestMoveToABackupWithEqualTimestampsAndALongLagRepeatsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerPair(20)
+		servers.backup.runs[0].firstTimestamp, servers.backup.startTime = 0, time.Now().Add(11300*time.Millisecond)
+		servers.primary.failBetween("/", 25*time.Second, time.Hour)
+		p := servers.pullFrom(t, 3*time.Second)
+		testutil.ExpectFailure(t, "undated-pull-repeats-lag-of-backup", `^the entries have 1[1-3][05]0 of 1000 samples$`, func() error {
+			return p.checkSampleCount(cmafSource{name: "low"}, 20*dashSegmentLength)
+		})
+	})
+}
