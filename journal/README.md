@@ -99,6 +99,9 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [HLS throughput against nginx](hls-throughput.md)
 - [Viewers per whole core](whole-core.md)
 - [HTTPS viewers and the egress budget](tcp-egress.md)
+- [What checkpoints, their copies and the supervisor cost a request](checkpoint-cost.md)
+- [What an HLS request costs in the handler](hls-request-cost.md)
+- [An edge's requests without net/http's server](request-loop.md)
 
 ### Admission and overload
 
@@ -128,6 +131,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Where a replay playlist begins](replay-window-start.md)
 - [I-frame playlists](iframe-playlists.md)
 - [DASH from the saved segments](dash.md)
+- [Shorter repairs in an HLS join](hls-join-losses.md)
 
 ### Failover
 
@@ -195,6 +199,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [Running 2,400 edges and 6.6 million viewers](scale.md)
 - [The cup final with every viewer on another machine](cup-final-between-machines.md)
 - [Results of versions 0.5.0 and 0.5.1](earlier-results.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Audits and reviews
 
@@ -336,6 +341,12 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Cues were sent under another file's timestamp map](bug-webvtt-timestamp-map.md)
 - [A wrong ingest token got status 401](bug-wrong-ingest-token-status.md)
 - [Segments were saved with another process's initialization section](bug-wrong-init-section.md)
+- [The last audio file was lost silently if it began at the end of the video (partly open)](bug-audio-beyond-last-entry.md)
+- [The first entry of a DASH push lacked a rendition](bug-first-mpd-between-renditions.md)
+- [A pull's move left a gap in a healthy rendition](bug-pull-moves-between-renditions.md)
+- [A pull never fetched a skipped segment again](bug-pull-never-retries-skipped-segment.md)
+- [Each track of a pull could change the server](bug-pull-server-selection.md)
+- [A pull took a rotating host for a backup](bug-pull-takes-new-host-for-backup.md)
 
 ### Bugs: origin and publisher
 
@@ -440,6 +451,9 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A spool disk that takes no write leaves no gaps](bug-unwritable-spool-leaves-no-gaps.md)
 - [One upload crashed the replicas or stopped every channel](bug-upload-stops-all-channels.md)
 - [A restored origin ignored witnesses whose answers were long](bug-witness-answers-time-out.md)
+- [A backlog that returns late stays out of the replay (a limit)](bug-backlog-stays-out-of-replay.md)
+- [A long pause of a publisher with two encoders repeats a segment (a limit)](bug-publisher-pause-repeats-segment.md)
+- [The alarm for missed media can be false without shared timestamps (a limit)](bug-skew-raises-missed-media-alarm.md)
 
 ### Bugs: edges, shields and steering
 
@@ -506,6 +520,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Viewers left healthy edges during an outage of the origin](bug-viewers-leave-edges-without-quorum.md)
 - [A restarted node forgot a recent channel](bug-window-evicts-recent-channel.md)
 - [The write timeout cut a long blocking reload before its refusal](bug-write-timeout-before-refusal.md)
+- [A loss of most CPU time for 2 s shed viewers](bug-brief-cpu-shortage-sheds-viewers.md)
+- [Pipelined health checks starved an edge's viewers](bug-health-checks-starve-viewers.md)
+- [A reset connection crashed the successor](bug-reset-connection-crashes-successor.md)
+- [A takeover spent its successors' CPU time on needless work](bug-takeover-saturates-successors.md)
 
 ### Bugs: replays
 
@@ -611,6 +629,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [video.js does not report the end of a live stream](bug-video-js-never-ends.md)
 - [An encoder's restart freezes VLC, GStreamer and ffmpeg](bug-vlc-freezes-after-restart.md)
 - [An encoder's restart stopped VLC in fMP4](bug-vlc-loses-init-section.md)
+- [Chromium's own player skipped the files of a long reload](bug-chromium-skips-files-of-a-reload.md)
+- [A DASH viewer's clock ran ahead of the media after an outage](bug-dash-clock-after-outage.md)
 
 ### Bugs: CDNs
 
@@ -700,6 +720,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Native clients lost trailing audio before each splice](bug-watch-loses-late-audio-before-splice.md)
 - [`watch --replay-for` exited at an earlier stream's end](bug-watch-replay-for-end.md)
 - [`watch --output -` died of SIGPIPE](bug-watch-sigpipe.md)
+- [A rotation of the authority stranded viewers on HTTPS](bug-authority-rotation-strands-viewers.md)
+- [The gateway redirected a player before the channel had started](bug-gateway-overflows-before-start.md)
 
 ### Bugs: the browser player
 
@@ -741,6 +763,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [An expired link ended a session over WebTransport at half-time](bug-browser-webtransport-link-expiry.md)
 - [The browser player never showed WebVTT in fMP4](bug-browser-webvtt-in-fmp4.md)
 - [Firefox froze over WebTransport](bug-firefox-freezes.md)
+- [Wrong answers of the player page](bug-page-wrong-answers.md)
 
 ### Bugs: security
 
@@ -778,6 +801,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Tunnels of playing viewers counted as unauthenticated](bug-tunnel-owner.md)
 - [A native viewer's ticket played over HLS for ever](bug-udp-ticket-plays-over-hls.md)
 - [Steering refused viewers for tickets that nobody used](bug-unused-tickets.md)
+- [A denied player's session never ended](bug-denied-player-keeps-its-session.md)
 
 ### Bugs: operations and monitoring
 
@@ -831,6 +855,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [An upgrade reset HLS connections, and garbled session counts](bug-upgrade-changes-formats.md)
 - [Nobody counted the viewers of adopted addresses](bug-viewers-of-adopted-addresses.md)
 - [The dashboard hid the viewers of dead edges](bug-viewers-of-dead-edges-are-not-counted.md)
+- [The bill lacked the packets after a connection's close](bug-bill-omits-bytes-after-close.md)
+- [Wrong statements of the dashboard and the report](bug-dashboard-and-report-statements.md)
+- [The bill lacked the responses that a successor finished](bug-records-lack-bytes-of-successor.md)
+- [A restart counted recent players as new joins](bug-restart-counts-players-as-joins.md)
 
 ### Bugs: benchmarks and tests
 
@@ -859,3 +887,4 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The test network races with its cleanup](bug-test-network-races-with-cleanup.md)
 - [Tests could skip in CI](bug-tests-skip-in-ci.md)
 - [Between machines, a benchmark moved viewers that a successor already served](bug-viewers-leave-an-address-that-is-taken-over.md)
+- [The benchmark misreports a machine whose link is full](bug-benchmark-misreports-a-congested-machine.md)

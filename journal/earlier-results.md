@@ -218,3 +218,23 @@ viewers left healthy edges, or lost a rendition by a rebalancing move. Hosts wit
 ![Viewers over time](../docs/images/cup-final-viewers.svg) ![Start time over time](../docs/images/cup-final-join-time.svg)
 
 The reports of these two sections are in `results/scale/`.
+
+## One region on 150 machines
+
+    spillway bench scenarios/one-region-broadcast.yaml --service-addresses=false --hosts ... --viewer-machines 80 --external-outage 30
+
+This is one region's whole audience: 8,000 viewers become 160,000 in 90 s, and 104,000 of them are modelled HLS players on real TCP and TLS. Segments have 1% of their size.
+Each of 60 edges has a machine of 6 cores, each steering node one of 8, and the viewers 80 more. The busiest edge is killed at 40 s, and another's machine is destroyed at 60 s.
+The network could not move an address between machines, so there is no takeover.
+
+| One run of b6edb598 | Native | HLS |
+|---|---|---|
+| Start p50 and p99 in the surge, ms | 51, 237 | 258, 1,560 |
+| Stall ratio | 0.00001 | 0.0036; at most 0.0009 with Content Steering |
+| Bitrate ratio | 0.998 | 0.982 |
+| Failover p99, ms | 2,929 | 10,000 or more. Players without Content Steering stop. |
+| Refused viewers | 0 | 47 |
+
+Over all viewers, that start p99 is 1,370 ms. **The run is not clean.** It has 2,201 violations of `failover`, 1,114 of `silent_stall`, 863 of `live_lag` and 2 of `capacity`. It is also invalid, because a generator was once 1.1 s late.
+At the peak an edge used 1.4 cores and a steering node 1.6. Hosts withheld 11% of the median edge machine's time, and 59% of the worst one's.
+[Its entry](one-region-broadcast.md) has all runs, and `results/scale/one-region-broadcast.json` the report.

@@ -71,7 +71,7 @@ The runs differ in that too, and the second had a quarter more viewer machines, 
 
 ## The third full run
 
-The same machines' sizes, seed 13, with the release's cheaper HLS join. [Scale](../docs/scale.md#one-region-between-machines) has its figures.
+The same machines' sizes, seed 13, with the release's cheaper HLS join. [Earlier results](earlier-results.md#one-region-on-150-machines) has its figures.
 Steering's peak fell from 2.3 to 1.6 cores, and the HLS start's p99 from 2,148 to 1,560 ms. But the median steering machine lost only 7% of its time instead of 36%, so the join's share of that is not known.
 
 The failover p99 of players with Content Steering rose from 3.1 to 3.5 s to 10 s or more, while their p50 stayed under 1.1 s. In both runs a few waited that long, and here they are over 1%.
