@@ -349,3 +349,18 @@ func TestPullAirsEachSegmentOnceThroughServerFaults(t *testing.T) {
 		})
 	}
 }
+
+// The track that the backup lacks can be the first to pass on a segment after the return.
+func TestPulledTrackReturnsToTheNewSessionInAnyOrder(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		track := chooseValue(random, "high", "audio")
+		model := serverModel{
+			servers: []modelServer{
+				{faults: []serverFault{{faultFails, "", 15 * time.Second, 33 * time.Second}}},
+				{encoder: 1, omittedTrack: track, faults: []serverFault{{faultFails, "", 29 * time.Second, modelEndTime}}},
+			},
+			pullStart: time.Duration(4000+random.IntN(1000)) * time.Millisecond, maxDelay: 40 * time.Millisecond, maxLostCounts: map[string]int{track: 11},
+		}
+		model.checkPull(t)
+	})
+}

@@ -180,7 +180,7 @@ func (t *track) waitForPeers(ctx context.Context, next *cursor, fetched position
 		switch {
 		case other == t || other.isText || !other.passed.hasRecords() || !o.isRedundant():
 			return false
-		case !t.hasRecords() || t.isText && t.Generation < o.RequiredGeneration:
+		case !t.hasRecords() || t.isText && t.Generation < o.RequiredGeneration || t.Generation+1 < o.RequiredGeneration && t.Generation < other.passed.Generation:
 			// Ingest would add the track to the session that the others leave.
 			return other.ingestedGeneration < o.RequiredGeneration && other.isDelivering(time.Now())
 		case other.isBorrowed() || !other.hasLiveBackup() || !other.isDelivering(time.Now().Add(-fetched.Duration)):
