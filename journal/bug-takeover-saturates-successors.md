@@ -10,7 +10,7 @@ Three edges used 45% of one core each, and one died. Most of its HLS players wai
 
 | Cause | Evidence | Fix |
 |---|---|---|
-| Each replica probed every connection in all ten rounds, also after its reset. It never learned the verdicts for other servers' clients. | 0.64 s of a supervisor's CPU time for 800 moved viewers | Servers send each other their verdicts. A connection then gets one probe, in case the reset is lost, and one after the orphan period. 0.12 s for 600 viewers. |
+| Each replica probed every connection in all ten rounds, also after its reset. It never learned the verdicts for other servers' clients. | 0.64 s of a supervisor's CPU time for 800 moved viewers | Servers tell each other which connections are restored, or have answered a probe with a reset. Those get only one more, after the orphan period. |
 | An edge moves the viewers of a silent edge unless its address answers a probe within 2 s. On a successor that probe waited behind the viewers' own handshakes. | Manifests moved the players at 2.7 s, in the middle of their handshakes, and each dialled again. | An edge that has adopted the address needs no probe. |
 | The gates for needed and for surplus connections divided the idle time equally. | 45% of the handshakes were surplus, and these waited less than the needed ones. | The surplus gate gets only its share while a needed connection waits. |
 | A viewer's connection to the successor's own address, for its manifest, made its second connection to the adopted address surplus. | Read in the code | Connections are counted for each pair of addresses. |
@@ -30,6 +30,8 @@ We did not time the fixes apart in enough runs to tell their gains from that noi
 
 ## Wrong guesses
 
+- **One probe after a reset suffices.** The first fix did that, and the results above are of it: probes took 0.12 s for 600 viewers. It assumed independent losses. A model that tested it with bursts of loss
+  found that 2 to 16 of 590 viewers lost both, and waited 7.4 s or more. Silence proves nothing, so the probes now end only with the client's own reset.
 - **One goroutine applies all verdicts.** It took 4% of the supervisor's time.
 - **Restored sessions make their viewers wait at the gate for reconnections, which has a small share.** One pair of runs seemed to confirm it. A rule that sent these viewers to the other gate
   gained nothing (458 and 308 late, against 163 and 0), and counters then showed that only 5% of the connections use that gate.
@@ -45,5 +47,5 @@ We left it, because the same share serves a surge of newcomers.
 
 ## Tests
 
-`TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost`, `TestOrphanOfAnotherServerIsProbedOnceAfterEachOfItsVerdicts`, `TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent`,
+`TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost`, `TestOrphanOfAnotherServerIsProbedUntilItIsClosedOrRestored`, `TestViewersOfASilentEdgeMoveOnlyIfItsAddressStaysSilent`,
 `TestSurplusConnectionGetsNoIdleTimeWhileANeededOneWaits` and `TestClientNeedsItsConnectionsToEachAddressOfTheServer`. The case `takeover_on_half_idle_edges_stalls_viewers` remains an expected failure.

@@ -24,7 +24,7 @@ const (
 type orphanFilter struct {
 	mutex   sync.Mutex
 	orphans map[netip.AddrPort]orphanState
-	// endedRecords holds the records of the connections that this machine has reset or restored since takeEndedRecords.
+	// endedRecords holds the records of the connections that have reached stageClosed or stageRestored on this machine since takeEndedRecords.
 	endedRecords []byte
 	// hasEndedRecords is signalled when endedRecords grows.
 	hasEndedRecords chan struct{}
@@ -49,10 +49,10 @@ type orphanStage uint8
 const (
 	// stageOpen needs every probe.
 	stageOpen orphanStage = iota
-	// stageEnded follows a reset, or another machine's verdict. One probe finds out whether the client has received that.
+	// stageEnded follows a reset, which can be lost. It needs every probe, because silence proves nothing.
 	stageEnded
-	// stageVerified has had that probe, and gets only the final one.
-	stageVerified
+	// stageClosed follows the client's own reset in answer to a probe, or another machine's record. It gets only the final probe.
+	stageClosed
 	// stageRestored has a socket on this machine, which repeats its own segments.
 	stageRestored
 )
@@ -66,12 +66,17 @@ func (f *orphanFilter) recordVerdict(now time.Time, orphan *tcprepair.Segment, s
 		return
 	}
 	state.retryTime, state.stage = now.Add(orphanRetryInterval), stage
-	if f.orphans[orphan.Client] = state; stage != stageOpen {
-		f.endedRecords = appendRecord(f.endedRecords, dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client})
-		select {
-		case f.hasEndedRecords <- struct{}{}:
-		default: // The pending signal covers this record.
-		}
+	if f.orphans[orphan.Client] = state; stage == stageRestored {
+		f.appendEndedRecord(orphan)
+	}
+}
+
+// appendEndedRecord requires f.mutex.
+func (f *orphanFilter) appendEndedRecord(orphan *tcprepair.Segment) {
+	f.endedRecords = appendRecord(f.endedRecords, dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client})
+	select {
+	case f.hasEndedRecords <- struct{}{}:
+	default: // The pending signal covers this record.
 	}
 }
 
@@ -83,38 +88,35 @@ func (f *orphanFilter) takeEndedRecords() (records []byte) {
 }
 
 // addEndedRecords takes another server's takeEndedRecords. Only that server gets the answers of these clients.
-func (f *orphanFilter) addEndedRecords(now time.Time, records []byte) {
+func (f *orphanFilter) addEndedRecords(records []byte) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for ; len(records) >= recordLength; records = records[recordLength:] {
 		client := parseRecord([recordLength]byte(records)).Client
 		if state, isKnown := f.orphans[client]; state.stage != stageRestored && (isKnown || len(f.orphans) < maxOrphanCount) {
-			state.retryTime, state.stage = now.Add(orphanRetryInterval), stageEnded
+			state.stage = stageClosed
 			f.orphans[client] = state
 		}
 	}
 }
 
-// takeProbe reports whether client needs a probe now, which the caller then sends. isFinal selects every connection without a socket or a pending verdict.
-func (f *orphanFilter) takeProbe(now time.Time, client netip.AddrPort, isFinal bool) bool {
+// needsProbe reports whether client needs a probe now. isFinal selects every connection without a socket or a pending verdict.
+func (f *orphanFilter) needsProbe(now time.Time, client netip.AddrPort, isFinal bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch state := f.orphans[client]; {
-	case state.stage == stageRestored || state.retryTime.Sub(now) > orphanRetryInterval:
-		return false
-	case state.stage == stageEnded && !now.Before(state.retryTime):
-		state.stage = stageVerified
-		f.orphans[client] = state
-		return true
-	default:
-		return state.stage == stageOpen || isFinal
-	}
+	state := f.orphans[client]
+	return state.stage != stageRestored && state.retryTime.Sub(now) <= orphanRetryInterval && (state.stage != stageClosed || isFinal)
 }
 
 func (f *orphanFilter) selectAction(now time.Time, segment *tcprepair.Segment) (action orphanAction) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state, isKnown := f.orphans[segment.Client]
+	if segment.Flags&tcprepair.FlagRST != 0 && state.stage == stageEnded {
+		state.stage = stageClosed
+		f.orphans[segment.Client] = state
+		f.appendEndedRecord(segment)
+	}
 	if segment.Flags&tcprepair.FlagRST != 0 || !isKnown && len(f.orphans) >= maxOrphanCount {
 		return orphanIgnore
 	}

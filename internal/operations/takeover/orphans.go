@@ -46,7 +46,7 @@ func (a *Agent) addEndedRecords(records []byte) {
 	}
 	if m := a.getMember(parseRecord([recordLength]byte(records)).Server); m != nil {
 		if filter := m.orphans.Load(); filter != nil {
-			filter.addEndedRecords(time.Now(), records)
+			filter.addEndedRecords(records)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost(t *testing.T) {
 	filter, now, answer := newOrphanFilter(), time.Unix(1, 0), &tcprepair.Segment{Flags: tcprepair.FlagACK, AnswersProbe: true}
 	expectProbes := func(description string, expected ...bool) {
 		for index, isExpected := range expected {
-			if isProbed := filter.takeProbe(now, answer.Client, false); isProbed != isExpected {
+			if isProbed := filter.needsProbe(now, answer.Client, false); isProbed != isExpected {
 				t.Errorf("%s: isProbed is %t in round %d", description, isProbed, index)
 			}
 		}
@@ -59,10 +59,11 @@ func TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost(t *testing.T) {
 	filter.recordVerdict(now, answer, stageOpen)
 	expectProbes("after the repair of a hole", true, true)
 	filter.recordVerdict(now, answer, stageEnded)
-	expectProbes("while an answer would be ignored", false)
 	now = now.Add(orphanRetryInterval)
-	expectProbes("after a reset", true, false)
-	if !filter.takeProbe(now, answer.Client, true) {
+	expectProbes("after a reset and lost probes", true, true, true)
+	filter.selectAction(now, &tcprepair.Segment{Flags: tcprepair.FlagRST})
+	expectProbes("after the client's reset", false)
+	if !filter.needsProbe(now, answer.Client, true) {
 		t.Error("the final round omits a client that has been reset")
 	}
 	if filter.selectAction(now, answer) != orphanReport {
@@ -72,31 +73,27 @@ func TestOrphanIsProbedAgainOnlyIfItsVerdictCanBeLost(t *testing.T) {
 	expectProbes("after a lost report", true, true)
 	filter.recordVerdict(now, answer, stageRestored)
 	filter.recordVerdict(now, answer, stageEnded)
-	if now = now.Add(verdictTimeout); filter.takeProbe(now, answer.Client, true) {
+	if now = now.Add(verdictTimeout); filter.needsProbe(now, answer.Client, true) {
 		t.Error("a restored connection is probed")
 	}
 }
 
-func TestOrphanOfAnotherServerIsProbedOnceAfterEachOfItsVerdicts(t *testing.T) {
-	server, prober := newOrphanFilter(), &member{}
-	prober.orphans.Store(newOrphanFilter())
-	answer := &tcprepair.Segment{Server: netip.MustParseAddrPort("192.0.2.1:443"), Client: netip.MustParseAddrPort("198.51.100.1:5"), AnswersProbe: true}
-	agent := &Agent{membersByAddress: map[netip.Addr]*member{answer.Server.Addr(): prober}}
-	server.selectAction(time.Now(), answer)
+func TestOrphanOfAnotherServerIsProbedUntilItIsClosedOrRestored(t *testing.T) {
 	for _, test := range []struct {
-		stage         orphanStage
-		expectedCount int
-	}{{stageOpen, 5}, {stageEnded, 1}, {stageOpen, 0}, {stageEnded, 1}, {stageRestored, 1}} {
-		server.recordVerdict(time.Now(), answer, test.stage)
-		agent.handleDatagram(t.Context(), datagramEndedConnections, server.takeEndedRecords(), netip.AddrPort{})
-		probeCount := 0
-		for range 5 {
-			if prober.orphans.Load().takeProbe(time.Now().Add(time.Second), answer.Client, false) {
-				probeCount++
-			}
+		stage                 orphanStage
+		hasAnswered, isProbed bool
+	}{{stageOpen, true, true}, {stageEnded, false, true}, {stageEnded, true, false}, {stageRestored, false, false}} {
+		server, prober := newOrphanFilter(), &member{}
+		prober.orphans.Store(newOrphanFilter())
+		answer := &tcprepair.Segment{Server: netip.MustParseAddrPort("192.0.2.1:443"), Client: netip.MustParseAddrPort("198.51.100.1:5"), AnswersProbe: true}
+		agent := &Agent{membersByAddress: map[netip.Addr]*member{answer.Server.Addr(): prober}}
+		server.selectAction(time.Now(), answer)
+		if server.recordVerdict(time.Now(), answer, test.stage); test.hasAnswered {
+			server.selectAction(time.Now(), &tcprepair.Segment{Server: answer.Server, Client: answer.Client, Flags: tcprepair.FlagRST})
 		}
-		if probeCount != test.expectedCount {
-			t.Errorf("%+v: got %d probes", test, probeCount)
+		agent.handleDatagram(t.Context(), datagramEndedConnections, server.takeEndedRecords(), netip.AddrPort{})
+		if isProbed := prober.orphans.Load().needsProbe(time.Now(), answer.Client, false); isProbed != test.isProbed {
+			t.Errorf("%+v: isProbed is %t", test, isProbed)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (e *endpoint) probeConnections(ctx context.Context) error {
 		// Each machine has another order, so a verdict that another's probe has caused can still save this one's.
 		sender.ProbeConnections(ctx, func(yield func(dataplane.Connection) bool) {
 			for _, connection := range connections {
-				if resolver.filter.takeProbe(time.Now(), connection.Client, isFinal) && !yield(connection) {
+				if resolver.filter.needsProbe(time.Now(), connection.Client, isFinal) && !yield(connection) {
 					return
 				}
 			}

@@ -37,9 +37,11 @@ func (b *Binding) addOrphanRules(holdsOrphans bool) {
 	b.addRule(orphanOutboundChain, sourcePort.matchValue(encodeUint16(b.address.Port())...), tcpFlags.matchValue(tcprepair.FlagRST),
 		loadRecipient, changeSet(b.orphans, unix.NFT_DYNSET_OP_UPDATE), applyVerdict(expr.VerdictDrop))
 	b.addRule(orphanOutboundChain, loadRecipient, changeSet(b.orphans, dynsetDelete))
-	// A packet socket receives a packet for another host, and the IP stack drops it.
-	b.addRule(orphanInboundChain, matchTCPFlag(tcprepair.FlagACK), loadAddressAndPort(family.source, sourcePort), lookUpValue(b.orphans), changeSet(b.orphans, unix.NFT_DYNSET_OP_UPDATE),
-		setMetadata(expr.MetaKeyMARK, encodeUint32(orphanMark)...), setMetadata(expr.MetaKeyPKTTYPE, unix.PACKET_OTHERHOST))
+	// A packet socket receives a packet for another host, and the IP stack drops it. A client that has closed answers a probe without FlagACK.
+	for _, flag := range []byte{tcprepair.FlagACK, tcprepair.FlagRST} {
+		b.addRule(orphanInboundChain, matchTCPFlag(flag), loadAddressAndPort(family.source, sourcePort), lookUpValue(b.orphans), changeSet(b.orphans, unix.NFT_DYNSET_OP_UPDATE),
+			setMetadata(expr.MetaKeyMARK, encodeUint32(orphanMark)...), setMetadata(expr.MetaKeyPKTTYPE, unix.PACKET_OTHERHOST))
+	}
 }
 
 func loadAddressAndPort(address, port field) statement {
