@@ -238,3 +238,25 @@ The network could not move an address between machines, so there is no takeover.
 Over all viewers, that start p99 is 1,370 ms. **The run is not clean.** It has 2,201 violations of `failover`, 1,114 of `silent_stall`, 863 of `live_lag` and 2 of `capacity`. It is also invalid, because a generator was once 1.1 s late.
 At the peak an edge used 1.4 cores and a steering node 1.6. Hosts withheld 11% of the median edge machine's time, and 59% of the worst one's.
 [Its entry](one-region-broadcast.md) has all runs, and `results/scale/one-region-broadcast.json` the report.
+
+## The edge of version 0.6.0
+
+These were in the manual until [requests became cheaper](request-cost.md), and are from another host than that entry's runs of the same version.
+
+    sudo spillway bench peer core --duration 8s --seed 21 --viewers 110 --baseline OLD_PROGRAM
+    sudo spillway bench peer core --duration 8s --seed 21 --viewers 280 --max-bitrate 2.5Mbps --baseline OLD_PROGRAM
+
+Modelled players use the links of `broadcast.yaml`, and a core's time [includes the kernel's](../internal/bench/baseline/wholecore/doc.go), but no checkpoints or physical network card. Cells are viewers per core in three alternating rounds.
+
+| Server | 8 Mbit/s | Bitrate ratio | 2.5 Mbit/s |
+|---|---|---|---|
+| **Edge with `spillway tune`** | 265, **260**, 233 | 0.95 | 596, **564**, 544 |
+| Version 0.5.1 | 138, 148, 162 | 0.96 to 0.97 | 415, 385, 401 |
+| nginx 1.22 with BBR | 175, 164, 145 | 0.96 to 0.98 | 489, 404, 412 |
+| The same with `spillway tune` | 292, 273, 272 | 0.97 to 0.98 | 799, 647, 764 |
+
+An edge serves 1.6 and 1.3 times the HLS viewers of nginx with BBR, and 0.91 and 0.75 times those of tuned nginx. The targets of 2 and 1.2 are **missed**; [the floor](whole-core.md#why-tuned-nginx-was-cheaper) allows 1.24 for the second.
+[On a busier host](whole-core.md#final-runs) it served 212 to 231 at 8 Mbit/s, and a third fewer without `spillway tune`. nginx with CUBIC served 261 to 360 there, at a bitrate ratio of 0.85.
+
+Checkpoints and their copies [together](connection-checkpoints.md#together-with-the-copies) add 5 to 8% to the edges' CPU time at 8 Mbit/s, and 8 to **10.4%** at 1 Mbit/s, where two of four pairs of `spillway bench` missed the limit of 10%.
+A response waits 66 µs for them, and 1.6 ms at p99 on shared cores (`go test ./internal/edge/resumption -bench CopyDelay`).

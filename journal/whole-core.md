@@ -180,7 +180,7 @@ Start and bitrate are equal. Mobile viewers stalled more with long bursts in all
 ## Final runs
 
 These are viewers per core with seeds 21, 22 and 23, on b6edb598. The two bitrates ran side by side, and the servers in turn. All runs were valid.
-The first series, on a quiet host, is the [manual's table](../docs/performance.md#edge-throughput), and nobody stalled for a ratio over 0.00001. Its ratios in each round are:
+The first series, on a quiet host, was the [manual's table](earlier-results.md#the-edge-of-version-060), and nobody stalled for a ratio over 0.00001. Its ratios in each round are:
 
 | The tuned edge over | 8 Mbit/s | 2.5 Mbit/s |
 |---|---|---|
