@@ -31,7 +31,7 @@ We did not time the fixes apart in enough runs to tell their gains from that noi
 ## Wrong guesses
 
 - **One probe after a reset suffices.** The first fix did that, and the results above are of it: probes took 0.12 s for 600 viewers. It assumed independent losses. A model that tested it with bursts of loss
-  found that 2 to 16 of 590 viewers lost both, and waited 7.4 s or more. Silence proves nothing, so the probes now end only with the client's own reset.
+  found that 2 to 16 of 590 viewers lost both, and waited 7.4 s or more. Silence proves nothing, so the probes now end only with the client's own reset. In one run each, the probes then took 0.11 s for 600 viewers, and none of 583 and 571 viewers with bursts of loss waited over 5 s.
 - **One goroutine applies all verdicts.** It took 4% of the supervisor's time.
 - **Restored sessions make their viewers wait at the gate for reconnections, which has a small share.** One pair of runs seemed to confirm it. A rule that sent these viewers to the other gate
   gained nothing (458 and 308 late, against 163 and 0), and counters then showed that only 5% of the connections use that gate.
