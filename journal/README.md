@@ -102,6 +102,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [What checkpoints, their copies and the supervisor cost a request](checkpoint-cost.md)
 - [What an HLS request costs in the handler](hls-request-cost.md)
 - [An edge's requests without net/http's server](request-loop.md)
+- [The cost of a request: targets and results](request-cost.md)
 
 ### Admission and overload
 
@@ -347,6 +348,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A pull never fetched a skipped segment again](bug-pull-never-retries-skipped-segment.md)
 - [Each track of a pull could change the server](bug-pull-server-selection.md)
 - [A pull took a rotating host for a backup](bug-pull-takes-new-host-for-backup.md)
+- [A track that returned to a pull joined the backup's session](bug-returning-track-joins-old-session.md)
 
 ### Bugs: origin and publisher
 

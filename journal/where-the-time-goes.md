@@ -6,7 +6,7 @@ One machine of 32 cores saturates at about 5,000 viewers of `cup-final-broadcast
 
 1. In a quarter of a region with the cup final's 2,700 viewers for each edge, 65% of them on HLS: which role takes the machines' time, and who are the slowest joins?
 2. At full size, with 2,643 nodes and 6.5 million viewers: does anything saturate that a region does not show? A pilot with an eighth of the audience gives the number of machines, and the share of HLS viewers that they carry.
-3. What does a [cheaper request](request-loop.md) change in both?
+3. What does a [cheaper request](request-cost.md) change in both?
 
 **The answers.** With the real share of HLS, the edges' time for requests ran out first, and a quarter of a region now carries its audience.
 At full size, the machines that we had decide the result: steering, the shields and the origin have room, and the last viewers are those of machines whose hosts withheld their time. **No run here is valid**, because some generator was late in each.
