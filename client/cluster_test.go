@@ -44,6 +44,11 @@ type testCluster struct {
 // startCluster returns options for a replay, which never skips however slow the machine is.
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
+	return startSerialCluster(t)
+}
+
+// startSerialCluster is for a test that does not retry a refusal. An edge counts the CPU time of all tests in its process as its own.
+func startSerialCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, source: feedtest.NewSource(), edges: map[netip.AddrPort]*nodetest.Node{}}
 	for range historyLength {
 		c.publishSegment()

@@ -15,7 +15,7 @@ import (
 )
 
 func TestSessionsEndAtSessionExpOnEveryTransport(t *testing.T) {
-	c := startCluster(t)
+	c := startSerialCluster(t)
 	c.openViewer(passAll).readSegments(1)
 	endTime := time.Now().Add(8 * time.Second).Truncate(time.Second)
 	mintToken := func(audience auth.Audience) string {

@@ -25,3 +25,9 @@ The two of those three that were traced had filler in the audio at the freeze, s
 With the kernel's automatic groups, a nice value counts only within one process session. It therefore protects the encoder from CI's other packages, but not from other users of the machine.
 
 **Rejected: excusing a freeze while the source is late.** An edge that delays a playlist looks the same to the page. These tests need cores that are not oversubscribed tenfold.
+
+## An edge shares its process with other tests
+
+With the race detector on a loaded machine, `TestSessionsEndAtSessionExpOnEveryTransport` got status 503 for its one HLS join in 4 of 36 runs of its package.
+A log of the load reports showed edges without a viewer that called themselves saturated, because they measured the CPU time of the package's other clusters. That refusal is right for a real edge.
+The test now runs before the parallel ones. Its checks are unchanged.
