@@ -17,7 +17,7 @@
   consecutive frames contains its time with a margin of 30 s on both sides, or until shared timestamps of an encoder that ran at the same time show its frames.
   If the span breaks first, the candidate becomes a copy in `NAME.missed`, which raises no alarm. A publisher marks the records of its earlier process, whose ages rest on the wall clock.
   If those ages put a record before one that its spool has already uploaded, the origin moves it after that one, so the backlog of the third row is in the channel.
-- **Tests.** `internal/origin/timeline/proof_test.go`. The oracle of `TestRandomEncoders` now permits no discarded frame, whatever the skew, except before a stream's first picture.
+- **Tests.** `internal/origin/timeline/proof_test.go`. The oracle of `TestRandomEncoders` now permits no discarded frame, whatever the skew.
 
 ## Options
 
@@ -26,7 +26,7 @@
 | Correct each estimate, such as by the uplink's round trip | Not built. [Some delays are invisible](bug-takeover-misjudges-encoder-delay.md), so the next trigger would lose media again. |
 | Keep every standby segment | Not built. It doubles the disk for the whole retention. |
 | Raise the alarm for every copy | Not built. Every unlocked takeover would raise it. |
-| Treat a stream's start as a break | Not built. Every steady pair would leave 30 s of copies. A standby's frames from before the first picture on air are discarded if they seem later than it. |
+| Treat a stream's start as a break | Rejected at first, because every pair leaves 30 s of copies. [Built later](bug-frames-before-first-picture.md). |
 | Verify a locked session once per input | Built first. It kept needless copies in 10 of 24 cases of a jump, because the primary had stopped before the delayed standby reached the jump. A session now stays verified. |
 | End a stream of copies 30 s after its last copy | Built first. A backlog's missed media then ended 20 s later than before. |
 

@@ -22,4 +22,4 @@ Comparing only with the other session's newest candidate can stop the timeline: 
 
 ## Cost
 
-One entry without sound precedes the change, and its pictures repeat with sound. With shared timestamps they do not, and that sound is missed media.
+One entry without sound preceded the change, [until the origin held that entry](bug-stopped-audio-leaves-silent-entry.md).

@@ -165,23 +165,11 @@ func (b *broadcast) getPassedTime(instant time.Duration) (passedTime time.Durati
 	return passedTime
 }
 
-// measureLoss returns the longest part of sent that the origin has discarded. Whatever the skew, only that before the first picture of a stream may be.
-func (b *broadcast) measureLoss(sent *segment) time.Duration {
-	saved := slices.Concat(b.entries, b.missed, b.copies)
-	for index, first := range b.entries {
-		if source := first.getSegment(); source != nil && (index == 0 || b.entries[index-1].isEnd) && !b.isLocked {
-			preroll := interval{source.content.start - tolerance - b.getUnknownSkew(source.content), source.content.start}
-			saved = append(saved, entry{segments: [2]*segment{{content: preroll}}})
-		}
-	}
-	return measureMissing(sent.content, saved)
-}
-
 // checkLoss permits missing content only if it was not saved in time, and is among the missed media.
 func (b *broadcast) checkLoss() error {
 	for _, sent := range b.listAccepted() {
 		switch limit := tolerance + b.getUnknownSkew(sent.content); {
-		case b.measureLoss(sent) > 0:
+		case measureMissing(sent.content, slices.Concat(b.entries, b.missed, b.copies)) > 0:
 			return fmt.Errorf("silent loss: %v is neither in the channel nor among the missed media", sent)
 		case measureMissing(sent.content, b.entries) <= limit:
 		case measureMissing(sent.content, slices.Concat(b.entries, b.missed)) > limit:

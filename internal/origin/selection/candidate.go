@@ -36,6 +36,8 @@ type Candidate struct {
 	Pause Pause
 	// LiveTracks is Tracks without late segments.
 	LiveTracks Tracks
+	// AwaitsAudio means that only its successor can show whether its audio is late or has stopped.
+	AwaitsAudio bool
 	// Predecessor is the candidate after which this one is no discontinuity, or zero.
 	Predecessor upload.CandidateKey
 	// Shortfall is how much shorter it is than the previous candidate of its session, or else than TargetDuration.

@@ -24,7 +24,8 @@ type Span struct {
 	TimestampOffset, Drift time.Duration
 	AudioCount             int
 	// Last is its newest candidate.
-	Last         upload.CandidateKey
+	Last upload.CandidateKey
+	// BeginsStream serves version 7, which discards a standby's frames from before a stream's first picture.
 	BeginsStream bool
 }
 
@@ -101,8 +102,7 @@ func (s *Selector) evaluateProof(candidate *Candidate, clock time.Duration) proo
 	}
 	earliestStart, latestEnd := candidate.EarliestStart-maxEncoderSkew, max(candidate.MaxEnd, candidate.LatestEnd)+maxEncoderSkew
 	for index, span := range s.Spans {
-		// A stream begins with the first frame on air, so earlier frames of a standby are not part of it.
-		hasStart := span.Start <= earliestStart || span.BeginsStream && span.Start-maxEncoderSkew-candidate.TargetDuration <= earliestStart
+		hasStart := span.Start <= earliestStart || !s.IsVersion8 && span.BeginsStream && span.Start-maxEncoderSkew-candidate.TargetDuration <= earliestStart
 		switch {
 		case candidate.HasRestoredAges || !hasStart:
 		case latestEnd <= span.End:

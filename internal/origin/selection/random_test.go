@@ -37,12 +37,12 @@ type interval struct{ Start, End time.Duration }
 type record struct {
 	Candidate
 	// content is the true time of its pictures.
-	content                          interval
-	publisherIndex                   int
-	submitTime, saveTime             time.Duration
-	decisionTime                     time.Duration
-	decision                         *Decision
-	isDelayed, isFirst, beginsStream bool
+	content              interval
+	publisherIndex       int
+	submitTime, saveTime time.Duration
+	decisionTime         time.Duration
+	decision             *Decision
+	isDelayed, isFirst   bool
 }
 
 type broadcast struct {
@@ -217,7 +217,6 @@ func (b *broadcast) checkDecisions() error {
 			return fmt.Errorf("accounting: %+v has two decisions", decided.Candidate)
 		}
 		if decided.decision, decided.decisionTime = &decision, times[index]; decision.State == upload.StateAppended {
-			decided.beginsStream = len(entries) == 0 || entries[len(entries)-1].Kind == upload.KindEnd
 			entries = append(entries, decided)
 		}
 	}
@@ -258,16 +257,12 @@ func (b *broadcast) checkOrder(entries []*record) error {
 	return nil
 }
 
-// checkDiscarded expects every frame in the timeline or its missed media, whatever the estimates. Only without shared timestamps,
-// those that precede a stream by less than the skew and tolerance may be discarded.
+// checkDiscarded expects every frame in the timeline or its missed media, whatever the estimates.
 func (b *broadcast) checkDiscarded() error {
 	var saved []*record
 	for _, next := range b.records {
 		if decision := next.decision; decision != nil && (decision.State != upload.StateCovered || decision.NeedsCopy) {
 			saved = append(saved, next)
-		}
-		if next.beginsStream && !next.HasTimestamp {
-			saved = append(saved, &record{content: interval{next.content.Start - b.maxSkew - tolerance, next.content.Start}})
 		}
 	}
 	for _, next := range b.records {

@@ -46,7 +46,7 @@ func (s *Selector) selectCandidates(clock time.Duration) (decisions []Decision) 
 			decisions = s.dropPassed(decisions, session)
 		}
 		if isContinuing {
-			if len(selected.Held) == 0 || s.isEarly(&selected.Held[0], clock) {
+			if len(selected.Held) == 0 || s.isEarly(&selected.Held[0], clock) || s.awaitsAudio(selected, clock) {
 				return decisions
 			}
 		} else if selected = s.selectEarliest(clock); selected == nil || clock < s.getWaitDeadline(selected) {

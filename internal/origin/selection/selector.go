@@ -149,6 +149,9 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 		s.widenBounds(session, &candidate)
 	}
 	candidate.Pause, candidate.LiveTracks = candidate.findPause(last), candidate.Tracks
+	if s.IsVersion8 {
+		session.recordAudioLag(&candidate)
+	}
 	s.recordRewind(session, &candidate)
 	session.narrowIntervals(&candidate, s.IsVersion7)
 	session.RecentIndexes = appendBounded(session.RecentIndexes, candidate.Index, maxRecentIndexCount)

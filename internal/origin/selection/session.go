@@ -47,6 +47,8 @@ type EncoderSession struct {
 	StallLag time.Duration
 	// HasConstantLag means that the Lag of its last two candidates with pictures is equal.
 	HasConstantLag bool
+	// AudioLagEndClock is audioLagInterval after its last candidate that lacked audio.
+	AudioLagEndClock time.Duration
 	// SpoolTime is the origin's time at which Last was spooled, and AgeCorrection what correctRestoredAges has added to it.
 	SpoolTime, AgeCorrection time.Duration
 }

@@ -135,7 +135,7 @@ func (b *broadcast) checkChangingBroadcast() error {
 	for _, decision := range decisions {
 		next := b.records[slices.IndexFunc(b.records, func(r *record) bool { return r.CandidateKey == decision.CandidateKey })]
 		if next.decision = &decision; decision.State == upload.StateAppended && next.Kind == upload.KindMedia {
-			next.beginsStream, entries = len(entries) == 0, append(entries, next)
+			entries = append(entries, next)
 		}
 	}
 	if err := b.checkDiscarded(); err != nil || !entries[0].HasTimestamp {

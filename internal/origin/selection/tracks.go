@@ -9,6 +9,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
+// audioLagInterval is the time without lagging audio after which a lag is a fault. Audio files that are longer than the video's cause a regular one.
+const audioLagInterval = 30 * time.Second
+
 // Tracks summarizes which renditions and audio tracks of a candidate have the encoder's media.
 type Tracks struct {
 	// AudioCount includes deferred tracks. It is 1 if the ladder has no separate audio.
@@ -51,6 +54,10 @@ func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) 
 	if !next.hasPictures() {
 		return nil
 	}
+	if next.AwaitsAudio && !session.IsLive(clock) {
+		next = new(*next)
+		next.markAudioStopped()
+	}
 	for _, other := range s.Sessions {
 		skipsPictures := len(other.Held) > 0 && other.getResumeTime() > max(next.getStart(), s.VideoEnd)+tolerance
 		if next.Session == s.Newest.Session && session.isOutpacedBy(other) && !other.IsRewound && other.IsLive(clock) && !skipsPictures {
@@ -65,4 +72,36 @@ func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) 
 		}
 	}
 	return nil
+}
+
+// lacksAudio reports whether the audio for most of the pictures of c is left to a later candidate.
+func (c *Candidate) lacksAudio() bool { return c.hasPictures() && c.AudioLag > c.Duration/2 }
+
+// markAudioStopped records that no later candidate has the audio that c lacks.
+func (c *Candidate) markAudioStopped() {
+	c.HasStoppedTrack = true
+	c.Tracks.AudioCount--
+}
+
+// recordAudioLag sets AwaitsAudio of next, which is about to become s.Last, and resolves that of its predecessor.
+func (s *EncoderSession) recordAudioLag(next *Candidate) {
+	if index := len(s.Held) - 1; index >= 0 && s.Held[index].AwaitsAudio {
+		previous := &s.Held[index]
+		previous.AwaitsAudio = false
+		if next.HasStoppedTrack && next.Tracks.AudioCount < previous.Tracks.AudioCount {
+			previous.markAudioStopped()
+		}
+	}
+	if next.lacksAudio() {
+		next.AwaitsAudio = next.SaveClock >= s.AudioLagEndClock && !next.beginsSession() && !next.HasEndList
+		s.AudioLagEndClock = next.SaveClock + audioLagInterval
+	}
+}
+
+// awaitsAudio reports whether the next candidate of active waits for its successor, which shows whether a standby must replace both.
+// Players need that successor's audio for its pictures, so the wait does not delay them.
+func (s *Selector) awaitsAudio(active *EncoderSession, clock time.Duration) bool {
+	return active.Held[0].AwaitsAudio && active.IsLive(clock) && slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
+		return other != active && other.IsLive(clock) && other.Last.hasPictures() && !other.Last.lacksAudio()
+	})
 }

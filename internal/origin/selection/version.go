@@ -6,7 +6,8 @@ import "time"
 // So the rules of command version 6 apply until EnableVersion, and leave the fields that later versions have added at zero.
 
 // EnableVersion switches to the rules of the command version, which never decreases.
-// Version 7 has those of proof.go and input.go, and the bounded wait for a backlog. Version 8 extends awaitsUnknownStandby.
+// Version 7 has those of proof.go and input.go, and the bounded wait for a backlog.
+// Version 8 has awaitsAudio, extends awaitsUnknownStandby, and needs a proof at the start of a stream too.
 func (s *Selector) EnableVersion(version int) {
 	if version >= 7 && !s.IsVersion7 {
 		for _, session := range s.Sessions {

@@ -339,12 +339,12 @@ func TestLateSegmentsFollowTheirCandidate(t *testing.T) {
 	l.uploadAt(4*second, l.newCandidate("b2"), l.newCandidate("d1", withAge(4*second)))
 	for range 2 {
 		result := l.uploadAt(5*second, newLate("a1"), newLate("b2"), newLate("c1"), newLate("d1"), newLate("e1"))
-		l.requireDecisions(result, "saved [{appended 1} {held 0} {covered 0} {missed 1} {covered 0}]")
+		l.requireDecisions(result, "saved [{appended 1} {held 0} {covered 0} {missed 2} {covered 0}]")
 	}
 	l.advanceTo(10 * second)
 	l.requireLabels("match", "a1 | b2")
 	l.requireLabels(missedName, "d1")
-	for label, entry := range map[string]*media.Entry{"a1": l.Channels["match"].Entries[0], "b2": l.Channels["match"].Entries[1], "d1": l.Channels[missedName].Entries[0]} {
+	for label, entry := range map[string]*media.Entry{"a1": l.Channels["match"].Entries[0], "b2": l.Channels["match"].Entries[1], "d1": l.Channels[missedName].Entries[1]} {
 		if late := entry.Renditions[1]; late.Digest != media.ComputeDigest([]byte("late "+label)) || late.Late != (label != "b2") {
 			t.Errorf("expected the late segment of %s, got %+v", label, late)
 		}

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -38,18 +37,6 @@ func TestSkewOfATakeoverRaisesNoAlarm(t *testing.T) {
 	l.uploadRuns(l.scheduleRun("a", 1, 2, 0), l.scheduleRun("b", 3, 10, 900*millisecond))
 	l.uploadAt(l.now, l.newCandidate("a3", withAge(l.now-6*second)))
 	testutil.ExpectFailure(t, "skew-raises-missed-media-alarm", "a3 is missed", func() error { return l.checkState("a3", upload.StateCovered) })
-}
-
-func TestStandbysFramesFromBeforeTheFirstPictureAreKept(t *testing.T) {
-	l := newTestLog(t)
-	// b is 6.3 s behind the source, and has begun with two segments that a lacks.
-	l.uploadRuns(l.scheduleRun("a", 3, 40, 0), l.scheduleRun("b", 1, 20, 6300*millisecond))
-	testutil.ExpectFailure(t, "frames-before-first-picture-are-discarded", "b1 is discarded", func() error {
-		if key := (upload.CandidateKey{Session: 'b', Index: 1}); l.GetDecision("match", key).State == upload.StateCovered && !l.hasCopy("match", key) {
-			return errors.New("b1 is discarded")
-		}
-		return nil
-	})
 }
 
 func TestRestoreWithoutAWitnessUsesNoSequenceNumberAgain(t *testing.T) {

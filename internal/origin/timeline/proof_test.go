@@ -54,9 +54,17 @@ func formatRun(session string, first, last int) string {
 	return strings.Join(labels, " ")
 }
 
+func TestStandbysFramesFromBeforeTheFirstPictureAreKept(t *testing.T) {
+	l := newTestLog(t)
+	// b is 6.3 s behind the source, and has begun with two segments that a lacks.
+	l.uploadRuns(l.scheduleRun("a", 3, 60, 0), l.scheduleRun("b", 1, 55, 6300*millisecond))
+	l.requireLabels(missedName, "")
+	l.requireCopies(formatRun("b", 1, 14))
+}
+
 func TestSteadyStandbyLeavesNoCopy(t *testing.T) {
 	l := newTestLog(t)
-	l.uploadRuns(l.scheduleRun("a", 1, 60, 0), l.scheduleRun("b", 2, 59, 700*millisecond))
+	l.uploadRuns(l.scheduleRun("a", 1, 75, 0), l.scheduleRun("b", 17, 74, 700*millisecond))
 	if reservedCount := len(l.Selections["match"].Reserve); l.Channels[missedName] != nil || reservedCount > 16 {
 		t.Errorf("expected no missed media and at most 16 reserved candidates, got %+v and %d", l.Channels[missedName], reservedCount)
 	}
@@ -65,7 +73,7 @@ func TestSteadyStandbyLeavesNoCopy(t *testing.T) {
 func TestTakeoverKeepsCopiesWithoutAnAlarm(t *testing.T) {
 	l := newTestLog(t)
 	// a is 6 s behind the source, so only b has the content of b38 to b40.
-	l.uploadRuns(l.scheduleRun("a", 1, 37, 6*second), l.scheduleRun("b", 5, 80, 0), l.scheduleRun("c", 45, 79, 0))
+	l.uploadRuns(l.scheduleRun("a", 1, 37, 6*second), l.scheduleRun("b", 20, 80, 0), l.scheduleRun("c", 45, 79, 0))
 	l.requireLabels("match", formatRun("a", 1, 37)+" | "+formatRun("b", 41, 80))
 	l.requireCopies(formatRun("b", 26, 40) + " | " + formatRun("c", 45, 55))
 	l.requireDecisions(l.uploadAt(l.now, l.newCandidate("b40")), "saved [{covered 0}]")
@@ -283,7 +291,7 @@ func TestBacklogFollowsItsSpoolsEarlierUploadsAfterAStepOfTheClock(t *testing.T)
 }
 
 func TestLateMediaOfACoveredGapNeedsAProof(t *testing.T) {
-	for expected, isLocked := range map[string]bool{"b3": false, "": true} {
+	for expected, isLocked := range map[string]bool{"b1 b2 | b4 b5 | b3": false, "": true} {
 		l := newTestLog(t)
 		getChange := func(index int) func(*upload.Entry) {
 			return func(entry *upload.Entry) {

@@ -80,22 +80,21 @@ func TestBackupAudioReplacesStoppedAudio(t *testing.T) {
 			return scheduleBroadcast(t, cutPeriod(prefix, 40, 13*segmentTicks), testTrack{name: "a", delay: delay}, testTrack{name: "v", delay: delay + 60*time.Millisecond})
 		}
 		source.pushEqualNames(dropUploads(scheduleEncoder("p", 0), "a/", 7*roundDuration+tick), scheduleEncoder("q", 45*time.Millisecond))
-		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 p7 |q7 q8 q9 q10 q11 q12", "v")
-		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 - |q7 q8 q9 q10 q11 q12", "a")
+		source.checkLabels("|p0 p1 p2 p3 p4 p5 p6 |q6 q7 q8 q9 q10 q11 q12", "v", "a")
 	})
 }
 
 func TestBackupReplacesAnEncoderWithAStoppedTrack(t *testing.T) {
 	t.Parallel()
 	for _, template := range []testTrack{{}, {width: 160}, {isEncrypted: true}} {
-		for _, track := range []string{"a", "high"} {
+		for track, gap := range map[string]string{"a": "", "high": "- "} {
 			for _, delay := range []time.Duration{tick, 12 * tick} {
 				runScheduled(t, fmt.Sprint(template.width, template.isEncrypted, track, delay), func(t *testing.T, source *encoder) {
 					backup := template
 					backup.directory, backup.delay = "@backup/", delay
 					source.pushUploads(dropUploads(scheduleFFmpeg(t, "p", 9, template), track+"/", 4*roundDuration), scheduleFFmpeg(t, "q", 9, backup))
-					if labels := source.formatLabels(track); !regexp.MustCompile(`^\|p0 p1 p2 - \|(q2 )?q3 q4 q5 q6 q7 q8$`).MatchString(labels) {
-						t.Errorf("track %s is %q, expected one gap, and then the backup from that time on", track, labels)
+					if labels := source.formatLabels(track); !regexp.MustCompile(`^\|p0 p1 p2 ` + gap + `\|(q2 )?q3 q4 q5 q6 q7 q8$`).MatchString(labels) {
+						t.Errorf("track %s is %q, expected %q after p2, and then the backup from that time on", track, labels, gap)
 					}
 				})
 			}

@@ -71,13 +71,6 @@ func TestAudioThatOutlastsItsVideoIsSaved(t *testing.T) {
 	})
 }
 
-func TestEveryEntryHasSoundWhenThePrimarysAudioStops(t *testing.T) {
-	runScheduled(t, "standby with its own ID", func(t *testing.T, source *encoder) {
-		source.pushUploads(dropUploads(scheduleFFmpeg(t, "p", 9, testTrack{}), "a/", 4*roundDuration), scheduleFFmpeg(t, "q", 9, testTrack{directory: "@backup/", delay: tick}))
-		source.expectLabelFailure("stopped-audio-leaves-silent-entry", "a", "|p0 p1 p2 |q3 q4 q5 q6 q7 q8", `\|p0 p1 p2 - \|.*q8`)
-	})
-}
-
 func TestEncodersWithoutAnyDifferenceAreKeptApart(t *testing.T) {
 	runScheduled(t, "one sender with one cadence", func(t *testing.T, source *encoder) {
 		primary, backup := scheduleFFmpeg(t, "p", 5, testTrack{width: 160}), scheduleFFmpeg(t, "q", 8, testTrack{width: 160, delay: 45 * time.Millisecond})
