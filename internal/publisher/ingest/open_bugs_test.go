@@ -157,18 +157,6 @@ func TestMoveToALaggingBackupWithoutDatesRepeatsNothing(t *testing.T) {
 	})
 }
 
-func TestPullSavesARenditionThatOnlyThePausedPrimaryHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		servers := newServerPair(20)
-		servers.lacksTrack, servers.backup.startTime = "high", time.Now().Add(-300*time.Millisecond)
-		servers.primary.failBetween("/", 15*time.Second, 22*time.Second)
-		p := servers.pullFrom(t, 3*time.Second)
-		testutil.ExpectFailure(t, "pull-loses-rendition-that-backup-lacks", `^the entries have \d{3} of 1000 samples$`, func() error {
-			return p.checkSampleCount(cmafSource{name: "high"}, 20*dashSegmentLength)
-		})
-	})
-}
-
 func TestPullNoticesAnUnseenRestartWithTheSameBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The playlists fail until the second run has filled its window.

@@ -331,7 +331,7 @@ func TestPullAirsEachSegmentOnceThroughServerFaults(t *testing.T) {
 			servers: []modelServer{{faults: []serverFault{{faultFails, "", 15 * second, 33 * second}}}, {encoder: 1, omittedTrack: "audio"}}, maxLostCounts: map[string]int{"audio": 10},
 		},
 		"backup with another rendition": {servers: []modelServer{{omittedTrack: "high"}, {}}, hasCues: true, maxSessionCount: 1},
-		"video only on the primary":     {servers: []modelServer{{faults: outage}, {encoder: 1, omittedTrack: "high"}}, maxLostCounts: map[string]int{"high": 5}},
+		"video only on the primary":     {servers: []modelServer{{faults: outage}, {encoder: 1, omittedTrack: "high"}}, maxSessionCount: 1},
 		"shared audio":                  {servers: []modelServer{{faults: []serverFault{{faultFails, "low", 15 * second, modelEndTime}}}, {omittedTrack: "audio"}}, maxSessionCount: 1},
 		"audio stops":                   {servers: withFaults(audioStop, nil), hasCues: true},
 		"video stops":                   {servers: withFaults([]serverFault{{faultFreezes, "high", 15 * second, modelEndTime}}, nil)},

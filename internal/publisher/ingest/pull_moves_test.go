@@ -151,3 +151,21 @@ func TestMoveOfAPullBeginsAfterItsLastPictures(t *testing.T) {
 		servers.pullFrom(t, drawStartDelay(random)).expectPulledSegments(pulledTracks, 0, 7, 107, 120)
 	})
 }
+
+func TestPullSavesARenditionThatOnlyThePausedPrimaryHas(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		servers := newServerPair(20)
+		servers.lacksTrack, servers.backup.startTime = "high", time.Now().Add(-300*time.Millisecond)
+		servers.primary.failBetween("/", 15*time.Second, time.Duration(19000+random.IntN(3001))*time.Millisecond)
+		servers.pullFrom(t, drawStartDelay(random)).expectPulledSegments(pulledTracks, 0, 20)
+	})
+}
+
+func TestPullLosesNoTimeInAMoveToABackupWithFewerRenditions(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		servers := newServerPair(20)
+		servers.lacksTrack, servers.backup.startTime = "high", time.Now().Add(-300*time.Millisecond)
+		servers.primary.failBetween("/", 15*time.Second, time.Hour)
+		servers.pullFrom(t, drawStartDelay(random)).expectPulledSegments("low audio", 0, 7, 107, 120)
+	})
+}

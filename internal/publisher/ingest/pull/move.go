@@ -94,7 +94,7 @@ func compareMoves(a, b *move) int {
 	}
 }
 
-// isGain reports whether a stalled track would get media. If that costs all sound or all pictures, the track first
+// isGain reports whether a stalled track would get media. If that costs another track its media, the stalled one first
 // waits for its server, for up to maxRetryDuration and while the media stays listed. The caller holds the origin's mutex.
 func (m *move) isGain(now time.Time) bool {
 	return slices.ContainsFunc(m.offers, func(next *offer) bool {
@@ -103,15 +103,15 @@ func (m *move) isGain(now time.Time) bool {
 			return false // The selected server's encoder can be about to start too.
 		}
 		timeout := min(maxRetryDuration, playlist.measureRange(0, len(playlist.segments))-playlist.targetDuration)
-		return next.hasNewMedia && !next.isBorrowed && !t.isDelivering(now) && (now.Sub(t.passed.ProgressTime) > timeout || !m.dropsMediaType())
+		return next.hasNewMedia && !next.isBorrowed && !t.isDelivering(now) && (now.Sub(t.passed.ProgressTime) > timeout || !m.dropsTrack(now))
 	})
 }
 
-// dropsMediaType reports whether the pull's generation has audio or video that the next one would lack.
-func (m *move) dropsMediaType() bool {
+// dropsTrack reports whether the next generation would lack audio or video that has had a segment within maxRetryDuration.
+func (m *move) dropsTrack(now time.Time) bool {
 	return m.changesEncoder() && m.origin.hasTrack(func(t *track) bool {
-		return !t.isText && t.passed.hasRecords() && t.passed.Generation == m.generation &&
-			!slices.ContainsFunc(m.offers, func(next *offer) bool { return next.track.isAudio == t.isAudio })
+		return !t.isText && t.passed.hasRecords() && t.passed.Generation == m.generation && now.Sub(t.passed.ProgressTime) <= maxRetryDuration &&
+			!slices.ContainsFunc(m.offers, func(next *offer) bool { return next.track == t })
 	})
 }
 
