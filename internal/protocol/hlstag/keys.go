@@ -4,6 +4,8 @@ package hlstag
 import (
 	"slices"
 	"strings"
+
+	"github.com/bolero-sports/spillway/internal/media/attribute"
 )
 
 // KeyState holds the EXT-X-KEY lines in effect at the end of a playlist's text. The zero value is that of an empty playlist.
@@ -39,8 +41,17 @@ func (s *KeyState) AppendUnencryptedFile(text []byte) []byte {
 	return text
 }
 
-// EncryptsWholeFile reports whether keys encrypt the container as well as the samples.
-func EncryptsWholeFile(keys string) bool { return strings.Contains(keys, "METHOD=AES-128") }
+// EncryptsWholeFile reports whether one of the EXT-X-KEY lines in keys encrypts the container as well as the samples.
+func EncryptsWholeFile(keys string) bool {
+	const method = "AES-128"
+	for line := range strings.Lines(keys) {
+		// The first condition only avoids the parser's allocations.
+		if strings.Contains(line, method) && attribute.ParseList(line).GetValue("METHOD") == method {
+			return true
+		}
+	}
+	return false
+}
 
 func listKeyFormats(keys string) (formats []string) {
 	for line := range strings.Lines(keys) {

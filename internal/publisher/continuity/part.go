@@ -3,11 +3,11 @@ package continuity
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
@@ -144,6 +144,6 @@ func (p *part) readFirstTimestamp() remux.Timestamp {
 }
 
 // isOpaque reports whether all bytes of the file are encrypted.
-func (f *file) isOpaque() bool { return strings.Contains(strings.ToUpper(f.Keys), "METHOD=AES-") }
+func (f *file) isOpaque() bool { return hlstag.EncryptsWholeFile(f.Keys) }
 
 func (f *file) getEndOffset() time.Duration { return f.StartOffset + f.Duration }

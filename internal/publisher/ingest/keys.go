@@ -9,20 +9,18 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/attribute"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
-const (
-	// wholeFileMethod encrypts the container too, so only the playlist describes such a file.
-	wholeFileMethod = "AES-128"
-	identityFormat  = "identity"
-)
+const identityFormat = "identity"
 
 var absoluteURI = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*:`)
 
 // keyTag is an EXT-X-KEY line.
 type keyTag struct {
 	line, method, format string
-	hasIV                bool
+	// encryptsWholeFile means that only the playlist describes a file.
+	hasIV, encryptsWholeFile bool
 }
 
 // keySet is the key tags in effect, of which each key format has one.
@@ -36,9 +34,12 @@ func isExternalURI(uri string) bool {
 // withTag returns the keys that are in effect after an EXT-X-KEY line.
 func (s keySet) withTag(line string) (keySet, error) {
 	attributes := attribute.ParseList(line)
-	added := keyTag{line, attributes.GetValue("METHOD"), cmp.Or(attributes.GetValue("KEYFORMAT"), identityFormat), attributes.GetValue("IV") != ""}
+	added := keyTag{line, attributes.GetValue("METHOD"), cmp.Or(attributes.GetValue("KEYFORMAT"), identityFormat), attributes.GetValue("IV") != "", hlstag.EncryptsWholeFile(line)}
 	if added.method == "NONE" {
 		return nil, nil
+	}
+	if !added.encryptsWholeFile && strings.HasPrefix(strings.ToUpper(strings.TrimSpace(added.method)), "AES-") {
+		return nil, fmt.Errorf(`METHOD of a key for whole files must be "AES-128", got %.32q`, added.method)
 	}
 	// The URI is not quoted, because it can contain the ingest token.
 	if !isExternalURI(attributes.GetValue("URI")) || strings.Contains(line, "\r") {
@@ -52,7 +53,7 @@ func (s keySet) withTag(line string) (keySet, error) {
 }
 
 func (s keySet) encryptsWholeFiles() bool {
-	return slices.ContainsFunc(s, func(tag keyTag) bool { return tag.method == wholeFileMethod })
+	return slices.ContainsFunc(s, func(tag keyTag) bool { return tag.encryptsWholeFile })
 }
 
 // formatTags returns media.Rendition.Keys for the encoder's sequence number. Without an IV attribute that number
@@ -61,7 +62,7 @@ func (s keySet) formatTags(sequence uint64, isFMP4 bool) string {
 	var text []byte
 	for _, tag := range s {
 		text = append(text, tag.line...)
-		if !tag.hasIV && (tag.method == wholeFileMethod || tag.format == identityFormat && !isFMP4) {
+		if !tag.hasIV && (tag.encryptsWholeFile || tag.format == identityFormat && !isFMP4) {
 			text = fmt.Appendf(text, ",IV=0x%032X", sequence)
 		}
 		text = append(text, '\n')

@@ -44,6 +44,8 @@ func TestUnusableKeysAndByteRangesAreRefused(t *testing.T) {
 		`#EXT-X-KEY:METHOD=AES-128,URI="key"`:                                       "absolute URI of a key server",
 		`#EXT-X-KEY:METHOD=AES-128,URI="http://host.test/token/T/ingest/final/key"`: "absolute URI of a key server",
 		`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="data:` + strings.Repeat("a", 9000) + `"`: "at most 8192 bytes",
+		`#EXT-X-KEY:METHOD=AES-256,URI="https://keys.test/1"`:                       `must be "AES-128", got "AES-256"`,
+		`#EXT-X-KEY:METHOD=aes-128,URI="https://keys.test/1"`:                       `must be "AES-128", got "aes-128"`,
 		"#EXT-X-BYTERANGE:188@0":                                                    `segment "0.ts" must be a whole file`,
 	} {
 		_, err := parseMediaPlaylist(upload{path: "index.m3u8", body: []byte("#EXTM3U\n#EXTINF:2,\n" + tag + "\n0.ts\n")})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media/attribute"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 // localNames gives the files of one track their paths in ingest, relative to the track's directory.
@@ -83,7 +84,7 @@ func appendKeysWithIV(text []byte, listed *segment) []byte {
 	for _, key := range listed.keys {
 		attributes := attribute.ParseList(key)
 		isIdentity := cmp.Or(attributes.GetValue("KEYFORMAT"), identityFormat) == identityFormat
-		if attributes.GetValue("IV") == "" && (attributes.GetValue("METHOD") == wholeFileMethod || isIdentity && listed.initName == "") {
+		if attributes.GetValue("IV") == "" && (hlstag.EncryptsWholeFile(key) || isIdentity && listed.initName == "") {
 			text = fmt.Appendf(text, "%s,IV=0x%032X\n", key, listed.sequence)
 		}
 	}

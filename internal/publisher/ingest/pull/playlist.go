@@ -14,15 +14,16 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media/attribute"
+	"github.com/bolero-sports/spillway/internal/protocol/hlstag"
 )
 
 const (
 	defaultTargetDuration = 2 * time.Second
 	dateTag               = "#EXT-X-PROGRAM-DATE-TIME"
 	// mapTagPrefix precedes segment.initName in segment.tags.
-	mapTagPrefix                    = "#EXT-X-MAP:"
-	wholeFileMethod, identityFormat = "AES-128", "identity"
-	maxKeyCount                     = 16
+	mapTagPrefix   = "#EXT-X-MAP:"
+	identityFormat = "identity"
+	maxKeyCount    = 16
 )
 
 var (
@@ -264,7 +265,7 @@ func (s *segment) addKey(line string) error {
 
 // isOpaque reports whether the file is encrypted as a whole.
 func (s *segment) isOpaque() bool {
-	return slices.ContainsFunc(s.keys, func(key string) bool { return attribute.ParseList(key).GetValue("METHOD") == wholeFileMethod })
+	return slices.ContainsFunc(s.keys, hlstag.EncryptsWholeFile)
 }
 
 // getExtension returns that of the origin, which tells the container of an encrypted file.
