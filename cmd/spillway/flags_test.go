@@ -21,3 +21,25 @@ func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 	w.requireCommand("token", "final", "--lifetime", "30 M")
 	w.expectFailure(exitUsage, "--timeout must be positive, got 0s", "restart", "--timeout", "0")
 }
+
+func TestIngestUsesClearTextOnlyOnLoopbackUnlessAllowed(t *testing.T) {
+	for _, c := range []struct {
+		flags     listenFlags
+		variable  string
+		isRefused bool
+	}{
+		{listenFlags{address: ":8080"}, "", true},
+		{listenFlags{address: "[::]:8080"}, "", true},
+		{listenFlags{address: "192.0.2.1:8080"}, "0", true},
+		{listenFlags{address: "192.0.2.1:8080"}, "1", false},
+		{listenFlags{address: "192.0.2.1:8080", certificatePath: "ingest.pem"}, "", false},
+		{listenFlags{address: "127.0.0.1:8080"}, "", false},
+		{listenFlags{address: "[::1]:8080"}, "", false},
+		{listenFlags{address: "localhost:8080"}, "", false},
+	} {
+		t.Setenv(clearTextVariable, c.variable)
+		if err := c.flags.checkSource(newPublishCommand()); (err != nil) != c.isRefused {
+			t.Errorf("%+v got the error %v", c, err)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
+
+// clearTextVariable is no flag, so that it can be set before an upgrade and stay after a rollback.
+const clearTextVariable = "SPILLWAY_CLEAR_TEXT_INGEST"
 
 // listenFlags describe the server that receives from encoders, and the pulls from origins.
 type listenFlags struct {
@@ -71,7 +75,19 @@ func (f *listenFlags) checkSource(command *cobra.Command) error {
 	if len(f.pullURLs) > 0 && !flags.Changed("rendition-deadline") {
 		f.renditionDeadline = ingest.DefaultPullRenditionDeadline
 	}
-	return nil
+	return f.checkEncryption()
+}
+
+// checkEncryption precedes the listener, because an encoder sends its token before it reads any refusal.
+func (f *listenFlags) checkEncryption() error {
+	if isAllowed, _ := strconv.ParseBool(os.Getenv(clearTextVariable)); isAllowed || f.address == "" || f.certificatePath != "" {
+		return nil
+	}
+	// openListener reports an invalid address.
+	if address, err := net.ResolveTCPAddr("tcp", f.address); err != nil || address.IP.IsLoopback() {
+		return nil //nolint:nilerr // See above.
+	}
+	return newUsageError("--listen %s is no loopback address, so the encoder's token would cross the network in clear text: add --tls-certificate and --tls-key, or set %s=1", f.address, clearTextVariable)
 }
 
 // parsePulls omits each URL from its errors, because that can hold a credential.

@@ -52,7 +52,7 @@ func (n *Node) start() error {
 	defer logFile.Close()
 	command := n.newCommand(n.sandbox.GetExecutable(), n.listArguments()...)
 	command.Dir = n.sandbox.options.Directory
-	command.Env = append(os.Environ(), clockOffsetVariable+"="+n.getPath(".clock"))
+	command.Env = append(os.Environ(), clockOffsetVariable+"="+n.getPath(".clock"), "SPILLWAY_CLEAR_TEXT_INGEST=1")
 	command.Stdout, command.Stderr = logFile, logFile
 	child, err := process.Start(command)
 	if err != nil {

@@ -1,0 +1,8 @@
+# The ingest token crossed the network in clear text by default
+
+- **Found by** a model that listed the manual's limits.
+- **Symptom and cause.** `publish --listen` served plain HTTP on any address. Whoever read one upload could go on air on every channel of that publisher.
+- **Fix.** Without `--tls-certificate`, the command starts only on a loopback address, or with `SPILLWAY_CLEAR_TEXT_INGEST=1`.
+- **Options.** A refusal of each request comes too late, because the request has the token. An earlier version refuses an unknown flag or configuration key, so neither could be set before an upgrade.
+- **Cost.** A publisher that receives plain HTTP from another machine needs the variable before its upgrade.
+- **Test.** `TestIngestUsesClearTextOnlyOnLoopbackUnlessAllowed`.
