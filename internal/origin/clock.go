@@ -21,11 +21,8 @@ type clockOffset struct {
 	receiveTime   time.Time
 }
 
-// recordMessage takes the time that the peer's message states. An older version states 0.
+// recordMessage takes the time that the peer's message states.
 func (c *clockOffset) recordMessage(sentUnixNanos int64, receiveTime time.Time) {
-	if sentUnixNanos == 0 {
-		return
-	}
 	sample := time.Unix(0, sentUnixNanos).Sub(receiveTime)
 	if c.sentUnixNanos == 0 || sentUnixNanos < c.sentUnixNanos-int64(offsetLifetime) {
 		*c = clockOffset{offset: sample}

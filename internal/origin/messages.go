@@ -28,7 +28,7 @@ const (
 	reconnectInterval = 50 * time.Millisecond
 )
 
-var errIncompatiblePeer = errors.New("the peer runs a release whose log has version 1 or 2; upgrade it")
+var errIncompatiblePeer = errors.New("the peer runs a release before 0.6.0; stop all replicas and upgrade them")
 
 // peerLink holds the connections to another replica. The server's mutex guards its fields.
 type peerLink struct {

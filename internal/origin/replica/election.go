@@ -139,7 +139,7 @@ func (r *Replica) advanceClock() {
 	if version := r.getCommonVersion(); version > r.state.CommonVersion {
 		step.CommonVersion = version
 	}
-	step.SetChannelRetention(r.config.ChannelRetention, r.state.CommonVersion)
+	step.ChannelRetention = r.config.ChannelRetention
 	// Only a selection needs the times, which double the size of a step.
 	if len(r.state.Selections) > 0 {
 		step.SavedAt, step.Time = r.host.GetWallTime(), r.state.ReadTime(r.config.ID, r.host.GetReplicaTime)

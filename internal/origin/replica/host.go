@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -139,7 +140,7 @@ type Report struct {
 	IsDiskFull       bool
 	// SyncTicks is the duration of the last sync of the log, or of the running one if that is longer.
 	SyncTicks uint64
-	// CommandVersion is the sender's timeline.CommandVersion, or 0 if that is below 3.
+	// CommandVersion is the sender's timeline.CommandVersion.
 	CommandVersion int
 	// IsLinkLossy is set while the messages of both peers reach the sender with gaps.
 	IsLinkLossy bool
@@ -147,9 +148,8 @@ type Report struct {
 	CopyTicks [Count]uint64
 }
 
-// IsCompatible is false for a sender whose log has version 1 or 2, and which therefore reports no CommitTerm.
-// It would acknowledge an entry without storing the fields and files that it does not know.
-func (r Report) IsCompatible() bool { return r.CommitTerm != 0 }
+// IsCompatible is false for a sender that would acknowledge an entry without storing the fields and files that it does not know.
+func (r Report) IsCompatible() bool { return r.CommandVersion >= timeline.CandidateCommandVersion }
 
 // Position identifies a log entry.
 type Position struct{ Term, Index uint64 }

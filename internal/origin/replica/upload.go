@@ -73,11 +73,6 @@ func (r *Replica) BeginUpload(entries []upload.Entry) (uploadID uint64) {
 // newCommand returns a command that all replicas apply by the same rules, also during an upgrade.
 func (r *Replica) newCommand(entries []upload.Entry) timeline.Command {
 	command := timeline.NewCommand(r.drawNonce(), entries, r.config.Retention)
-	for _, peer := range r.peers {
-		if peer.hasAnswered() {
-			command.Version = min(command.Version, max(peer.report.CommandVersion, timeline.CandidateCommandVersion))
-		}
-	}
 	command.CommonVersion = r.getCommonVersion()
 	return command
 }

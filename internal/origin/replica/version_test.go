@@ -9,10 +9,10 @@ import (
 	"github.com/bolero-sports/spillway/internal/origin/timeline"
 )
 
-// versionRecorder makes one replica report olderVersion, and has the highest versions of the commands since.
+// versionRecorder makes one replica report olderVersion, and has the highest common version of the commands since.
 type versionRecorder struct {
 	olderID                              uint64
-	olderVersion, version, commonVersion int
+	olderVersion, commonVersion int
 }
 
 func (r *versionRecorder) tamperMessage(message *replica.Message) *replica.Message {
@@ -26,7 +26,7 @@ func (r *versionRecorder) tamperMessage(message *replica.Message) *replica.Messa
 	for _, entry := range message.Raft.GetEntries() {
 		var command timeline.Command
 		if json.Unmarshal(entry.GetData(), &command) == nil {
-			r.version, r.commonVersion = max(r.version, command.Version), max(r.commonVersion, command.CommonVersion)
+			r.commonVersion = max(r.commonVersion, command.CommonVersion)
 		}
 	}
 	return message
@@ -40,8 +40,8 @@ func TestCommandsHaveTheVersionOfTheOldestReplica(t *testing.T) {
 			s.tamperMessage = recorder.tamperMessage
 			s.requireWithin(time.Minute, "all replicas are active", s.areAllActive)
 			s.runFor(time.Second)
-			if s.machines[0].saveSequence(uint64(index + 1)); recorder.version != expected || recorder.commonVersion != expected {
-				t.Errorf("got the version %d and the common version %d, expected %d", recorder.version, recorder.commonVersion, expected)
+			if s.machines[0].saveSequence(uint64(index + 1)); recorder.commonVersion != expected {
+				t.Errorf("got the common version %d, expected %d", recorder.commonVersion, expected)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/origin/timeline"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -81,7 +82,7 @@ func TestReplicasOfOlderFormatsAreNoPartOfAQuorum(t *testing.T) {
 	s, a, _, _ := startCluster(t)
 	s.tamperMessage = func(message *replica.Message) *replica.Message {
 		if message.To == a.id {
-			message.Report.CommitTerm = 0
+			message.Report.CommandVersion = timeline.CandidateCommandVersion - 1
 		} else if message.From != a.id {
 			return nil
 		}

@@ -31,7 +31,7 @@ const (
 	languageCommandVersion    = 5
 	outlineCommandVersion     = 4
 	lossCommandVersion        = 3
-	// PreviousCommandVersion is that of the previous release.
+	// PreviousCommandVersion is the first with the shorter lease.
 	PreviousCommandVersion = 2
 	// MaxChannelCount bounds the channels that have retained entries or held candidates. A feed.Window also has room for the missed media of each.
 	MaxChannelCount = feed.MaxChannelCount / 2
@@ -63,7 +63,7 @@ type Command struct {
 	// Elapsed advances the Clock, after which entries older than Retention expire.
 	Elapsed   time.Duration `json:"elapsed,omitempty"`
 	Retention time.Duration `json:"retention,omitempty"`
-	// ChannelRetention replaces Retention for some channels. It needs version 6 on all replicas.
+	// ChannelRetention replaces Retention for some channels.
 	ChannelRetention map[string]time.Duration `json:"channel_retention,omitempty"`
 }
 
@@ -77,17 +77,6 @@ func NewClockStep(id uint64, retention time.Duration, savedAt time.Time) Command
 	return Command{ID: id, Elapsed: ClockStep, Retention: retention, SavedAt: savedAt}
 }
 
-// SetChannelRetention sets that of a clock step. A replica of an earlier version would expire other entries, so before commonVersion has it, all channels get the longest.
-func (c *Command) SetChannelRetention(retentions map[string]time.Duration, commonVersion int) {
-	if commonVersion >= CandidateCommandVersion {
-		c.ChannelRetention = retentions
-		return
-	}
-	for _, retention := range retentions {
-		c.Retention = max(c.Retention, retention)
-	}
-}
-
 // Change is the effect of one Command.
 type Change struct {
 	Result upload.Result
@@ -97,6 +86,8 @@ type Change struct {
 	Added, Removed []upload.Segment
 	// LostCount counts the sequence numbers that were skipped because the log has lost their entries.
 	LostCount uint64
+	// Errors holds the panics from which selections have recovered.
+	Errors []error
 	// lostChannels names the channels that have lost entries, until forgetLostSessions.
 	lostChannels []string
 }

@@ -44,7 +44,7 @@ func ReadManifest(body io.Reader) ([]Entry, error) {
 		return nil, fmt.Errorf("manifest must have 1 to %d entries, got %d", MaxEntryCount, len(entries))
 	}
 	for index := range entries {
-		// A publisher of an earlier release then gets a Conflict, and numbers the entry again.
+		// Only the commands of a stored log may reserve gaps.
 		entries[index].Reservation = Reservation{}
 		if err := entries[index].Validate(); err != nil {
 			return nil, fmt.Errorf("manifest entry %d: %w", index, err)
