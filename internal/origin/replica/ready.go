@@ -161,6 +161,9 @@ func (r *Replica) applyEntries(entryCount uint64) {
 	var results []uploadResult
 	for _, entry := range committed {
 		change := r.state.Apply(entry.command)
+		for _, err := range change.Errors {
+			r.config.Logger.Error("a channel's selection has failed; its undecided segments are missed media", "error", err, "index", entry.index)
+		}
 		if change.LostCount > 0 {
 			r.config.Logger.Error("the log has lost saved entries; their sequence numbers are skipped", "entry_count", change.LostCount, "index", entry.index)
 		}

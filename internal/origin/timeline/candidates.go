@@ -127,6 +127,7 @@ func (s *State) saveCandidates(command *Command, change *Change) {
 	if s.Selections[name] == nil {
 		s.addSelection(name, channel, command)
 	}
+	defer s.recoverSelection(name, command, change)
 	s.Selections[name].UploadDeadline = 0
 	for index := range command.Entries {
 		request := &command.Entries[index]
@@ -250,17 +251,22 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 // advanceSelections follows a step of the Clock.
 func (s *State) advanceSelections(command *Command, change *Change) {
 	for _, name := range slices.Sorted(maps.Keys(s.Selections)) {
-		selected := s.Selections[name]
-		if s.Clock < selected.UploadDeadline {
-			continue
-		}
-		if selected.UploadDeadline != 0 {
-			selected.UploadDeadline = 0
-			s.applyDecisions(name, selected.DropHeld(true), command, change)
-		}
-		if s.advanceSelection(name, command, change); selected.MissedEndClock != 0 && s.Clock >= selected.MissedEndClock {
-			s.endMissedStream(name, command, change)
-		}
+		s.applyClockStep(name, command, change)
+	}
+}
+
+func (s *State) applyClockStep(name string, command *Command, change *Change) {
+	defer s.recoverSelection(name, command, change)
+	selected := s.Selections[name]
+	if s.Clock < selected.UploadDeadline {
+		return
+	}
+	if selected.UploadDeadline != 0 {
+		selected.UploadDeadline = 0
+		s.applyDecisions(name, selected.DropHeld(true), command, change)
+	}
+	if s.advanceSelection(name, command, change); selected.MissedEndClock != 0 && s.Clock >= selected.MissedEndClock {
+		s.endMissedStream(name, command, change)
 	}
 }
 
