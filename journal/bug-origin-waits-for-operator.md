@@ -15,3 +15,4 @@
 | A shield or the spool vouches for the end | The one that saw n can be on B's side of the partition. If it answers, it shows the loss but cannot undo it. |
 
 - **Test.** `TestOneOfTwoCrashedReplicasWaitsForAnOperator` is the first run. It requires the wait, and that `spillway recover` then loses nothing. `TestOldDiskWaitsForTheOnlyOtherCopy` is the second.
+  `TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns` is an expected failure.

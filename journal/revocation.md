@@ -18,7 +18,7 @@ The command reads the highest version from two replicas, and writes the next to 
 Merging is commutative and idempotent. So one follower serves replicas, shields, edges and steering nodes, it can follow several upstreams at once, and a replica can follow a shield to undo a restore.
 An undo is a record too. It inherits the retention of what it replaces, or a stale disk would revive the revocation.
 
-The price is that a list has no identity: a disk from a rehearsal contributes its revocations until they expire, and so could a compromised shield that a replica follows.
+The price is that a list has no identity: a disk from a rehearsal contributes its revocations until they expire, and so could a compromised shield.
 
 Two mistakes were found while designing:
 

@@ -13,7 +13,18 @@ import (
 
 // startRevocations loads, serves and replicates the revocation list. It shares no lock or file with the log.
 func (s *server) startRevocations(ctx context.Context) error {
-	follower := revocation.NewFollower(s.env, func() []string { return append(s.listPeerURLs(), s.listWitnessURLs()...) })
+	// After a restore of all replicas, any one shield can be the last that has the later revocations.
+	var follower *revocation.Follower
+	copiedURLs := map[string]bool{}
+	follower = revocation.NewFollower(s.env, func() []string {
+		urls := append(s.listPeerURLs(), s.listWitnessURLs()...)
+		for _, url := range s.listShieldURLs() {
+			if copiedURLs[url] = copiedURLs[url] || follower.HasCaughtUp([]string{url}); !copiedURLs[url] {
+				urls = append(urls, url)
+			}
+		}
+		return urls
+	})
 	file, err := revocation.OpenFile(s.storage.Directory, &follower.List, s.env.Logger)
 	if err != nil {
 		return fmt.Errorf("open data_directory: %w", err)
@@ -43,6 +54,15 @@ func (s *server) listPeerURLs() (urls []string) {
 	for _, peer := range s.env.GetConfig().Origins {
 		if peer.Name != s.env.Name {
 			urls = append(urls, "https://"+peer.Address)
+		}
+	}
+	return urls
+}
+
+func (s *server) listShieldURLs() (urls []string) {
+	for _, region := range s.env.GetConfig().Regions {
+		for _, shield := range region.Shields {
+			urls = append(urls, "https://"+shield.Address)
 		}
 	}
 	return urls

@@ -59,3 +59,11 @@ func TestEndInADisconnectedSpoolSeparatesTwoStreams(t *testing.T) {
 		testutil.ExpectFailure(origin, "disconnected-end-merges-streams", "^got a0 a1 a2 a3 c0 c1 c2 c3,", func() error { return origin.checkReplayLabels("a0 a1 a2 a3 end c0 c1 c2 c3") })
 	})
 }
+
+func TestUnlockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.T) {
+	t.Parallel()
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		crashPrimaryAtTheEnd(a, b, time.Second, 0)
+		testutil.ExpectFailure(origin, "crashed-encoder-leaves-stream-open", "^got a0 a1 a2 a3,", func() error { return origin.checkReplayLabels("a0 a1 a2 a3 end") })
+	})
+}

@@ -83,6 +83,39 @@ func TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary(t *testing.T) {
 	}
 }
 
+// crashPrimaryAtTheEnd gives both encoders 4 segments, each after its delay. Only the standby ends the stream.
+func crashPrimaryAtTheEnd(a, b *simulatedPublisher, primaryDelay, standbyDelay time.Duration) {
+	time.AfterFunc(primaryDelay, func() { a.submitLabels(listSegmentLabels("a", 0, 4)...) })
+	time.Sleep(standbyDelay + segmentDuration)
+	b.submitLabels(listSegmentLabels("b", 1, 4)...)
+	time.Sleep(10 * time.Second)
+	b.submitBurst("end")
+}
+
+func TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.T) {
+	t.Parallel()
+	for _, delays := range [][2]time.Duration{{0, 300 * time.Millisecond}, {time.Second, 0}, {0, 8 * time.Second}} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			origin.sharesTimestamps = true
+			crashPrimaryAtTheEnd(a, b, delays[0], delays[1])
+			origin.requireLabels("a0 a1 a2 a3 end")
+		})
+	}
+}
+
+func TestLockedStandbysEndYieldsToTheBacklogOfADisconnectedPrimary(t *testing.T) {
+	t.Parallel()
+	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+		origin.sharesTimestamps = true
+		time.AfterFunc(7*time.Second, func() { a.setLinkCut(true) })
+		time.AfterFunc(8*time.Second, func() { a.submitLabels(listSegmentLabels("a", 4, 50)...) })
+		crashPrimaryAtTheEnd(a, b, 0, 300*time.Millisecond)
+		time.Sleep(90 * time.Second)
+		a.setLinkCut(false)
+		testutil.RequireSuccess(origin, origin.checkOpenStream(50))
+	})
+}
+
 func TestStandbySavesAGapOnlyForUnsavedTime(t *testing.T) {
 	t.Parallel()
 	for expected, labels := range map[string][]string{"a0 a1 a2 b3": {"b0", "b1", "", "b3"}, "a0 a1 a2 gap b4": {"b0", "b1", "", "", "b4"}} {

@@ -146,6 +146,20 @@ func TestCorruptOnlyCopyInARecoveredLogDoesNotBlockIt(t *testing.T) {
 	s.requireConvergence()
 }
 
+func TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns(t *testing.T) {
+	s, a, b, _ := startCluster(t)
+	a.saveSequence(1)
+	a.crashProcess()
+	b.crashProcess()
+	a.startProcess()
+	testutil.ExpectFailure(t, "two-crashes-wait-for-operator", "^no leader", func() error {
+		if s.runFor(time.Minute); s.findLeader() == nil {
+			return errors.New("no leader after 1 minute")
+		}
+		return nil
+	})
+}
+
 // The survivors have the same input as in TestOldDiskWaitsForTheOnlyOtherCopy. See journal/bug-origin-waits-for-operator.md.
 func TestOneOfTwoCrashedReplicasWaitsForAnOperator(t *testing.T) {
 	s, a, b, _ := startCluster(t)

@@ -76,7 +76,7 @@ func (s *Selector) mayHavePassed(candidate *Candidate) bool {
 }
 
 // dropPassed decides on the held candidates of session that can no longer be appended.
-func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession) []Decision {
+func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession, clock time.Duration) []Decision {
 	for len(session.Held) > 0 {
 		next := &session.Held[0]
 		if s.precedesInput(next) {
@@ -86,12 +86,20 @@ func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession) []D
 		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 			return other != session && len(other.Held) > 0 && other.Held[0].Kind != upload.KindEnd && other.Held[0].getStart() < next.MinEnd
 		})
-		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd) {
+		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd || s.endsInput(next, clock)) {
 			break
 		}
 		decisions = append(decisions, s.classifyPassed(session.takeOldest()))
 	}
 	return decisions
+}
+
+// endsInput reports whether candidate is an end at the timeline's last shared timestamp, which the encoder on air may not send itself.
+// An unreachable publisher can hold more of the input.
+func (s *Selector) endsInput(candidate *Candidate, clock time.Duration) bool {
+	newest, active := &s.NewestPictures, s.FindSession(s.Newest.Session)
+	return s.IsVersion8 && s.IsOpen && candidate.Kind == upload.KindEnd && candidate.isAlignedWith(newest) && candidate.MinEnd+maxTimestampError >= s.VideoEnd &&
+		!newest.HasEndList && active != nil && (active.IsIdle || active.IsLive(clock))
 }
 
 // ClassifyLate decides on the late segments of a candidate that was covered.

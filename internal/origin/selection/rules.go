@@ -43,7 +43,7 @@ func (s *Selector) selectCandidates(clock time.Duration) (decisions []Decision) 
 			if !isContinuing {
 				decisions = s.dropRepeats(decisions, session, clock)
 			}
-			decisions = s.dropPassed(decisions, session)
+			decisions = s.dropPassed(decisions, session, clock)
 		}
 		if isContinuing {
 			if len(selected.Held) == 0 || s.isEarly(&selected.Held[0], clock) || s.awaitsAudio(selected, clock) {
