@@ -11,7 +11,7 @@ import (
 
 // versionRecorder makes one replica report olderVersion, and has the highest common version of the commands since.
 type versionRecorder struct {
-	olderID                              uint64
+	olderID                     uint64
 	olderVersion, commonVersion int
 }
 
