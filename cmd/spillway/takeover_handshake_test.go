@@ -28,6 +28,31 @@ func sendFirstRequest(connection *tls.Conn) error {
 	return response.Body.Close()
 }
 
+// The kernel resets the backlog of a listener that closes. A kill takes some milliseconds, in which connections enter that backlog.
+func TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine(t *testing.T) {
+	const connectionCount = 4
+	d := startLinkDeployment(t, 3, 100)
+	d.startViewers(2, "edge-1")
+	machineFaults["pause"](d, 1)
+	errs := make([]error, 2*connectionCount)
+	var group sync.WaitGroup
+	isKilled := make(chan struct{})
+	for index := range errs {
+		connection := testutil.RequireValue(d.dialNode(t.Context(), index, "edge-1"))
+		testutil.RequireSuccess(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		group.Go(func() {
+			if index >= connectionCount { // This ClientHello finds no socket.
+				<-isKilled
+			}
+			errs[index] = sendFirstRequest(tls.Client(connection, d.newTLSConfig()))
+		})
+	}
+	machineFaults["kill"](d, 1)
+	close(isKilled)
+	group.Wait()
+	d.requireUnlessStarved(errors.Join(errs...))
+}
+
 // With six edges, the first packets of a connection are unknown to most of the successors.
 func TestTakeoverContinuesConnectionsBeforeTheirHandshake(t *testing.T) {
 	const connectionCount = 16

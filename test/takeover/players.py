@@ -106,7 +106,10 @@ def hold_transfers() -> None:
         set ports { type inet_service; flags dynamic; }
         chain hold { type filter hook forward priority 0; ip saddr 198.18.0.101 add @ports { tcp dport limit rate over 5 kbytes/second burst 40 kbytes } drop; }
     }""")
-    time.sleep(2)
+    time.sleep(1.7)
+    # A fault between a connection's acceptance and its first response is another case: takeover-resets-unanswered-handshake.
+    run_command("ip netns exec router nft add rule ip throttle hold ip daddr 198.18.0.101 tcp flags syn drop")
+    time.sleep(0.3)
     threading.Timer(1, run_command, ["ip netns exec router nft delete table ip throttle"]).start()
 
 

@@ -21,7 +21,7 @@ const (
 	inboundChain, outboundChain, neighborChain = "inbound", "outbound", "neighbor"
 	forwardingChain, pathMTUChain, mirrorChain = "forwarding", "path_mtu", "mirror"
 	openingInboundChain, openingMirrorChain    = "openings_inbound", "openings_mirror"
-	closeChain                                 = "closes"
+	closeChain, openingResetChain              = "closes", "openings_resets"
 
 	// mirrorEtherType is for local use (IEEE 802). No IP stack takes a frame with it, so a machine that routes does not pass it on.
 	mirrorEtherType = 0x88b5
@@ -53,7 +53,7 @@ func (b *Binding) addFence() {
 	b.batch.AddTable(b.table)
 	for _, name := range []string{
 		servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain,
-		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain, closeChain,
+		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain, openingResetChain, closeChain,
 	} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
 	}
@@ -153,12 +153,17 @@ func (b *Binding) sendCopy() statement {
 	return append(sendCopy(b.link), &expr.Objref{Type: unix.NFT_OBJECT_COUNTER, Name: b.copies.Name})
 }
 
-// addOpeningRules selects a client's packets from its SYN to the server's first write.
+// addOpeningRules copies a client's packets from its SYN to the server's first write, and withholds the kernel's own resets in that time.
 func (b *Binding) addOpeningRules() {
 	family := getFamily(b.address.Addr())
 	loadRecipient, copyPacket := loadAddressAndPort(family.destination, destinationPort), slices.Concat(limitRate(maxCopyRate), jumpToChain(openingMirrorChain))
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagSYN), loadRecipient, changeSet(b.openings, unix.NFT_DYNSET_OP_UPDATE))
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagPSH), loadRecipient, changeSet(b.openings, dynsetDelete))
+	// Only a socket that a process has accepted has a user. The kernel resets the others when a killed supervisor's listener closes,
+	// and a successor can continue them.
+	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagRST), loadRecipient, lookUpValue(b.openings), jumpToChain(openingResetChain))
+	b.addRule(openingResetChain, statement{&expr.Meta{Key: expr.MetaKeySKUID, Register: valueRegister}}, loadRecipient, changeSet(b.openings, dynsetDelete), applyVerdict(expr.VerdictReturn))
+	b.addRule(openingResetChain, applyVerdict(expr.VerdictDrop))
 	// The replicas would take a client's SYN-ACK for the server's.
 	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN|tcprepair.FlagACK), applyVerdict(expr.VerdictReturn))
 	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN), copyPacket)

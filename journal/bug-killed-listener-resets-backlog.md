@@ -1,0 +1,34 @@
+# A killed machine's listener reset the connections in its backlog
+
+CI found this: `players_stop_at_reset_in_fmp4_segment` failed once, and its report did not name the player.
+
+## How it showed
+
+Twelve runs of that trial passed. With four instances each of VLC, mpv and GStreamer, whose joins were 150 ms apart, one mpv stopped for good in 2 of the first 12 runs.
+Both captures show the same packets, 15 to 20 ms after the supervisor's kill:
+
+1. The kernel closes the player's idle connection, so its next request fails, and it connects again.
+2. The listener is still open, so the kernel accepts that connection.
+3. Under 1 ms later the listener closes, and the kernel resets its backlog.
+
+libavformat does not retry on a new connection. It gave up its audio playlist, and mpv exited when its buffer was empty.
+Any connection that arrives between the signal and the listener's close has the same fate.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Give the listener the priority that withholds a close | Rejected on paper: the listener's priority would reach every connection or none. |
+| Close the listener first | Rejected on paper: the kernel's order at an exit is no interface, and the backlog exists from the signal on. |
+| Drop every reset of a connection without a response | Rejected on paper: a client that a live edge refuses, or whose edge crashes, would wait for its timeout. |
+| Drop such a reset only if no process has accepted the socket | Chosen. Only an accepted socket has a user, which nftables can test. |
+
+The connection then looks like one that [a paused machine has accepted](unanswered-connections.md), and a successor answers its ClientHello.
+The rule runs only for resets.
+
+## Tests
+
+`TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine` fails without the rule. RESULT
+
+A kill between a connection's acceptance and its first response still resets it, which `takeover-resets-unanswered-handshake` shows.
+The trial of a fault in mid-segment could meet that case by chance, so it now holds new connections for the last 0.3 s before its fault.
