@@ -58,7 +58,6 @@ func (s *server) handleReportReply(report *loadreport.Report, reply loadreport.R
 		reply.FailedCDNs = append(reply.FailedCDNs, overflow.PathwayID)
 	}
 	s.https.handler.SetFailedCDNs(reply.FailedCDNs...)
-	s.https.handler.RecordSteeringVersion(reply)
 	s.departure.mutex.Lock()
 	s.departure.policy.HandleReply(now, report, reply)
 	s.departure.policy.RequestMoves(now, &reply.Moves, s.shared.Ledger)

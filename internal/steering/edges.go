@@ -44,7 +44,7 @@ func (s *server) handleReport(writer http.ResponseWriter, request *http.Request)
 	s.audienceLog.recordReport(time.Since(s.startTime), &report)
 	s.yields.recordReport(time.Now(), &report)
 	reply.FailedCDNs = s.selectCDNs(probeFailed).ListPathwayIDs()
-	reply.HasCDNFailed, reply.HasCurrentCDNNames = slices.Contains(reply.FailedCDNs, overflow.PathwayID), true
+	reply.HasCDNFailed = slices.Contains(reply.FailedCDNs, overflow.PathwayID)
 	httpcall.WriteJSON(writer, reply)
 }
 

@@ -45,7 +45,6 @@ var (
 	roundGroup          = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, machine, publisher or external")
 	outputDirectory     = flag.String("output", "", "keep the logs and record.json in this new directory")
 	previousDirectory   = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
-	isRollingUpgrade    = flag.Bool("rolling", false, "with -upgrade-from, restart one node at a time, as the steps for 0.5.0 or later do")
 	playerDirectory     = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	hasServiceAddresses = flag.Bool("service-addresses", false, "give each edge and steering node a service address and a supervisor")
 	isMachineIdle       = flag.Bool("idle-machine", false, "no other test runs beside the short form, so a saturated machine excuses nothing")
@@ -100,7 +99,7 @@ func newSandboxOptions(directory string) sandbox.Options {
 		HasServiceAddresses: *hasServiceAddresses,
 	}
 	if *previousDirectory != "" {
-		options.PreviousExecutable, options.IsRollingUpgrade = filepath.Join(directory, "spillway-previous"), *isRollingUpgrade
+		options.PreviousExecutable = filepath.Join(directory, "spillway-previous")
 	}
 	return options
 }

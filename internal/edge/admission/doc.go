@@ -5,8 +5,8 @@
 // # Rules
 //
 //   - Slots or floors are full, or the backlog of new viewers' buffers and large segments would take the whole uplink for over
-//     half a segment duration: Refuses new viewers with a retry time of 0.5 to 1.5 s. The backlog of subjects with over 4 joins
-//     in the last seconds counts against others only beyond half that limit.
+//     half a segment duration: Refuses new viewers with a retry time of 0.5 to 1.5 s, which HLS replaces by 2 to 4 s. The
+//     backlog of subjects with over 4 joins in the last seconds counts against others only beyond half that limit.
 //   - The limits fall below what is admitted: Sends viewers elsewhere: replay first, then the sessions that a subject must yield,
 //     then the address prefixes that shared the edge's congestion, each by the newest ticket.
 //
@@ -38,7 +38,7 @@
 // # The real capacity
 //
 // One estimator follows the uplink, and one each address prefix (/24 or /48) with 8 or more viewers. A link is saturated while
-// most of its viewers report a queue, or 35% of its bytes are lost beyond their random loss, and the delivered rate is steady.
+// most of its viewers report a queue, or 35% of its bytes (20% after a cut) are lost beyond their random loss, and the delivered rate is steady.
 // Viewers that get nothing through count among the eight that this needs. The estimate then falls to just under that rate, and
 // limits pacing and renditions. For the uplink, the edge logs uplink is congested and tells steering. A prefix's link sends no
 // viewer away.

@@ -133,9 +133,6 @@ type Handler struct {
 	manifestCount atomic.Int64
 	traffic       trafficState
 	cdnHealth     cdnHealthTable
-	// RecordSteeringVersion sets these two.
-	hasLegacySteering atomic.Bool
-	legacyReplyTime   atomic.Pointer[time.Time]
 	// exitDrain is set by AnnounceExit.
 	exitDrain atomic.Pointer[exitDrain]
 	// resetTime is the time of the last ResetTimeline, or nil.

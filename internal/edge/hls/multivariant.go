@@ -67,9 +67,6 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	}
 	if len(cdns) > 0 {
 		directory := overflow.FormatDirectory(ticket.Channel, h.options.Timeline.GetStatus().TimelineID)
-		if playlist.UsesLegacyOverflowNames = h.hasLegacySteering.Load(); playlist.UsesLegacyOverflowNames {
-			directory = ticket.Channel
-		}
 		playlist.SetCDNs(cdns.RankCDNs(ticket.Session), directory, ticket.GetSessionEndTime())
 	}
 	playlist.SetPlayer(hlsformat.ClassifyPlayer(request.Header))

@@ -45,13 +45,13 @@ type Status struct {
 	Reason wire.JoinReason         `json:"reason,omitempty"`
 	Moves  map[wire.SessionID]Move `json:"moves,omitempty"`
 	IsFull bool                    `json:"full,omitempty"`
-	// FreeSlotCount and FreeFloor, in bits per second, are the room for pinned players. An edge of version 0.5.0 omits both.
+	// FreeSlotCount and FreeFloor, in bits per second, are the room for pinned players.
 	FreeSlotCount int     `json:"free_slots,omitempty"`
 	FreeFloor     float64 `json:"free_floor,omitempty"`
 	// Arrivals holds the sessions that joined within arrivalLifetime, in ascending order. It is nil if they are unknown or too many.
 	Arrivals []wire.SessionID `json:"arrivals,omitzero"`
 	// ArrivalsSince is the exclusive lower bound of Ticket.IssuedAt in Arrivals, in Unix milliseconds. It follows this edge's
-	// wall clock, which can differ from the reader's. An edge of version 0.5.0 omits it.
+	// wall clock, which can differ from the reader's.
 	ArrivalsSince int64 `json:"arrivals_since,omitempty"`
 	// HasManyManifests is set while the edge holds as many manifest requests as it has viewer slots.
 	HasManyManifests bool `json:"many_manifests,omitempty"`

@@ -111,7 +111,7 @@ func (h *Handler) servePulledPlaylist(ctx context.Context, r *mediaRequest) erro
 }
 
 // checkPulledFile returns errNotFound unless a playlist lists r's file of entry, which is no gap, as r names it.
-// A URL of 0.5.0, or from a CDN that removes the query, has no version.
+// A URL from a CDN that removes the query has no version.
 func (h *Handler) checkPulledFile(ctx context.Context, r *mediaRequest, entry *media.Entry) error {
 	if r.file.Version != "" && r.file.Version != hlsformat.FormatSegmentVersion(entry) {
 		return errNotFound

@@ -100,7 +100,7 @@ func TestSkippedBacklogStaysSkippedWhileGapsAreWithheld(t *testing.T) {
 	})
 }
 
-// A URL spans several streams if version 0.5.1 has issued it, or if steering has not found the end of the first.
+// A URL spans several streams if steering has not found the end of the first.
 func TestClippedReplayOfSeveralStreamsKeepsItsNumbers(t *testing.T) {
 	for _, isPulled := range []bool{false, true} {
 		t.Run(fmt.Sprint("isPulled=", isPulled), func(t *testing.T) {

@@ -91,7 +91,7 @@ func (e *testEdge) sendVersionedPull(path string) *httptest.ResponseRecorder {
 	return recorder
 }
 
-// Version 0.5.1 counted a replay's position from the end of the newest stream.
+// Such a URL counts its position from the end of the newest stream.
 func TestReplayURLOfThePreviousReleaseContinuesUpToTheStreamOfItsJoin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()

@@ -107,8 +107,7 @@
 //
 //   - Script players and VLC have their own live playlists, live-script.m3u8 and live-vlc.m3u8, which treat gaps and
 //     discontinuities as an edge does for them. A script player's replay playlist also ends in -script.m3u8. The names of the
-//     playlists of Chromium's own player begin with undated-. While a steering node of its region runs 0.5.0, a placed URL lists
-//     only live.m3u8 and replay.m3u8, which edges of 0.5.0 serve too.
+//     playlists of Chromium's own player begin with undated-.
 //
 // # Join parameters of the browser player
 //

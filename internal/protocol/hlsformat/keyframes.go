@@ -23,7 +23,7 @@ var keyframeAttributes = regexp.MustCompile(`\b(VIDEO-RANGE|HDCP-LEVEL|SUPPLEMEN
 // listKeyframeVariants returns up to two I-frame playlists for each video codec and range: of its lowest rendition, and of the largest picture
 // within maxKeyframeSourceDivisor. Only Apple's rules require them in a plain live playlist, which has nothing to scan and whose length delays every join.
 func (m *Multivariant) listKeyframeVariants() (variants []hlsplaylist.Variant) {
-	if m.player.IsPinned() || m.UsesLegacyOverflowNames || m.ReplayOffset == 0 && m.RewindDuration == 0 && !m.player.IsApple() {
+	if m.player.IsPinned() || m.ReplayOffset == 0 && m.RewindDuration == 0 && !m.player.IsApple() {
 		return nil
 	}
 	indexes := map[string][]int{}

@@ -64,8 +64,6 @@ type Multivariant struct {
 	IsBlocking bool
 	// CDNs are the last pathways. With one, Edges may be empty.
 	CDNs []CDNPathway
-	// UsesLegacyOverflowNames limits those pathways to the playlists and track directories that an edge of 0.5.0 serves.
-	UsesLegacyOverflowNames bool
 
 	// secret is the ticket's.
 	secret [auth.SecretSize]byte
@@ -173,14 +171,7 @@ func (m *Multivariant) listVariants() []hlsplaylist.Variant {
 
 // formatOverflowPath returns the path of a CDN's media playlist in directory, relative to its BaseURL.
 func (m *Multivariant) formatOverflowPath(directory string) string {
-	target := m.formatOverflowTarget()
-	if m.UsesLegacyOverflowNames {
-		directory, _, _ = strings.Cut(directory, ".")
-		if target = string(LivePlaylist); m.ReplayOffset > 0 {
-			target = string(ReplayPlaylist)
-		}
-	}
-	return directory + "/" + target
+	return directory + "/" + m.formatOverflowTarget()
 }
 
 // formatOverflowTarget returns the name and the query of the CDN's media playlists.

@@ -9,7 +9,7 @@ import (
 )
 
 // NewReplayPlaylist returns the playlist of file for the streams of history from the one at firstIndex to the one at lastIndex.
-// Steering names one stream. A URL of version 0.5.1 ends with the stream that was the newest at its join.
+// Steering names one stream, unless it has not found the end of the first.
 func NewReplayPlaylist(history []*media.Entry, firstIndex, lastIndex int, file *File) MediaPlaylist {
 	return MediaPlaylist{
 		Presentation: presentation.SelectStreams(history, min(firstIndex, lastIndex), lastIndex), Track: file.Track, Kind: ReplayPlaylist, Options: Options{Profile: file.Profile},

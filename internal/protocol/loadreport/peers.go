@@ -12,9 +12,8 @@ const (
 
 // Peer describes an edge to another one, whose configuration need not list it.
 type Peer struct {
-	Name   string `json:"name"`
-	Region string `json:"region"`
-	// NodeAddress is empty for an edge of version 0.5.0.
+	Name              string `json:"name"`
+	Region            string `json:"region"`
 	NodeAddress       string `json:"node_address,omitempty"`
 	HTTPSHost         string `json:"https_host"`
 	HasServiceAddress bool   `json:"has_service_address,omitempty"`

@@ -42,7 +42,7 @@ type Report struct {
 	// IPv6Address replaces Address for IPv6 viewers. It is valid only if the edge serves both families.
 	IPv6Address netip.AddrPort `json:"ipv6_address,omitzero"`
 	HTTPSHost   string         `json:"https_host"`
-	// NodeAddress is the edge's mutual TLS address, which other nodes' files need not list. Version 0.5.0 omits it.
+	// NodeAddress is the edge's mutual TLS address, which other nodes' files need not list.
 	NodeAddress string `json:"node_address,omitempty"`
 
 	// Incarnation is random for each start of the edge, and Uptime is the time
@@ -153,8 +153,6 @@ type Reply struct {
 	FailedCDNs []string `json:"failed_cdns,omitempty"`
 	// HasCDNFailed says the same of the CDN without a name. Version 0.5 has only this field.
 	HasCDNFailed bool `json:"cdn_failed,omitempty"`
-	// HasCurrentCDNNames is set by every steering node after version 0.5.0. It lists CDN paths that an edge of 0.5.0 does not serve.
-	HasCurrentCDNNames bool `json:"current_cdn_names,omitempty"`
 }
 
 // MoveOffer bounds the viewers that an edge may ask to rebalance before its next report.

@@ -53,8 +53,6 @@ type Options struct {
 	Executable          string
 	// PreviousExecutable, if set, creates the configuration and the secrets, and is installed until Upgrade.
 	PreviousExecutable string
-	// IsRollingUpgrade selects the upgrade steps for a PreviousExecutable of 0.5.0 or later.
-	IsRollingUpgrade bool
 	// Directory receives the configuration, the secrets, the logs and the publishers' events.
 	Directory string
 	Retention time.Duration

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
-	"regexp"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -17,8 +16,6 @@ import (
 
 // spoolFillTime is how long the publishers are cut off from the origin before they stop, so that their spools hold segments.
 const spoolFillTime = 3 * time.Second
-
-var drainTimeoutPattern = regexp.MustCompile(`drain_timeout: \S+`)
 
 // GetExecutable returns the path of the installed executable, which Upgrade replaces.
 func (s *Sandbox) GetExecutable() string { return s.options.Executable + "-installed" }
@@ -63,29 +60,6 @@ func removeDefaults(settings, defaults map[string]any) {
 
 // Upgrade replaces Options.PreviousExecutable by the upgrade steps of CHANGELOG.md, and returns the time at which the previous publishers had stopped.
 func (s *Sandbox) Upgrade() (stopTime time.Duration, err error) {
-	if s.options.IsRollingUpgrade {
-		return s.upgradeNodeByNode()
-	}
-	original, err := os.ReadFile(s.GetConfigPath())
-	if err != nil {
-		return 0, err
-	}
-	steps := []func() error{
-		func() error { return runProgram(s.options.Executable, "config", "--config", s.GetConfigPath()) },
-		func() error {
-			return s.reloadConfig(drainTimeoutPattern.ReplaceAll(original, []byte("drain_timeout: 0s")))
-		},
-		func() error { return s.installExecutable(s.options.Executable) },
-		s.newStep((*Node).stopWithBacklog, record.RolePublisher),
-	}
-	if err := runSteps(steps...); err != nil {
-		return 0, err
-	}
-	stopTime = s.recorder.GetTime()
-	return stopTime, runSteps(s.newStep((*Node).restart), func() error { return s.waitUntilReady() }, func() error { return s.reloadConfig(original) })
-}
-
-func (s *Sandbox) upgradeNodeByNode() (stopTime time.Duration, err error) {
 	steps := []func() error{func() error { return s.installExecutable(s.options.Executable) }}
 	for _, role := range []record.Role{record.RoleOrigin, record.RoleShield, record.RoleEdge, record.RoleSteering} {
 		for _, node := range s.ListNodes(role) {
@@ -97,10 +71,6 @@ func (s *Sandbox) upgradeNodeByNode() (stopTime time.Duration, err error) {
 	}
 	stopTime = s.recorder.GetTime()
 	return stopTime, runSteps(s.newStep((*Node).start, record.RolePublisher))
-}
-
-func (s *Sandbox) reloadConfig(text []byte) error {
-	return runSteps(func() error { return os.WriteFile(s.GetConfigPath(), text, 0o600) }, func() error { return s.runSpillway("reload") })
 }
 
 func (n *Node) restart() error {

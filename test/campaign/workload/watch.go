@@ -65,7 +65,7 @@ func (w *Workload) runWatch(ctx context.Context, viewer Viewer, session *record.
 	return errors.Join(errors.New("watch has exited"), outputErr, exitErr, err)
 }
 
-// markReturns supplies what the watch command of 0.4.0 does not print. Its home region is that of its first
+// markReturns supplies what the watch command does not print. Its home region is that of its first
 // edge, and a return there that follows a segment without any notice is rebalancing, and is checked as such.
 func markReturns(session *record.Session, edgeRegions map[string]string) {
 	firstIndex := slices.IndexFunc(session.Events, func(event record.Event) bool { return event.Type == record.EventEdge })
