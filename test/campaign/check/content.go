@@ -24,6 +24,9 @@ type timeline struct {
 	sentTracks  map[entryKey][]record.Track
 	// savedDigests holds the digest of each rendition and track of an entry that any acknowledgement has.
 	savedDigests map[entryKey][]string
+	// mediaSaveTimes holds when each segment's media was first acknowledged. That follows its entry's save if it has replaced filler or a gap.
+	// The bitrate 0 stands for any rendition.
+	mediaSaveTimes map[segmentKey]time.Duration
 	// firstUploadTimes holds when each entry was first sent.
 	firstUploadTimes map[entryKey]time.Duration
 	// ladders holds the renditions of each entry's first acknowledgement or, without one, of its last upload.
@@ -56,13 +59,18 @@ func newTimeline(uploads []record.Upload) *timeline {
 	t := &timeline{
 		sentDigests: map[segmentKey][]string{}, firstUploadTimes: map[entryKey]time.Duration{}, ladders: map[entryKey][]record.Rendition{},
 		firstAcknowledgements: map[entryKey]record.Upload{}, acknowledgementsByChannel: map[string][]record.Upload{}, sentTracks: map[entryKey][]record.Track{},
-		savedDigests: map[entryKey][]string{},
+		savedDigests: map[entryKey][]string{}, mediaSaveTimes: map[segmentKey]time.Duration{},
 	}
 	for _, upload := range uploads {
 		entry := entryKey{upload.Channel, upload.Sequence}
 		for _, rendition := range upload.Renditions {
 			key := segmentKey{entry, rendition.Bitrate}
 			t.sentDigests[key] = append(t.sentDigests[key], rendition.Digest)
+			for _, key := range []segmentKey{key, {entryKey: entry}} {
+				if _, isSaved := t.mediaSaveTimes[key]; !isSaved && upload.IsAcknowledged && rendition.Length > 0 {
+					t.mediaSaveTimes[key] = upload.Time
+				}
+			}
 		}
 		t.sentTracks[entry] = append(t.sentTracks[entry], upload.Tracks...)
 		for _, segment := range upload.ListSegments() {
@@ -100,6 +108,12 @@ func hasMedia(upload record.Upload, bitrate int64) bool {
 	return slices.ContainsFunc(upload.Renditions, func(rendition record.Rendition) bool {
 		return rendition.Length > 0 && (bitrate == 0 || rendition.Bitrate == bitrate)
 	})
+}
+
+// isMediaDue reports whether session is a replay that began after every node should have known the media of key, even if that was late.
+func (t *timeline) isMediaDue(session *record.Session, key segmentKey) bool {
+	saveTime, isSaved := t.mediaSaveTimes[key]
+	return isSaved && session.ReplayOffset > 0 && saveTime+maxRecoveryTime <= session.Start
 }
 
 // isEmpty reports whether entry is a gap in every rendition: it was saved without media, or the origin filled it in before a later save.
@@ -159,10 +173,6 @@ func (c *checker) checkDurability() {
 // compareDigest requires that a publisher sent digest, and that all acknowledgements and deliveries of one segment have the same bytes.
 func (c *checker) compareDigest(key segmentKey, digest, source string, at time.Duration) {
 	c.CaseCounts[Integrity]++
-	// A page loads filler, which a late segment replaces only in replays.
-	if slices.Contains(c.timeline.ladders[key.entryKey], record.Rendition{Bitrate: key.bitrate, Digest: digest, IsFiller: true}) {
-		return
-	}
 	if expected, isKnown := c.digests[key]; isKnown && expected != digest {
 		c.addViolation(Integrity, at, "%s: segment %v has digest %s, expected %s", source, key, digest, expected)
 	} else if !slices.Contains(c.timeline.sentDigests[key], digest) {
@@ -186,9 +196,15 @@ func (c *checker) checkAcknowledgements() {
 func (c *checker) checkIntegrity(session *record.Session) {
 	for _, event := range listEvents(session, record.EventSegment) {
 		key := segmentKey{entryKey{session.Channel, event.Sequence}, c.timeline.findBitrate(session, event, event.Sequence)}
-		if session.MultiplexesAudio {
+		switch {
+		case session.MultiplexesAudio:
 			c.compareSamples(Integrity, session, event, event.Digest, c.timeline.sentDigests[key])
-		} else {
+		case slices.Contains(c.timeline.ladders[key.entryKey], record.Rendition{Bitrate: key.bitrate, Digest: event.Digest, IsFiller: true}):
+			// A page loads filler, which a late segment replaces only in replays.
+			if c.CaseCounts[Integrity]++; c.timeline.isMediaDue(session, key) {
+				c.addViolation(Absence, event.Time, "%s received the filler of segment %d, whose media was saved", describeSession(session), event.Sequence)
+			}
+		default:
 			c.compareDigest(key, event.Digest, describeSession(session), event.Time)
 		}
 	}
@@ -222,8 +238,9 @@ func (c *checker) checkAbsence(session *record.Session) {
 		}
 		for sequence := skip.Sequence; sequence <= skip.LastSequence; sequence++ {
 			c.CaseCounts[Absence]++
-			saved := c.timeline.firstAcknowledgements[entryKey{session.Channel, sequence}]
-			if hasMedia(saved, c.timeline.findBitrate(session, skip, sequence)) && skip.Time-saved.Time < c.run.Retention {
+			key := segmentKey{entryKey{session.Channel, sequence}, c.timeline.findBitrate(session, skip, sequence)}
+			saved := c.timeline.firstAcknowledgements[key.entryKey]
+			if (hasMedia(saved, key.bitrate) || c.timeline.isMediaDue(session, key)) && skip.Time-saved.Time < c.run.Retention {
 				c.addViolation(Absence, skip.Time, "%s: saved segment %d was skipped as %q", describeSession(session), sequence, skip.Detail)
 			}
 		}

@@ -224,7 +224,9 @@ func TestPinnedPlayerIsExcusedOnlyByAFaultOfItsOwnEdge(t *testing.T) {
 	}
 	stall := []string{check.Progress}
 	runRecordCases(t, []recordCase{
-		{"its edge loses packets", stallUnder(record.FaultPacketLoss, "edge-1", false), nil},
+		{"its edge loses packets", stallUnder(record.FaultPacketLoss, "edge-1", false), stall},
+		{"its edge loses CPU time", stallUnder(record.FaultCPUOverload, "edge-1", false), stall},
+		{"its edge loses its viewers", stallUnder(record.FaultCutDownstream, "edge-1", false), nil},
 		{"its region is lost", stallUnder(record.FaultKill, "edge-1", true), nil},
 		{"another edge loses packets", stallUnder(record.FaultPacketLoss, "edge-2", false), stall},
 		{"another region is lost", stallUnder(record.FaultKill, "edge-4", true), stall},

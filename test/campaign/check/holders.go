@@ -52,15 +52,10 @@ func (c *checker) checkTakeovers() {
 	}
 }
 
-// impairsServing lists the faults with which an edge keeps its service address, but cannot serve it in time.
-var impairsServing = []record.FaultKind{
-	record.FaultCutDownstream, record.FaultCutUpstream, record.FaultCutBackbone, record.FaultPacketLoss, record.FaultCPUOverload,
-}
-
 // strandsPinnedPlayer reports whether fault leaves session, which keeps its URLs, without service: its address is lost with its
-// region, or stays on its impaired edge. The record names no edge for a session that has had no segment yet, so any may be its own.
+// region, or stays on an edge that has lost only its viewers. The record names no edge for a session that has had no segment yet, so any may be its own.
 func strandsPinnedPlayer(session *record.Session, fault record.Fault) bool {
-	if fault.Role != record.RoleEdge || !fault.IsRegional && !slices.Contains(impairsServing, fault.Kind) {
+	if fault.Role != record.RoleEdge || !fault.IsRegional && fault.Kind != record.FaultCutDownstream {
 		return false
 	}
 	// The player has the edge of its last segment before the fault, and those of its segments until the first after it.

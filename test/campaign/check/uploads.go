@@ -101,29 +101,34 @@ func (c *checker) checkIngest() {
 func (c *checker) checkGaps(entry entryKey, saved record.Upload) {
 	// A late rendition is saved by a second upload, which the record may end before.
 	_, hasSuccessors := c.timeline.firstAcknowledgements[entryKey{entry.channel, entry.sequence + maxLagSegments}]
-	if !hasSuccessors || c.timeline.isPauseFiller(entry) || !slices.ContainsFunc(saved.Renditions, func(rendition record.Rendition) bool {
+	if !hasSuccessors || !slices.ContainsFunc(saved.Renditions, func(rendition record.Rendition) bool {
 		return !slices.ContainsFunc(c.timeline.sentDigests[segmentKey{entry, rendition.Bitrate}], func(digest string) bool { return c.timeline.isAcknowledged(entry, digest) })
 	}) {
 		return
 	}
-	period := record.Interval{Start: c.timeline.findIdleTime(entry) - maxRecoveryTime, End: saved.Time}
-	if !c.hasPublisherFault(period, func(record.FaultKind) bool { return true }) {
+	cause, fillerDuration := c.timeline.findPause(entry)
+	period := record.Interval{Start: c.timeline.findIdleTime(cause) - maxRecoveryTime, End: saved.Time}
+	if fillerDuration > period.End-period.Start {
+		c.addViolation(Ingest, saved.Time, "%s %d ends %v of filler for a pause of at most %v", entry.channel, entry.sequence, fillerDuration, period.End-period.Start)
+	} else if !c.hasPublisherFault(period, func(record.FaultKind) bool { return true }) {
 		// The encoders abandon an upload after one segment duration.
 		c.addTimeViolation(Ingest, period, c.run.SegmentDuration, "%s %d has a gap without a fault of its publisher", entry.channel, entry.sequence)
 	}
 }
 
-// isPauseFiller reports whether entry is filler that precedes all media of its encoder, and so stands for the pause of a restart.
-func (t *timeline) isPauseFiller(entry entryKey) bool {
+// findPause returns the last entry of the previous encoder and the filler's duration since, if entry is filler that precedes all media
+// of its encoder. That stands for the pause of a restart, whose cause can precede its upload by any time. Otherwise it returns entry and 0.
+func (t *timeline) findPause(entry entryKey) (last entryKey, fillerDuration time.Duration) {
 	session := path.Dir(t.firstAcknowledgements[entry].Candidate)
-	for ; ; entry.sequence-- {
-		saved, isSaved := t.firstAcknowledgements[entry]
+	for last = entry; ; last.sequence-- {
+		saved, isSaved := t.firstAcknowledgements[last]
 		if isSaved && path.Dir(saved.Candidate) != session {
-			return true
+			return last, fillerDuration
 		}
 		if !isSaved || hasMedia(saved, 0) || !saved.Renditions[0].IsFiller {
-			return false
+			return entry, 0
 		}
+		fillerDuration += saved.Duration
 	}
 }
 

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,5 +101,49 @@ func TestCandidatesWithoutASequenceNumber(t *testing.T) {
 			refused.Renditions = slices.Insert(refused.Renditions, 0, record.Rendition{Bitrate: 1, Length: 1, Digest: "filler", IsFiller: true})
 		}), []string{check.Ingest}},
 		{"missed media of the only encoder", addEvents(true, "upload", "missed"), []string{check.Ingest}},
+	})
+}
+
+func TestFillerAtASessionStartNeedsAFaultAndAPause(t *testing.T) {
+	// The second encoder begins with the filler of the entries 5 to 9, which is uploaded together with entry 10.
+	restartEncoder := func(fillerDuration time.Duration) func(*record.Record) {
+		return func(run *record.Record) {
+			run.Sessions = nil
+			for index := range run.Uploads {
+				upload := &run.Uploads[index]
+				if upload.Candidate = fmt.Sprintf("%d/%d", min(index/5, 1), index); index/5 == 1 {
+					upload.Time, upload.Duration, upload.Renditions[0].IsFiller = getSavedTime(10), fillerDuration, true
+				}
+			}
+		}
+	}
+	violations := []string{check.Ingest}
+	runRecordCases(t, []recordCase{
+		{"after a fault", applyAll(restartEncoder(segmentDuration), killPublisher), nil},
+		{"without a fault", restartEncoder(segmentDuration), violations},
+		{"longer than the pause", applyAll(restartEncoder(3*segmentDuration), killPublisher), violations},
+	})
+}
+
+func TestReplayGetsTheMediaThatHasReplacedFiller(t *testing.T) {
+	replaceFiller := func(sessionStart time.Duration, isSkipped bool) func(*record.Record) {
+		return func(run *record.Record) {
+			late := run.Uploads[5]
+			late.Time, late.Renditions = late.Time+time.Second, []record.Rendition{{Bitrate: bitrate, Length: 1, Digest: "late"}}
+			run.Uploads[5].Renditions[0].IsFiller = true
+			run.Uploads = append(run.Uploads, late)
+			event := record.Event{Time: sessionStart, Type: record.EventSegment, Edge: "edge-1", Sequence: 5, Bitrate: bitrate, Digest: "digest5"}
+			session := &record.Session{Interval: record.Interval{Start: sessionStart, End: sessionStart}, Channel: "a", Host: record.HostWatch, ReplayOffset: time.Minute}
+			if isSkipped {
+				event = record.Event{Time: sessionStart, Type: record.EventSkip, Sequence: 5, LastSequence: 5, Detail: record.SkipGap}
+			}
+			session.Events, run.Sessions = []record.Event{event}, []*record.Session{session}
+		}
+	}
+	runRecordCases(t, []recordCase{
+		{"filler before the save", replaceFiller(getSavedTime(5), false), nil},
+		{"skip before the save", replaceFiller(getSavedTime(5), true), nil},
+		{"filler after the save", replaceFiller(getSavedTime(10), false), []string{check.Absence}},
+		{"skip after the save", replaceFiller(getSavedTime(10), true), []string{check.Absence}},
 	})
 }

@@ -50,7 +50,7 @@ func (w *Workload) ReadBack(ctx context.Context) {
 		case entries[0].sequence > upload.Sequence:
 			return fmt.Errorf("%w: the playlist begins with %d", errWrongAnswer, entries[0].sequence)
 		default: // The newest entry or a late rendition may not have reached the edge.
-			return errors.New("the entry is missing or a gap")
+			return errors.New("the entry is missing, a gap or filler")
 		}
 	})
 	readers.Wait()
@@ -88,10 +88,11 @@ func (w *Workload) readSegments(ctx context.Context, address string, upload reco
 	return nil
 }
 
-// hasEntry reports whether the lowest rendition's playlist lists upload, as a gap only if it is one.
+// hasEntry reports whether the lowest rendition's playlist lists upload, as a gap or filler only if it has no media.
 func hasEntry(entries []playlistEntry, upload record.Upload) bool {
 	return slices.ContainsFunc(entries, func(entry playlistEntry) bool {
-		return entry.sequence == upload.Sequence && (!entry.isGap || upload.Renditions[0].Length == 0)
+		lowest := upload.Renditions[0]
+		return entry.sequence == upload.Sequence && (lowest.Length == 0 || !entry.isGap && (!entry.isFiller || lowest.IsFiller))
 	})
 }
 
