@@ -75,7 +75,7 @@ func (r *run) watchExternalOutage(ctx context.Context, outage ExternalOutage) {
 	if outage.Duration > 0 {
 		fault.Action = scenario.ActionPause
 	}
-	r.generator.RecordMachineLoss(fault, r.cluster.Layout.ListNodes(outage.MachineIndex))
+	r.generator.RecordFault(fault, r.cluster.Layout.ListNodes(outage.MachineIndex))
 	description := fmt.Sprintf("machine %d went silent at %v", outage.MachineIndex, lastHeartbeatTime.Round(time.Millisecond))
 	r.Observer.HandleStep(description)
 	r.mutex.Lock()

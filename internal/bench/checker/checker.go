@@ -51,13 +51,15 @@ type Viewer struct {
 	lastNoticeTime time.Duration
 	// lastReportTime is like lastNoticeTime, but also counts the notices that no server has answered.
 	lastReportTime time.Duration
+	// lastAnswerTime is like lastNoticeTime, without the notices of a late stream.
+	lastAnswerTime time.Duration
 	lag            lagMeter
 	// isUnanswered is Event.IsUnanswered of the notice at lastNoticeTime.
 	isUnanswered bool
 	// hasPlayer is set from the start of a player's playback until its failure.
 	hasPlayer bool
 	// Each of these violations counts a viewer once.
-	hasSilentStall, hasFailoverViolation, hasLiveLag bool
+	hasSilentStall, hasStockSilence, hasFailoverViolation, hasLiveLag bool
 }
 
 // New returns a checker for the viewers of run.
@@ -71,7 +73,7 @@ func New(run *history.Run) *Checker {
 // Observe evaluates one step of viewer's session.
 func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	if event := step.Event; event.Kind == history.KindJoin {
-		*viewer = Viewer{lastNoticeTime: event.Time, lastReportTime: event.Time, starvedSince: event.Time}
+		*viewer = Viewer{lastNoticeTime: event.Time, lastReportTime: event.Time, lastAnswerTime: event.Time, starvedSince: event.Time}
 		c.result.markChecked(SilentStall)
 		return
 	}
@@ -80,6 +82,7 @@ func (c *Checker) Observe(viewer *Viewer, step *history.Step) {
 	c.checkRebalancing(viewer, step)
 	c.checkLiveLag(viewer, step)
 	c.checkSilence(viewer, step)
+	c.countStockSilence(viewer, step)
 	c.checkNotices(viewer, step)
 	c.checkStarvation(viewer, step)
 	c.checkOrder(viewer, step)

@@ -8,6 +8,8 @@
 //
 //   - Could reach a server: A steering node of any region is alive or the viewer's own edge is working, and the link class's loss is
 //     below 100%. Otherwise a native viewer still needs a notice every 5 s, which may say that no server answers.
+//     The wait of a built-in player without Content Steering is excused while its edge's whole region is dead, until its
+//     application joins again.
 //   - Got a notice: The client reported that the next segment is late. A repeated notice that no edge answers does not count,
 //     unless the viewer's own link has dropped two packets since its last segment.
 //   - Could have been served: The channel's next save was at most 1 s overdue. The viewer's link had no burst of 1 s, and 85% of

@@ -62,14 +62,29 @@ func (c *Checker) checkSilence(viewer *Viewer, step *history.Step) {
 	}
 	start := viewer.lastNoticeTime
 	viewer.lastNoticeTime, viewer.isUnanswered = event.Time, event.IsUnanswered
-	if event.Time-start <= silenceLimit || viewer.hasSilentStall || c.waitsForRegion(viewer, step, start, start+silenceLimit) {
-		return
-	}
-	if findLongestTime(start, event.Time, func(now time.Duration) bool {
-		return c.canReachServer(step, now) && !c.waitsForRegion(viewer, step, start, now)
-	}) > silenceLimit {
+	if !viewer.hasSilentStall && c.isSilentStall(viewer, step, start) {
 		viewer.hasSilentStall = true
 		c.addViolation(SilentStall, 1, step, "got nothing from %s until this %s", formatTime(start), event.Kind)
+	}
+}
+
+// isSilentStall reports whether a silence from start until step exceeds silenceLimit while the viewer could reach a server.
+func (c *Checker) isSilentStall(viewer *Viewer, step *history.Step, start time.Duration) bool {
+	return step.Event.Time-start > silenceLimit && !c.waitsForRegion(viewer, step, start, start+silenceLimit) &&
+		findLongestTime(start, step.Event.Time, func(now time.Duration) bool {
+			return c.canReachServer(step, now) && !c.waitsForRegion(viewer, step, start, now)
+		}) > silenceLimit
+}
+
+// countStockSilence is checkSilence for an HLS viewer whose application does not read the notice of a late stream.
+func (c *Checker) countStockSilence(viewer *Viewer, step *history.Step) {
+	kind, start := step.Event.Kind, viewer.lastAnswerTime
+	isAnswer := kind == history.KindSegment || kind == history.KindSkip || kind == history.KindRetryAfter || kind == history.KindLeave
+	if !step.Session.IsHLS || viewer.hasStockSilence || !isAnswer && !c.endsRegionWait(viewer, step, start) {
+		return
+	}
+	if viewer.lastAnswerTime, viewer.hasStockSilence = step.Event.Time, c.isSilentStall(viewer, step, start); viewer.hasStockSilence {
+		c.result.StockSilentStallCount++
 	}
 }
 

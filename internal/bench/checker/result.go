@@ -40,6 +40,8 @@ type Result struct {
 	Examples map[Kind][]Example `json:"examples,omitempty"`
 	// Checked lists the kinds for which the run had anything to evaluate.
 	Checked []Kind `json:"checked,omitempty"`
+	// StockSilentStallCount is the number of HLS viewers that would have a SilentStall without the notice that only an application's code can see.
+	StockSilentStallCount int64 `json:"stock_silent_stall_count,omitempty"`
 	// UnpromisedCounts holds the violations by HLS viewers in a file of 0.5.0 or earlier. Merge adds them to Counts.
 	UnpromisedCounts map[Kind]int64 `json:"unpromised_counts,omitempty"`
 }
@@ -52,6 +54,7 @@ func (r *Result) Merge(other *Result) {
 	for kind, count := range other.UnpromisedCounts {
 		r.addExamples(kind, count)
 	}
+	r.StockSilentStallCount += other.StockSilentStallCount
 	for _, kind := range other.Checked {
 		r.markChecked(kind)
 	}
@@ -97,6 +100,9 @@ func (r *Result) WriteSummary(output io.Writer) error {
 		for _, example := range r.Examples[kind] {
 			text = fmt.Appendf(text, "    at %s: %s\n", formatTime(example.Time), example.Detail)
 		}
+	}
+	if r.StockSilentStallCount > 0 {
+		text = fmt.Appendf(text, "Without an application's notice, %d HLS viewers had a silent stall.\n", r.StockSilentStallCount)
 	}
 	_, err := output.Write(text)
 	return err

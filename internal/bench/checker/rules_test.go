@@ -202,10 +202,6 @@ func TestOnlyAnUnsteeredPlayerMayWaitForItsLostRegion(t *testing.T) {
 	runCases(t, []checkCase{
 		{"unsteered", buildWait(scenario.PlatformUnsteered, true), nil},
 		{"steered", buildWait(scenario.PlatformMedia3, true), violations},
-		{"its whole link", func(s *historytest.Script) {
-			buildWait(scenario.PlatformUnsteered, false)(s)
-			s.Faults[0].IsWholeLink = true
-		}, nil},
 		{"part of the region", buildWait(scenario.PlatformUnsteered, false), violations},
 	})
 }
@@ -258,4 +254,24 @@ func TestRegionLossDoesNotExcuseAnEarlierStall(t *testing.T) {
 		profile.IsHLS, profile.IsPlatform, profile.PlatformKind = true, true, scenario.PlatformUnsteered
 		viewer.Leave(22 * second)
 	}, counts{checker.SilentStall: 1}}})
+}
+
+func TestHLSSilenceIsAlsoCountedWithoutNotices(t *testing.T) {
+	for _, testCase := range []struct {
+		isHLS         bool
+		kind          history.Kind
+		expectedCount int64
+	}{{true, history.KindStreamLate, 1}, {true, history.KindRetryAfter, 0}, {false, history.KindStreamLate, 0}} {
+		script := historytest.NewScript(t)
+		script.Uploads = script.Uploads[:1]
+		viewer := script.Join(0)
+		viewer.Events[0].Profile.IsHLS = testCase.isHLS
+		viewer.Add(testCase.kind, 4*second)
+		viewer.Add(testCase.kind, 8*second)
+		viewer.Leave(second)
+		result, err := checker.CheckHistory(bytes.NewReader(script.Encode(t)))
+		if err != nil || result.CountViolations() != 0 || result.StockSilentStallCount != testCase.expectedCount {
+			t.Errorf("%+v: got %+v and error %v", testCase, result, err)
+		}
+	}
 }

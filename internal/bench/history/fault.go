@@ -14,8 +14,6 @@ type Fault struct {
 	Action   scenario.Action `json:"action"`
 	Duration time.Duration   `json:"duration,omitempty"`
 	Nodes    []int           `json:"nodes"`
-	// IsWholeLink is set if Nodes includes all that could take over their service addresses.
-	IsWholeLink bool `json:"whole_link,omitempty"`
 
 	// The following are as in scenario.Fault.
 	StopsProcess       bool          `json:"stops_process,omitempty"`

@@ -9,7 +9,6 @@ import (
 
 // WaitsForRegion reports whether a player that only retries its URL on edge has lost that edge's whole region at some time in [start, end].
 // No server can reach such a player, so its wait is measured, and is no violation. NoEdge means the viewer's own region.
-// The loss of a whole link of service addresses is the same to it.
 func (r *Run) WaitsForRegion(profile *Profile, edge int, start, end time.Duration) bool {
 	if !profile.IsPlatform || profile.PlatformKind != scenario.PlatformUnsteered {
 		return false
@@ -19,7 +18,7 @@ func (r *Run) WaitsForRegion(profile *Profile, edge int, start, end time.Duratio
 		region = r.Scenario.Nodes[edge].Region
 	}
 	return slices.ContainsFunc(r.ListFaults(), func(fault *Fault) bool {
-		return fault.IsDeath() && fault.Overlaps(start, end) && (fault.IsWholeLink && slices.Contains(fault.Nodes, edge) || r.coversRegion(fault, region))
+		return fault.IsDeath() && fault.Overlaps(start, end) && r.coversRegion(fault, region)
 	})
 }
 

@@ -19,7 +19,7 @@
 //   - Its edge: The one that sent its latest segment. If steering sends a segment, all the bytes of that connection count as
 //     media.
 //   - Notices: The guide's code reports a late stream whenever bytes of its playlist arrive.
-//   - Skips: A gap in the playlist, a segment that every pathway fails to serve, and segments that have left the playlist.
+//   - Skips: A gap or filler in the playlist, a segment that every pathway fails to serve, and segments that have left the playlist.
 //
 // The kinds media3 and unsteered never abandon a download, and change their rendition or pathway after status 403, 404, 410, 416,
 // 500 or 503. media3 rejects a playlist whose pathways have different variants or share a URL.

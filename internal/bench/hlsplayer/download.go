@@ -179,6 +179,9 @@ func (p *player) handleSegment(level *level, result *response) {
 		Data: result.body.Bytes(), Host: result.url.Host, Bitrate: int64(level.averageBitrate),
 	}}
 	switch isRange := stream.segment.headLength > 0; {
+	case stream.segment.isFiller:
+		p.skipUntil(stream.nextSequence+1, true)
+		return
 	case isRange && stream.head == nil:
 		stream.head, stream.headDuration = bytes.Clone(added.Data), stream.segment.headDuration
 		added.Kind, added.Duration = EventHead, stream.headDuration

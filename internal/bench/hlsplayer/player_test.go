@@ -385,3 +385,21 @@ func TestReportsALateStreamOnlyWhileItsPlaylistsSaySo(t *testing.T) {
 		}
 	})
 }
+
+func TestFillerIsReportedAsAGap(t *testing.T) {
+	const fillerSequence = firstNewestSequence + 3
+	playFor(t, 12*time.Second, func(n *testNetwork) {
+		n.editBody = func(_ *http.Response, body string) io.Reader {
+			line := fmt.Sprintf("\n%d.ts\n", fillerSequence)
+			return strings.NewReader(strings.Replace(body, line, "\n#EXT-X-SPILLWAY-FILLER"+line, 1))
+		}
+	}, func(n *testNetwork) {
+		skips, segments := n.listEvents(EventSkip), n.listEvents(EventSegment)
+		if len(skips) != 1 || !skips[0].IsGap || skips[0].Sequence != fillerSequence || skips[0].LastSequence != fillerSequence {
+			t.Errorf("got the skips %+v, expected only the gap %d", skips, fillerSequence)
+		}
+		if segments[len(segments)-1].Sequence <= fillerSequence || slices.ContainsFunc(segments, func(event observedEvent) bool { return event.Sequence == fillerSequence }) {
+			t.Errorf("got the segments %+v, expected those around %d", segments, fillerSequence)
+		}
+	})
+}

@@ -47,6 +47,8 @@ type segment struct {
 	duration time.Duration
 	// isBacklog is set for a gap whose media the replay has. It changes only the report.
 	isGap, isBacklog bool
+	// isFiller is set for a segment that a player loads, and that the report counts as a gap.
+	isFiller bool
 	// headLength and headDuration are those of the first byte range, if the playlist lists the segment as two entries.
 	headLength   int
 	headDuration time.Duration
@@ -175,6 +177,8 @@ func parseMediaPlaylist(base *url.URL, text string) (*mediaPlaylist, error) {
 			playlist.hasEnded = true
 		case "#EXT-X-GAP":
 			next.isGap = true
+		case "#EXT-X-SPILLWAY-FILLER":
+			next.isFiller = true
 		case "#EXT-X-SPILLWAY-SKIP":
 			next.isBacklog = true
 		case "#EXTINF":

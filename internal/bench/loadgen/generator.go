@@ -227,17 +227,7 @@ func (g *Generator) Run(ctx context.Context) error {
 // RecordFault applies the viewer-side effects of fault on nodes, from fault.At
 // until it ends, and tells the checker of it. Call it for every fault.
 func (g *Generator) RecordFault(fault scenario.Fault, nodes []int) {
-	g.addFault(history.NewFault(&fault, nodes))
-}
-
-// RecordMachineLoss is RecordFault for all nodes of one machine.
-func (g *Generator) RecordMachineLoss(fault scenario.Fault, nodes []int) {
 	injected := history.NewFault(&fault, nodes)
-	injected.IsWholeLink = g.config.HasMarkedEdges
-	g.addFault(injected)
-}
-
-func (g *Generator) addFault(injected *history.Fault) {
 	g.writeHistory(history.Record{Fault: injected})
 	g.run.AddFault(injected)
 }

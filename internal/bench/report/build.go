@@ -39,8 +39,8 @@ func Build(plan *scenario.Scenario, result *Result, servers Servers) *Report {
 	report := &Report{
 		Version: Version, Valid: true, Seed: plan.Seed, Scale: plan.Scale, ProcessCounts: servers.ProcessCounts,
 		Violations: make(map[checker.Kind]int64), ViolationExamples: checks.Examples,
-		Unchecked: checks.ListUnchecked(),
-		Windows:   make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
+		Unchecked: checks.ListUnchecked(), StockSilentStallCount: checks.StockSilentStallCount,
+		Windows: make(map[string]*Window), Faults: b.listFaultMarks(), TimeSeries: b.buildTimeSeries(),
 	}
 	for _, kind := range checker.Kinds {
 		report.Violations[kind] = checks.Counts[kind]

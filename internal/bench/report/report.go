@@ -38,6 +38,8 @@ type Report struct {
 	ViolationExamples map[checker.Kind][]checker.Example `json:"violation_examples,omitempty"`
 	// Unchecked lists the kinds of violation for which the run had nothing to evaluate.
 	Unchecked []checker.Kind `json:"unchecked,omitempty"`
+	// StockSilentStallCount is that of checker.Result.
+	StockSilentStallCount int64 `json:"stock_silent_stall_count"`
 	// UnpromisedMisses holds the violations by HLS viewers in a file of 0.5.0 or earlier. ReadFile moves them to Violations.
 	UnpromisedMisses map[checker.Kind]int64 `json:"unpromised_hls_misses,omitempty"`
 	Generator        GeneratorMetrics       `json:"generator"`
@@ -172,5 +174,5 @@ func ReadFile(path string) (*Report, error) {
 
 func (r *Report) getChecks() *checker.Result {
 	checked := slices.DeleteFunc(slices.Clone(checker.Kinds), func(kind checker.Kind) bool { return slices.Contains(r.Unchecked, kind) })
-	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples, Checked: checked}
+	return &checker.Result{Counts: r.Violations, Examples: r.ViolationExamples, Checked: checked, StockSilentStallCount: r.StockSilentStallCount}
 }
