@@ -81,7 +81,7 @@ func (s *Selector) isEarly(next *Candidate, clock time.Duration) bool {
 	return next.SaveClock < s.ChangeClock && clock < min(s.DueClock+next.Duration-tolerance, s.ChangeClock+next.TargetDuration, lagDeadline)
 }
 
-// selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie.
+// selectEarliest returns the session whose held candidates resume earliest, or nil. The active one wins a tie, or without one that with the least delay.
 func (s *Selector) selectEarliest(clock time.Duration) (selected *EncoderSession) {
 	for _, session := range s.Sessions {
 		if len(session.Held) == 0 || session.IsRewound {
@@ -103,6 +103,8 @@ func (s *Selector) selectEarliest(clock time.Duration) (selected *EncoderSession
 				selected = session
 			}
 		case lead > 0, lead == 0 && session.Last.Session == s.Newest.Session:
+			selected = session
+		case lead == 0 && s.IsVersion8 && s.Newest.Index == 0 && session.Held[0].Drift > selected.Held[0].Drift:
 			selected = session
 		}
 	}

@@ -202,6 +202,15 @@ func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
 	return decisions
 }
 
+// SkipLostTimestamps moves the timeline's end to the shared timestamp at which its lost entries ended, if saved can have their input.
+// Viewers have played up to there, so what a delayed standby has of that time is missed media.
+func (s *Selector) SkipLostTimestamps(saved *Candidate, endTimestamp time.Duration) {
+	lost := Candidate{EndTimestamp: endTimestamp, MinEnd: saved.MinEnd}
+	if end := lost.applyOffset(saved.TimestampOffset); saved.HasTimestamp && end > s.VideoEnd && end <= saved.MinEnd+saved.SpoolDelay+maxEncoderSkew {
+		s.CoveredEnd, s.VideoEnd, s.Skips = end, end, []Skip{{End: end}}
+	}
+}
+
 // ExpectsUpload reports whether the active session is running, so that a later state of the log would have numbered its next candidates.
 func (s *Selector) ExpectsUpload() bool {
 	active := s.FindSession(s.Newest.Session)

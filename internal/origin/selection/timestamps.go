@@ -11,8 +11,6 @@ const (
 	// wrapPeriod is the range of an MPEG-TS timestamp. An encoder that started before its input wrapped counts on, also in fMP4,
 	// and one that started later does not. So all timestamps are compared modulo this period.
 	wrapPeriod = 1 << 33 * time.Second / 90_000
-	// wholeSecondPeriod is the shortest multiple of wrapPeriod that is a whole number of seconds.
-	wholeSecondPeriod = 1 << 29
 	// maxEncoderSkew bounds the difference between the delays of two encoders. Timestamps that imply more are unrelated.
 	maxEncoderSkew = 30 * time.Second
 	// maxTimestampError covers the rounding of durations, and is less than a frame at 60 frames/s.
@@ -20,12 +18,6 @@ const (
 	// maxTimestampOffsetCount bounds Selector.TimestampOffsets.
 	maxTimestampOffsetCount = 16
 )
-
-// ConvertTimestamp converts a timestamp in timeScale units per second. It omits whole periods, so that no value overflows.
-func ConvertTimestamp(timestamp int64, timeScale uint32) time.Duration {
-	scale := int64(timeScale)
-	return time.Duration(timestamp/scale%wholeSecondPeriod*int64(time.Second) + timestamp%scale*int64(time.Second)/scale)
-}
 
 // alignCandidate converts the bounds of next to the channel's source time. last is as in selectInput.
 func (s *Selector) alignCandidate(next, last *Candidate, clock time.Duration) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
@@ -76,8 +77,12 @@ func TestRandomBroadcastsWithSharedTimestamps(t *testing.T) {
 }
 
 func TestConvertTimestampKeepsThePhase(t *testing.T) {
+	convertTimestamp := func(timestamp int64, timeScale uint32) time.Duration {
+		end, _ := upload.FindEndTimestamp([]media.Rendition{{Length: 1, FirstTimestamp: timestamp, TimeScale: timeScale}}, 0)
+		return end
+	}
 	for _, timestamp := range []int64{45_000, 45_000 + 1<<33, 45_000 - 1<<33, 45_000 + 1<<62} {
-		difference := ConvertTimestamp(timestamp, 90_000) - ConvertTimestamp(6400, 12_800)
+		difference := convertTimestamp(timestamp, 90_000) - convertTimestamp(6400, 12_800)
 		if phase := difference - difference.Round(wrapPeriod); phase.Abs() > 10*time.Microsecond {
 			t.Errorf("timestamp %d: expected whole periods from 0.5 s, got a remainder of %s", timestamp, phase)
 		}

@@ -217,6 +217,9 @@ func (s *State) saveCandidate(request *upload.Entry, command *Command, change *C
 		if session == nil {
 			return false
 		}
+		if channel := s.Channels[request.Channel]; channel != nil && channel.LostEndTimestamp != 0 {
+			selected.SkipLostTimestamps(&session.Last, channel.LostEndTimestamp)
+		}
 		session.Name, session.PublisherID = request.Candidate.Name, request.PublisherID
 		held := new(*request)
 		held.Known, held.ProgramTime, held.HoldDuration = upload.ChannelStatus{}, held.ProgramTime.UTC(), held.HoldDuration+command.HoldDuration
@@ -238,12 +241,8 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 	for _, segment := range upload.AppendSegments(nil, request.Renditions, request.Tracks...) {
 		candidate.Length += segment.Length
 	}
-	index := slices.IndexFunc(request.Renditions, func(rendition media.Rendition) bool {
-		return rendition.TimeScale != 0 && rendition.HasMedia()
-	})
-	if uploaded.HasSharedTimestamps && index >= 0 {
-		rendition := &request.Renditions[index]
-		candidate.EndTimestamp, candidate.HasTimestamp = selection.ConvertTimestamp(rendition.FirstTimestamp, rendition.TimeScale)+request.Duration, true
+	if uploaded.HasSharedTimestamps {
+		candidate.EndTimestamp, candidate.HasTimestamp = upload.FindEndTimestamp(request.Renditions, request.Duration)
 	}
 	return candidate
 }

@@ -158,6 +158,9 @@ func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, comma
 	change.lostChannels = append(change.lostChannels, name)
 	// The lease was for an entry before the lost ones.
 	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
+	// A replica of version 7 cannot decode that field.
+	endTimestamp := known.EndTimestamp
+	known.EndTimestamp = 0
 	last := c.findEntry(c.LastSequence)
 	if last == nil && known.Outline != nil && command.Version >= reservationCommandVersion {
 		last = c.newOutlineEntry(name, known)
@@ -177,6 +180,9 @@ func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, comma
 	}
 	if known.TrackOffsets != (upload.TrackOffsets{}) {
 		c.LostTrackOffsets = &known.TrackOffsets
+	}
+	if command.CommonVersion >= lostTimestampCommandVersion {
+		c.LostEndTimestamp = endTimestamp
 	}
 }
 

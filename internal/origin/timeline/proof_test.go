@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // scheduledUpload is a candidate with the time of its upload.
@@ -365,4 +367,55 @@ func TestLockedEncoderThatRestartsAtAJumpKeepsItsInput(t *testing.T) {
 	)
 	l.advanceTo(l.now + 10*second)
 	l.requireLabels("match", formatRun("a", 1, 12)+" | "+formatRun("c", 13, 16))
+}
+
+func TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		backupCount int
+		isShield    bool
+	}{"shield": {5, true}, "spool": {5, false}, "backup precedes the stream": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			const standbyDelay = 13 * second
+			l := newTestLog(t)
+			l.applyCommand(NewCommand(1, nil, time.Hour))
+			l.uploadRuns(l.scheduleRun("a", 1, testCase.backupCount, 0, lockTo(0)))
+			restored := &testLog{T: t, State: l.Clone(), now: 46 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
+			l.uploadRuns(l.scheduleRun("a", testCase.backupCount+1, 20, 0, lockTo(0)))
+			known := l.GetChannelStatus("match")
+			if testCase.isShield {
+				entries, epoch := l.Channels["match"].Entries, NewCommand(1, nil, time.Hour)
+				status := upload.NewChannelStatus(l.ID, entries, 0)
+				status.Outline = upload.NewOutline(entries[len(entries)-1], nil)
+				epoch.ShieldEnds, known = restored.ListShieldEnds(map[string]upload.ChannelStatus{"match": status}), upload.ChannelStatus{}
+				restored.applyCommand(epoch)
+			}
+			// The origin was down from 40 s to 46 s, and the standby reconnects first.
+			runs := slices.Concat(l.scheduleRun("b", 14, 25, standbyDelay, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0)))
+			for index := range runs {
+				next := &runs[index]
+				delay := max(0, restored.now-next.time)
+				withAge(delay)(&next.entry)
+				next.time, next.entry.Candidate.SpoolDelay, next.entry.Known = next.time+delay, delay, known
+			}
+			restored.uploadRuns(runs)
+			for index := 14; index <= 20; index++ {
+				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateMissed))
+			}
+			for index := 21; index <= 30; index++ {
+				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("a", index), upload.StateAppended))
+			}
+		})
+	}
+}
+
+func TestLockedEncoderWithTheLeastDelayContinuesAChannelWithoutAnActiveOne(t *testing.T) {
+	l := newTestLog(t)
+	for _, backlog := range []struct {
+		label string
+		age   time.Duration
+	}{{"b1", 20 * second}, {"a1", 33 * second}} {
+		l.uploadAt(time.Minute, l.newCandidate(backlog.label, withTimestamp(0), withAge(backlog.age), func(entry *upload.Entry) { entry.Candidate.SpoolDelay = backlog.age }))
+	}
+	l.advanceTo(l.now + 10*second)
+	l.requireLabels("match", "a1")
 }

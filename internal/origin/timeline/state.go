@@ -26,11 +26,12 @@ const (
 	// Version 6 has candidates. Versions 7 and 8 have the rules of selection.Selector.EnableVersion, which follow State.CommonVersion.
 	CommandVersion = 8
 	// CandidateCommandVersion is also that of the oldest release whose replicas may run beside this one.
-	CandidateCommandVersion   = 6
-	reservationCommandVersion = 5
-	languageCommandVersion    = 5
-	outlineCommandVersion     = 4
-	lossCommandVersion        = 3
+	CandidateCommandVersion     = 6
+	lostTimestampCommandVersion = 8
+	reservationCommandVersion   = 5
+	languageCommandVersion      = 5
+	outlineCommandVersion       = 4
+	lossCommandVersion          = 3
 	// PreviousCommandVersion is the first with the shorter lease.
 	PreviousCommandVersion = 2
 	// MaxChannelCount bounds the channels that have retained entries or held candidates. A feed.Window also has room for the missed media of each.
@@ -194,6 +195,9 @@ func (s *State) GetChannelStatus(name string) upload.ChannelStatus {
 	status := upload.ChannelStatus{
 		LastSequence: channel.LastSequence, End: channel.End, Discontinuity: channel.Discontinuity,
 		StreamEndSequence: channel.StreamEndSequence, TrackOffsets: channel.getTrackOffsets(), TimelineID: cmp.Or(channel.TimelineID, s.ID),
+	}
+	if newest := channel.findEntry(channel.LastSequence); newest != nil {
+		status.EndTimestamp, _ = upload.FindEndTimestamp(newest.Renditions, newest.Duration)
 	}
 	if status.TimelineID != s.ID {
 		status.LogID = s.ID

@@ -19,6 +19,8 @@ type ChannelStatus struct {
 	Discontinuity uint32        `json:"discontinuity,omitempty"`
 	// StreamEndSequence, unless 0, is the latest entry that ends a stream.
 	StreamEndSequence uint64 `json:"stream_end_sequence,omitempty"`
+	// EndTimestamp, unless 0, is the result of FindEndTimestamp for the entry LastSequence.
+	EndTimestamp time.Duration `json:"end_timestamp,omitempty"`
 	// TrackOffsets numbers the files of the next entry's tracks.
 	TrackOffsets TrackOffsets `json:"track_offsets,omitzero"`
 	// TimelineID identifies the log in which the numbering began. From a shield it is the log that the shield follows.
@@ -37,8 +39,9 @@ func NewChannelStatus(timelineID uint64, recent []*media.Entry, streamEndSequenc
 		return ChannelStatus{}
 	}
 	newest := recent[len(recent)-1]
+	endTimestamp, _ := FindEndTimestamp(newest.Renditions, newest.Duration)
 	return ChannelStatus{
-		LastSequence: newest.Sequence, End: newest.GetEnd(), Discontinuity: newest.Discontinuity, StreamEndSequence: streamEndSequence,
+		LastSequence: newest.Sequence, End: newest.GetEnd(), EndTimestamp: endTimestamp, Discontinuity: newest.Discontinuity, StreamEndSequence: streamEndSequence,
 		TrackOffsets: NewTrackOffsets(newest.Tracks), TimelineID: timelineID, SavedAt: newest.SavedAt,
 	}
 }
