@@ -89,6 +89,13 @@ func (s *encoderSession) assignTimes(next *record) {
 	s.hasSubmitted = true
 }
 
+// backdateGap gives a gap for a time before loadTime the SubmitTime of its cadence, from which assignIndex recognizes saved time.
+func (r *record) backdateGap(loadTime time.Time) {
+	if dueTime := r.SourceTime.Add(r.Lag); dueTime.Before(loadTime) && !r.Entry.IsEnd && !r.Entry.HasEncoderSegment() {
+		r.SubmitTime, r.HoldDuration = dueTime, r.HoldDuration+r.SubmitTime.Sub(dueTime)
+	}
+}
+
 // assignIndex sets the position of the session's next record, after lostCount gaps. loadTime is when this process has opened the channel.
 func (s *encoderSession) assignIndex(next *record, lostCount uint64, loadTime time.Time) {
 	// The monotonic clock keeps a step of the wall clock out of the indexes.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -89,6 +90,8 @@ type broadcast struct {
 	// During its outages a publisher cannot reach the origin, and during its downtime it does not run.
 	outages   [3][]interval
 	downtimes [3]interval
+	// backupTime, unless 0, is that of the copy of its spool with which a publisher returns from its downtime.
+	backupTime time.Duration
 
 	// entries, missed and copies are the result. Only missed raises the alarm.
 	entries, missed, copies []entry
@@ -101,6 +104,8 @@ type entry struct {
 	isEnd         bool
 	discontinuity uint32
 	appendTime    time.Duration
+	// start is its media time.
+	start time.Duration
 }
 
 func (e entry) getSegment() *segment { return cmp.Or(e.segments[:]...) }
@@ -254,8 +259,14 @@ func (b *broadcast) simulate(t *testing.T) {
 			started.start()
 			if downtime := b.downtimes[index]; downtime.end > 0 {
 				tasks.Go(func() {
-					time.Sleep(downtime.start)
+					directory := started.spoolDirectory
+					if time.Sleep(b.backupTime); b.backupTime > 0 {
+						directory = t.TempDir()
+						testutil.RequireSuccess(t, os.CopyFS(directory, os.DirFS(started.spoolDirectory)))
+					}
+					time.Sleep(downtime.start - b.backupTime)
 					started.stop()
+					started.spoolDirectory = directory
 					time.Sleep(downtime.end - downtime.start)
 					started.start()
 				})
@@ -300,7 +311,7 @@ func (b *broadcast) listEntries(origin *simulatedOrigin, name string, isCopy boo
 		if stored.IsCopy(saved.Sequence) != isCopy {
 			continue
 		}
-		listed := entry{isEnd: saved.IsEnd, discontinuity: saved.Discontinuity, appendTime: saved.SavedAt.Sub(origin.startTime)}
+		listed := entry{isEnd: saved.IsEnd, discontinuity: saved.Discontinuity, appendTime: saved.SavedAt.Sub(origin.startTime), start: saved.Start}
 		for _, rendition := range saved.Renditions {
 			if source, index := b.findSegment(origin.files[rendition.Digest].data); source != nil && !rendition.IsFiller {
 				listed.segments[index] = source

@@ -136,7 +136,7 @@ func (s *Selector) getWaitDeadline(selected *EncoderSession) time.Duration {
 	if next.IsOperatorEnd {
 		resumeTime = next.MinEnd
 	}
-	if next.Kind != upload.KindEnd && resumeTime <= s.Newest.MinEnd+tolerance {
+	if next.Kind != upload.KindEnd && resumeTime <= s.getNewestEnd()+tolerance {
 		return deadline
 	}
 	if slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool { return other.PublisherID != selected.PublisherID }) {
@@ -160,6 +160,14 @@ func (s *Selector) getWaitDeadline(selected *EncoderSession) time.Duration {
 		}
 	}
 	return deadline
+}
+
+// getNewestEnd returns the source time of the timeline's last entry, also if that is lost.
+func (s *Selector) getNewestEnd() time.Duration {
+	if s.IsVersion8 && s.Newest.Index == 0 {
+		return s.VideoEnd
+	}
+	return s.Newest.MinEnd
 }
 
 // getBacklogDeadline returns the clock from which the uploads of other, which is behind, no longer delay selected.

@@ -87,6 +87,13 @@ func (s *Selector) IsRepeat(clock time.Duration, candidate Candidate) bool {
 	return slices.Contains(session.RecentIndexes, candidate.Index) || end+s.Drift-candidate.Duration/2 <= last.MaxEnd
 }
 
+// RecordRepeat takes a candidate for which IsRepeat is true. If an older copy of the spool has made it, the session's next one may not continue the last.
+func (s *Selector) RecordRepeat(candidate Candidate) {
+	if session := s.FindSession(candidate.Session); s.IsVersion8 && session != nil && candidate.Kind == upload.KindGap && !slices.Contains(session.RecentIndexes, candidate.Index) {
+		session.NeedsDiscontinuity = true
+	}
+}
+
 // RecordSpoolDelay takes that of any upload. After an outage, other backlogs can follow. The wait for them at most doubles the delay.
 func (s *Selector) RecordSpoolDelay(clock, spoolDelay time.Duration) {
 	s.ReconnectClock = max(s.ReconnectClock, getReconnectClock(clock, spoolDelay))
@@ -118,6 +125,7 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 		return nil
 	}
 	last := &session.Last
+	candidate.HasDiscontinuity, session.NeedsDiscontinuity = candidate.HasDiscontinuity || session.NeedsDiscontinuity && candidate.Kind != upload.KindEnd, false
 	candidate.SaveClock, candidate.FollowsIdle, candidate.Shortfall = clock, session.IsIdle, max(0, cmp.Or(last.Duration, candidate.TargetDuration)-candidate.Duration)
 	alignedLast := last
 	if last.Index > 0 {

@@ -29,6 +29,8 @@ type EncoderSession struct {
 	RecentIndexes []uint64
 	// IsIdle means that the publisher has reported the encoder's silence since Last.
 	IsIdle bool
+	// NeedsDiscontinuity is set by RecordRepeat until its next candidate.
+	NeedsDiscontinuity bool
 	// IsRewound means that Held begins with a candidate for which isRewind is true, and awaits resolveRewinds.
 	IsRewound bool
 	// UnverifiedLag is the Lag that it had when the newest session began. If that was pauses of the common source, the new session lacks it.

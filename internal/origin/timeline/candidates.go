@@ -223,7 +223,10 @@ func (s *State) saveCandidate(request *upload.Entry, command *Command, change *C
 		session.Name, session.PublisherID = request.Candidate.Name, request.PublisherID
 		held := new(*request)
 		held.Known, held.ProgramTime, held.HoldDuration = upload.ChannelStatus{}, held.ProgramTime.UTC(), held.HoldDuration+command.HoldDuration
+		held.Discontinuity = session.Last.HasDiscontinuity
 		selected.Held, change.Added = append(selected.Held, held), upload.AppendSegments(change.Added, held.Renditions, held.Tracks...)
+	case state == upload.StateCovered:
+		selected.RecordRepeat(candidate)
 	}
 	return true
 }

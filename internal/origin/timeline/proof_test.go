@@ -398,6 +398,9 @@ func TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore(t *testing.T) {
 				next.time, next.entry.Candidate.SpoolDelay, next.entry.Known = next.time+delay, delay, known
 			}
 			restored.uploadRuns(runs)
+			if entry := restored.Channels["match"].findEntry(21); entry.SavedAt.After(restored.getWallTime().Add(51*second - restored.now)) {
+				t.Errorf("expected a21 by 51s, before the standby has reached it, got it %v before %v", restored.getWallTime().Sub(entry.SavedAt), restored.now)
+			}
 			for index := 14; index <= 20; index++ {
 				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateMissed))
 			}
