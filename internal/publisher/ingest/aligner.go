@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxLateness is how long after a slot's creation a rendition can still fill its gap, unless two segments last longer.
+	// maxLateness is how long after a slot's creation a rendition can still be aligned with it, unless two segments last longer. A later one can only fill a gap.
 	maxLateness = 10 * time.Second
 	// maxSlotCount bounds the slots that are kept for late renditions when the encoder runs faster than real time.
 	maxSlotCount = 32
@@ -117,7 +117,9 @@ type slot struct {
 	start, duration, targetDuration time.Duration
 	// epoch counts the timestamp discontinuities up to this slot.
 	epoch, period int
-	creationTime  time.Time
+	// isExpired means that the slot has left the aligner's slots, and hasFileGaps that it owns some.
+	isExpired, hasFileGaps bool
+	creationTime           time.Time
 	// restoredAge is how long before creationTime its first part has arrived or was due, if that is restored, unlisted or skipped during downtime.
 	restoredAge time.Duration
 	// dueTime is creationTime without the delay of a stalled upload.
@@ -161,7 +163,9 @@ func (s *slot) isDowntime() bool { return s.restoredAge > 0 && len(s.parts) == l
 type aligner struct {
 	targetDuration time.Duration
 	// slots is in timeline order. The last one is kept however old it is.
-	slots         []*slot
+	slots []*slot
+	// expiredSlots has the last ones with a gap that have left slots, without their media.
+	expiredSlots  []*slot
 	epoch, period int
 	// audioQueue is in order of arrival, and of time within a track.
 	audioQueue   []queuedAudio
@@ -193,7 +197,9 @@ func (a *aligner) spansOutage(part trackPart) bool {
 func (a *aligner) addToSlot(now time.Time, next trackPart) (*slot, error) {
 	target, err := a.openSlot(now, next)
 	if err != nil {
-		return nil, err
+		if target = a.findExpiredSlot(next); target == nil {
+			return nil, err
+		}
 	}
 	if len(target.parts) >= maxTrackCount {
 		return nil, fmt.Errorf("a channel must have at most %d tracks", maxTrackCount)
@@ -247,14 +253,25 @@ func (a *aligner) findSlot(next trackPart) *slot {
 		if next.period == a.period && candidate.epoch != a.epoch && isNear(a.getEnd(), next.start, a.targetDuration) {
 			break
 		}
-		// The shorter duration keeps a short segment out of the slots next to its own.
-		if candidate.period == next.period && isNear(candidate.start, next.start, min(candidate.duration, next.duration)) {
-			if _, hasTrack := candidate.parts[next.track]; !hasTrack {
-				return candidate
-			}
+		if candidate.lacksPart(next) {
+			return candidate
 		}
 	}
 	return nil
+}
+
+// findExpiredSlot returns the one with the gap of a late rendition, or nil.
+func (a *aligner) findExpiredSlot(late trackPart) *slot {
+	if index := slices.IndexFunc(a.expiredSlots, func(expired *slot) bool { return expired.lacksPart(late) }); index >= 0 {
+		return a.expiredSlots[index]
+	}
+	return nil
+}
+
+// lacksPart reports whether s starts when part does, and lacks its track. The shorter duration keeps a short segment out of the slots next to its own.
+func (s *slot) lacksPart(part trackPart) bool {
+	_, hasTrack := s.parts[part.track]
+	return !hasTrack && s.period == part.period && isNear(s.start, part.start, min(s.duration, part.duration))
 }
 
 // isNear reports whether two start times belong to the same segment of the given duration.
@@ -334,7 +351,17 @@ func (a *aligner) appendSlot(now time.Time, start, duration time.Duration) *slot
 
 func (a *aligner) removeOldSlots(now time.Time) {
 	for len(a.slots) > 1 && a.slots[0].submission != nil && (len(a.slots) > maxSlotCount && !a.isInBacklog || now.Sub(a.slots[0].creationTime) > a.getMaxLateness()) {
+		a.expireSlot(a.slots[0])
 		a.slots = slices.Delete(a.slots, 0, 1)
+	}
+}
+
+// expireSlot keeps a submitted slot with a gap for as many segments as the catalog keeps listings.
+func (a *aligner) expireSlot(old *slot) {
+	if old.isExpired = true; old.hasFileGaps || slices.Contains(old.submission.isFilled, false) {
+		old.files = nil
+		releaseClips(old)
+		a.expiredSlots = append(slices.Delete(a.expiredSlots, 0, max(0, len(a.expiredSlots)+1-maxListedSegments)), old)
 	}
 }
 

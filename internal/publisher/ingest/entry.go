@@ -286,9 +286,9 @@ func (a *assembler) encodeClip(track string, clip *remux.Clip) (segment []byte, 
 	return segment, initLength, nil
 }
 
-// releaseClips frees the media of a slot without gaps.
+// releaseClips frees the media of a slot that has expired, or has no gaps.
 func releaseClips(submitted *slot) {
-	if !slices.Contains(submitted.submission.isFilled, false) {
+	if submitted.isExpired || !slices.Contains(submitted.submission.isFilled, false) {
 		for track, part := range submitted.parts {
 			submitted.parts[track] = trackPart{sequence: part.sequence}
 		}

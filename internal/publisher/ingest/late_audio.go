@@ -77,7 +77,7 @@ func (g *fileGaps) withholdFiles(submission *publisher.Submission) {
 
 func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publisher.Submission, withheldTracks []string) {
 	a.fileGaps = slices.DeleteFunc(a.fileGaps, func(gaps *fileGaps) bool {
-		return gaps.deadline.IsZero() && !gaps.isRetained && !slices.Contains(a.aligner.slots, gaps.owner)
+		return gaps.deadline.IsZero() && !gaps.isRetained && !slices.Contains(a.aligner.slots, gaps.owner) && !slices.Contains(a.aligner.expiredSlots, gaps.owner)
 	})
 	owner := source
 	if source.isRemainder {
@@ -95,7 +95,7 @@ func (a *assembler) recordFileGaps(source *slot, tracks ladder, submission *publ
 			added.withholdFiles(submission)
 			added.deadline = source.creationTime.Add(maxLateness)
 		}
-		a.fileGaps = append(a.fileGaps, added)
+		a.fileGaps, owner.hasFileGaps = append(a.fileGaps, added), true
 	}
 }
 
@@ -148,7 +148,7 @@ func (a *assembler) fillFileGap(now time.Time, gaps *fileGaps, index int, file t
 	slices.SortFunc(gaps.lateFiles[index], func(a, b trackPart) int { return cmp.Compare(a.start, b.start) })
 	for position, files := range gaps.lateFiles {
 		if gap := gaps.track.Files[position]; expectsFile(gaps.slot.start+gap.StartOffset, gap.Duration, files) {
-			gaps.deadline = gaps.slot.creationTime.Add(maxLateness)
+			gaps.deadline = selectLatest(gaps.slot.creationTime.Add(maxLateness), now.Add(file.duration*3/2))
 		}
 	}
 }

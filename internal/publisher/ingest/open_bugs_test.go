@@ -26,11 +26,11 @@ func (e *encoder) expectLabelFailure(name, track, expected, symptom string) {
 	})
 }
 
-func TestSegmentThatIsOver10SecondsLateIsSavedForReplay(t *testing.T) {
-	runScheduled(t, "15 s", func(t *testing.T, source *encoder) {
-		segments := cutPeriod("p", 0, 12*segmentTicks)
-		source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "v"}), "v/2.seg", 15*time.Second))
-		source.expectLabelFailure("late-segment-is-unplaced", "v", joinNames(segments), `\|p0 p1 - p3 .* p11`)
+func TestSegmentThatHasLongLeftItsPlaylistIsSavedForReplay(t *testing.T) {
+	runScheduled(t, "40 s", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, 24*segmentTicks)
+		source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "v"}), "v/2.seg", 40*time.Second))
+		source.expectLabelFailure("late-segment-is-unplaced", "v", joinNames(segments), `\|p0 p1 - p3 .* p23`)
 	})
 }
 
@@ -131,12 +131,12 @@ func TestCMAFEncoderThatRestartsEarlyOnTheSameFileIsPlayedAgain(t *testing.T) {
 	})
 }
 
-func TestPullSavesASegmentThatFailsForOver10Seconds(t *testing.T) {
+func TestPullSavesASegmentThatFailsUntilAfterTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Segment 18 is listed from 38 s on, and stays in the ended playlist.
 		origin := newRunOrigin(encoderRun{segmentCount: 20})
 		origin.getView = func(request *http.Request, elapsed time.Duration) originView {
-			return originView{fails: request.URL.Path == "/live/high/18.m4s" && elapsed < 50*time.Second}
+			return originView{fails: request.URL.Path == "/live/high/18.m4s" && elapsed < 60*time.Second}
 		}
 		p := pullRuns(t, origin, 0, 0)
 		testutil.ExpectFailure(t, "pull-loses-segment-after-long-failure", "^the entries have 950 of 1000 samples$", func() error {

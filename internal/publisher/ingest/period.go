@@ -71,7 +71,12 @@ func (s *sequencer) assignPeriod(now time.Time, segment *parsedSegment) {
 	if segment.isLate = s.assignLatePeriod(segment); segment.isLate {
 		return
 	}
-	if isSettled := now.Sub(s.periodTime) > s.assembler.aligner.getMaxLateness(); isSettled || !isKnown && (sequence >= s.periodSequence || part.isDiscontinuity) {
+	periodAge := now.Sub(s.periodTime)
+	if isKnown && last.clock == segment.clock && sequence == last.sequence+1 {
+		// The backlog of a stalled track has yet to reach the mark.
+		periodAge = min(periodAge, segment.getDueTime().Sub(s.periodDueTime))
+	}
+	if periodAge > s.assembler.aligner.getMaxLateness() || !isKnown && (sequence >= s.periodSequence || part.isDiscontinuity) {
 		last.period = s.period
 	} else if !isKnown {
 		last.period = s.period - 1
@@ -93,6 +98,11 @@ func (s *sequencer) assignPeriod(now time.Time, segment *parsedSegment) {
 	} else if !isKnown && part.isDiscontinuity && !segment.listing.beginsPlaylist {
 		part.spliceCount++
 	}
+}
+
+// getDueTime returns when s would have arrived without any delay.
+func (s *parsedSegment) getDueTime() time.Time {
+	return s.clock.originTime.Add(s.listing.start + s.listing.duration)
 }
 
 // locateSplice returns the timestamp and the time of the last discontinuity that the playlist lists up to s.
@@ -262,6 +272,7 @@ func (s *sequencer) recordPassed(now time.Time, segment *parsedSegment) {
 	part, last := &segment.part, s.passed[segment.track]
 	if part.period > s.period {
 		s.period, s.periodTime, s.periodSequence, s.periodStart = part.period, now, segment.listing.sequence, part.start
+		s.periodDueTime = segment.getDueTime()
 		if index := slices.IndexFunc(part.skipped, func(skipped trackPart) bool { return skipped.period == part.period }); index >= 0 {
 			s.periodStart = part.skipped[index].start
 		}

@@ -50,6 +50,8 @@ type runOrigin struct {
 	getView               func(request *http.Request, elapsed time.Duration) originView
 	getMultivariant       func() string
 	isDated, isSingleFile bool
+	// windowLength, unless 0, replaces 5.
+	windowLength int
 	// files has further ones by name.
 	files map[string]string
 	mutex sync.Mutex
@@ -82,7 +84,7 @@ func (r encoderRun) encodeSegment(source cmafSource, index, padding int) []byte 
 
 func (o *runOrigin) formatPlaylist(source cmafSource, view originView) []byte {
 	runIndex, count := o.findRun(time.Since(o.startTime) - view.age)
-	run, first := o.runs[runIndex], max(view.firstIndex, count-5)
+	run, first := o.runs[runIndex], max(view.firstIndex, count-cmp.Or(o.windowLength, 5))
 	sequence := first + view.numberOffset
 	if o.isSingleFile {
 		sequence = 0

@@ -21,6 +21,8 @@ type sequencer struct {
 	periodTime     time.Time
 	periodSequence uint64
 	periodStart    time.Duration
+	// periodDueTime is the result of getDueTime for that segment.
+	periodDueTime time.Time
 	// earlyAudio holds the audio that has passed before the first video.
 	earlyAudio []*parsedSegment
 	// leadTrack and leadTime are the track and arrival of the last segment that can begin an entry.

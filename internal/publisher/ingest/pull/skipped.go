@@ -8,8 +8,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher/ingest/translate"
 )
 
-// maxRetryDuration is how long after its first failure ingest can still put a segment into its gap.
-const maxRetryDuration = 10 * time.Second
+const (
+	// maxRetryDuration is how long after its track's last segment ingest can still put a segment into its gap.
+	maxRetryDuration = 10 * time.Second
+	// maxRetryDistance is the number of a playlist's newest segments that ingest remembers.
+	maxRetryDistance = 32
+)
 
 // skippedSegment has failed for so long that live viewers have a gap. It can still be saved for replay.
 type skippedSegment struct {
@@ -18,13 +22,12 @@ type skippedSegment struct {
 	number     uint64
 	localNames localNames
 	server     *server
-	deadline   time.Time
 }
 
-// recordSkip takes a segment that has a successor, and has failed since failureTime.
-func (t *track) recordSkip(listed *segment, number uint64, failureTime time.Time) {
-	skipped := skippedSegment{*listed, number, t.localNames, t.server, failureTime.Add(max(maxRetryDuration, 2*t.targetDuration))}
-	t.skipped = append(t.skipped[max(0, len(t.skipped)+1-maxRecordCount):], skipped)
+// recordSkip takes a segment that has a successor.
+func (t *track) recordSkip(listed *segment, number uint64) {
+	skipped := skippedSegment{*listed, number, t.localNames, t.server}
+	t.skipped = append(t.skipped[max(0, len(t.skipped)+1-maxRetryDistance):], skipped)
 }
 
 // retrySkippedSegments passes on those that playlist, which has continued the history, still lists. It returns before the next segment is due.
@@ -34,7 +37,7 @@ func (t *track) retrySkippedSegments(ctx context.Context, playlist *mediaPlaylis
 	var files []translate.File
 	t.skipped = slices.DeleteFunc(t.skipped, func(skipped skippedSegment) bool {
 		index := playlist.findName(skipped.name, skipped.sequence)
-		if index < 0 || skipped.localNames != t.localNames || time.Now().After(skipped.deadline) {
+		if index < 0 || skipped.localNames != t.localNames || t.getLast().Number-skipped.number >= maxRetryDistance || time.Since(t.ProgressTime) > max(maxRetryDuration, 2*t.targetDuration) && t.IsEnded {
 			return true
 		}
 		// Only a later segment gives it a gap in a stream with one rendition.

@@ -288,11 +288,10 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	if err == nil {
 		t.waitForPeers(ctx, next, passed)
 	}
-	failureTime := t.failureTime
 	if !t.commitRecord(next, passed, err == nil) {
 		return errServerChanged
 	} else if err != nil && backlog > 0 {
-		t.recordSkip(listed, next.number, failureTime)
+		t.recordSkip(listed, next.number)
 	}
 	defer t.updateStatus(func() { t.ingestedGeneration = t.Generation })
 	files := t.listFiles(listed, next.number, fetched)
