@@ -33,8 +33,8 @@ type assembler struct {
 	// audioTime is when it last sent separate audio.
 	audioTime         time.Time
 	hasEncryptedMedia bool
-	// embedsAudio is that of the session.
-	embedsAudio bool
+	// embedsAudio is that of the session. isReplaced means that another session has had a later rendition.
+	embedsAudio, isReplaced bool
 	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
 	minPartCount int
 	fileGaps     []*fileGaps
@@ -90,6 +90,7 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		for _, part := range a.fillAudioGaps(now, whole) {
 			a.aligner.queueAudio(now, part)
 		}
+		a.carryExpiredAudio(now)
 	} else {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {
 			a.promoteQueuedAudio(now)
@@ -331,10 +332,7 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		a.aligner.distributeAudio(now, a.getPartDuration())
 	}
 	a.submitLateAudio(now)
-	// An encoder can stop without EXT-X-ENDLIST.
-	if expiry, ok := a.aligner.getAudioExpiry(); ok && !now.Before(expiry) && a.aligner.findPendingSlot() == nil {
-		a.submitRemainders(now, nil)
-	}
+	a.carryExpiredAudio(now)
 	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {
 		a.recordOmission(lostAudioOmission)
 	}

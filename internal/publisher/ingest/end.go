@@ -101,6 +101,7 @@ func (c *channel) hasLaterSegment(arrivalTime time.Time) bool {
 
 // submitEnd proposes the end of the stream after the last entry of s. The origin ignores that if another session has continued.
 func (c *channel) submitEnd(now time.Time, s *encoderSession) {
+	s.submitLoneAudio(now)
 	s.assembler.submitEnd(now)
 	s.submitOutputs(now, func(*publisher.Submission) {})
 	s.endListTime, c.hasUnsavedState = time.Time{}, true
@@ -152,6 +153,7 @@ func (c *channel) getRequestedEndTime() (time.Time, bool) {
 func (c *channel) submitRequestedEnd(now time.Time) {
 	for _, s := range c.sessions {
 		s.submitRemainders(now)
+		s.submitLoneAudio(now)
 	}
 	end := newEndSubmission(c.endRequest.Header, time.Time{})
 	if last := c.findLastAssembler(); last != nil {
