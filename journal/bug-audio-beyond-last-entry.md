@@ -7,5 +7,6 @@
 - **Failed attempt.** The final remainder took a file that begins within 400 ms of the video's end. The replay then had all 564 audio packets.
   But hls.js loaded the file, stalled at 12 of 12 s and never reported the end, in 3 of 3 replays, against none of 4 without the file. That is worse than losing 11 ms of sound after the last picture, so the attempt was undone.
 - **A bug that this showed.** hls.js does the same if the file arrives in time for the last entry (4 of 4), where Shaka Player, video.js, dash.js and Chromium end. A last file of two frames did not stall it.
-- **Not built.** Joining the file with its predecessor would need every entry of such a push to wait for a further file, which delays the whole stream for its last frame.
-- **Tests.** `TestAudioFileBeyondTheVideoIsCarriedAfterTheLastEntry` requires the name, and expects the loss. `hls_js_never_ends_after_one_frame_audio_file.py` is an expected failure.
+  This is fixed: a last fMP4 file of under 100 ms is now appended to its predecessor in the same entry, so no playlist lists it (`TestLastAudioFileOfOneFrameJoinsItsPredecessor`).
+- **Not built.** Joining a later file with its predecessor, whose bytes have been served, would need every entry of such a push to wait for a further file, which delays the whole stream for its last frame.
+- **Tests.** `TestAudioFileBeyondTheVideoIsCarriedAfterTheLastEntry` requires the name, and expects the loss. `hls_js_never_ends_after_one_frame_audio_file.py` plays the joined file.

@@ -13,7 +13,7 @@ A second path into the assembler was rejected: the session rules depend on playl
 | A pull polls every tenth of a target duration, from 70% of a segment on. | That bounds the added latency at about 0.2 s with three or four requests for each segment. Blocking reloads would need low-latency playlists. |
 | In a backlog, the tracks of a pull wait for each other. | A small rendition would open entries whose deadlines the large ones miss. |
 
-A long CMAF request is never acknowledged, so a crash of the publisher loses its current segment unless the encoder repeats that.
+A long CMAF request is never acknowledged. [Its complete fragments](bug-crash-loses-open-cmaf-segment.md) survive a crash of the publisher nevertheless.
 
 ## Losses with real encoders and origins
 

@@ -30,8 +30,8 @@ func extractBoxes(data []byte, paths ...string) []*mp4.BoxInfoWithPayload {
 	return boxes
 }
 
-// listBoxes yields the type and the bytes of the boxes that follow each other in data, up to the first that is incomplete.
-func listBoxes(data []byte) iter.Seq2[string, []byte] {
+// ListBoxes yields the type and the bytes of the boxes that follow each other in data, up to the first that is incomplete.
+func ListBoxes(data []byte) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for {
 			box, err := mp4.ReadBoxInfo(bytes.NewReader(data))
@@ -46,7 +46,7 @@ func listBoxes(data []byte) iter.Seq2[string, []byte] {
 // findBoxes returns the bytes of the boxes at a path such as "moov/pssh". They alias data.
 func findBoxes(data []byte, path string) (boxes [][]byte) {
 	name, rest, hasRest := strings.Cut(path, "/")
-	for boxType, box := range listBoxes(data) {
+	for boxType, box := range ListBoxes(data) {
 		if boxType == name && hasRest {
 			boxes = append(boxes, findBoxes(box[mp4.SmallHeaderSize:], rest)...)
 		} else if boxType == name {
@@ -59,7 +59,7 @@ func findBoxes(data []byte, path string) (boxes [][]byte) {
 // CutInitSection divides data after its moov box. fragments is empty unless a moof box follows.
 func CutInitSection(data []byte) (initSection, fragments []byte) {
 	length := 0
-	for boxType, box := range listBoxes(data) {
+	for boxType, box := range ListBoxes(data) {
 		if length += len(box); boxType == "moov" && len(findBoxes(data[length:], "moof")) > 0 {
 			return data[:length], data[length:]
 		}
@@ -74,7 +74,7 @@ func removeProtection(initSection []byte) (clearInit, protection []byte) {
 	clearInit = bytes.Clone(initSection)
 	for _, descriptions := range findBoxes(clearInit, "moov/trak/"+sampleEntriesPath) {
 		isFirst := true
-		for entryType, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+		for entryType, entry := range ListBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
 			if offset, isProtected := childOffsets[entryType]; isProtected && offset < len(entry) {
 				protection = slices.Concat(protection, slices.Concat(findBoxes(entry[offset:], "sinf")...))
 				for _, format := range findBoxes(entry[offset:], "sinf/frma") {

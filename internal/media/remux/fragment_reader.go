@@ -122,7 +122,7 @@ func (h *TrackHeader) readLabels() {
 func readDeclaredBitrate(t *track) int64 {
 	childOffset := map[trackKind]int{kindVideo: videoEntryLength, kindAudio: audioEntryLength}[t.kind]
 	for _, descriptions := range findBoxes(t.trackBox, "trak/"+sampleEntriesPath) {
-		for _, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+		for _, entry := range ListBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
 			for _, box := range findBoxes(entry[min(childOffset, len(entry)):], "btrt") {
 				return int64(readWord(box, 1))
 			}

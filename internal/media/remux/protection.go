@@ -65,7 +65,7 @@ func hasConstantIV(initSection []byte, trackID int, descriptionIndex uint32) boo
 		if parseTrackHeader(trak).initTrack.ID != trackID {
 			continue
 		}
-		for _, entry := range listBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
+		for _, entry := range ListBoxes(descriptions[min(firstEntryOffset, len(descriptions)):]) {
 			if descriptionIndex--; descriptionIndex == 0 {
 				defaults := slices.Concat(findBoxes(entry[min(audioEntryLength, len(entry)):], "sinf/schi/tenc")...)
 				return readWord(defaults, 0)&protectionMask == isProtectedWithoutIV

@@ -35,7 +35,7 @@ func (s Shift) shiftFragments(initSection, body []byte) (_ []byte, err error) {
 
 func (s Shift) shiftBoxes(headers []*track, body []byte) (err error) {
 	length := 0
-	for boxType, box := range listBoxes(body) {
+	for boxType, box := range ListBoxes(body) {
 		switch length += len(box); boxType {
 		case "moof":
 			for _, traf := range findBoxes(box, "moof/traf") {
@@ -117,7 +117,7 @@ func addToTimeField(box []byte, offset int, ticks int64) error {
 
 // widenDecodeTimes returns body with 64 bits in each tfdt box. It omits the optional sidx and prft boxes, which can have 32.
 func widenDecodeTimes(body []byte) (widened []byte, err error) {
-	for boxType, box := range listBoxes(body) {
+	for boxType, box := range ListBoxes(body) {
 		switch boxType {
 		case "sidx", "prft":
 			continue
@@ -140,14 +140,14 @@ func widenDecodeTimes(body []byte) (widened []byte, err error) {
 // rebuildFragment returns moof with addedBoxes, and with the result of replaceBox for each child of a traf box. It corrects the offsets of the samples and their senc entries.
 func rebuildFragment(moof, addedBoxes []byte, replaceBox func(trackID int, boxType string, box []byte) []byte) ([]byte, error) {
 	var children [][]byte
-	for boxType, box := range listBoxes(moof[mp4.SmallHeaderSize:]) {
+	for boxType, box := range ListBoxes(moof[mp4.SmallHeaderSize:]) {
 		if boxType == "traf" {
 			header := parseTrackFragment(box).header
 			if header.CheckFlag(mp4.TfhdBaseDataOffsetPresent) {
 				return nil, errors.New("box tfhd must have no base data offset")
 			}
 			var replaced [][]byte
-			for childType, child := range listBoxes(box[mp4.SmallHeaderSize:]) {
+			for childType, child := range ListBoxes(box[mp4.SmallHeaderSize:]) {
 				replaced = append(replaced, replaceBox(int(header.TrackID), childType, child))
 			}
 			box = encodeBox("traf", replaced...)

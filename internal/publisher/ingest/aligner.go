@@ -230,7 +230,7 @@ func (a *aligner) openSlot(now time.Time, next trackPart) (*slot, error) {
 		a.bridgeJump(now, next)
 	default:
 		// Timestamps go back only with a new period, so an earlier part is a late one.
-		return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %v late", next.start, a.getMaxLateness())
+		return nil, fmt.Errorf("no other rendition has a segment that starts near %v; keyframes must be aligned, and at most %d segments late", next.start, maxListedSegments)
 	}
 	if next.isSplice && (next.isOpaque || a.epoch != epoch) {
 		a.lastSplice = splice{next.period, next.spliceCount, next.start}

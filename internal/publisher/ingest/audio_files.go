@@ -81,7 +81,12 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 			file.start, file.duration = cursor.end, file.duration-overlap
 		}
 		cursor.hasGap, cursor.nextSequence, cursor.fileInterval = false, file.sequence+1, min(cmp.Or(file.usualDuration, file.uploadInterval), maxTargetDuration)
-		track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
+		if source.isLast && index == len(files)-1 && index > 0 && file.extendsFile(files[index-1], track.Files) {
+			previous := &track.Files[len(track.Files)-1]
+			previous.Length, previous.Duration = previous.Length+len(data)-initLength, previous.Duration+file.duration
+		} else {
+			track.Files = append(track.Files, media.File{Length: len(data) - initLength, StartOffset: min(max(file.start-source.start, -maxOutage), maxOutage), Duration: file.duration, Keys: file.keys})
+		}
 		segment, cursor.end, cursor.uploadDuration = append(segment, data[initLength:]...), max(cursor.end, file.getEnd()), file.duration
 		if cursor.uploadInterval = file.uploadInterval; file.usualDuration > minAudioSpan && file.usualDuration <= getMaxDuration(source.targetDuration) {
 			cursor.gapDuration = file.usualDuration
@@ -100,6 +105,12 @@ func (a *assembler) encodeFiles(source *slot, path string, track *media.Track) (
 	cursor.hasLateFile, cursor.isTrailing = false, source.isRemainder && len(files) > 0
 	a.fileCursors[path] = cursor
 	return segment
+}
+
+// extendsFile reports whether p has a few frames that can be appended to previous, which ends listed. hls.js never ends after a file of one frame.
+func (p trackPart) extendsFile(previous trackPart, listed []media.File) bool {
+	return p.duration < audioEndTolerance && p.clip.Container == media.ContainerFMP4 && (p.start-previous.getEnd()).Abs() < p.duration && !p.conflictsWith(previous) &&
+		!p.followsMissingFile() && len(listed) > 0 && !slices.ContainsFunc(listed, func(file media.File) bool { return file.Length == 0 })
 }
 
 // appendFileGaps covers the time from cursor to end with at most freeCount gaps, unless it is within tolerance.

@@ -214,12 +214,22 @@ var timelineCases = map[string]struct {
 	"rendition too late": {
 		script: func(e *encoder) {
 			e.putRounds(0)
+			for start := 2; start <= 80; start += 2 {
+				e.putRound(start, "low")
+			}
+			e.putRound(2, "high")
+		},
+		expected: "|2xx" + strings.Repeat(" 2x-", 40), expectedError: "at most 32 segments late",
+	},
+	"rendition over 10 s late": {
+		script: func(e *encoder) {
+			e.putRounds(0)
 			for start := 2; start <= 16; start += 2 {
 				e.putRound(start, "low")
 			}
 			e.putRound(2, "high")
 		},
-		expected: "|2xx" + strings.Repeat(" 2x-", 8), expectedError: "at most 10s late",
+		expected: "|2xx 2xx+" + strings.Repeat(" 2x-", 7),
 	},
 	"overlong segment is split": {
 		script: func(e *encoder) {

@@ -38,11 +38,14 @@ var (
 // cmafTrack is one track of DASH-IF CMAF ingest. Its exported fields are stored.
 type cmafTrack struct {
 	Key fileKey `json:"key"`
-	// mutex guards State and owner, and is held while the track's files are added to the channel.
+	// mutex guards the fields up to storedLength, and is held while the track's files are added to the channel.
 	mutex sync.Mutex
 	State translate.CMAFTrack `json:"state"`
-	// owner is the latest request.
-	owner *cmafRequest
+	// owner is the latest request, and Sender its sender.
+	owner  *cmafRequest
+	Sender uint32 `json:"sender,omitempty"`
+	// storedLength is that of the open segment in its file.
+	storedLength int
 	// hasRestartedPeer is set by the encoder's other tracks, and moves to State with the next fragment.
 	hasRestartedPeer atomic.Bool
 
@@ -98,6 +101,7 @@ func (c *channel) acquireCMAFTrack(key fileKey) (*cmafTrack, error) {
 			}
 			delete(c.cmaf.tracks, oldest.Key)
 			c.removeFormatState(cmafFilePrefix, oldest.Key)
+			c.removeOpenSegment(oldest)
 		}
 		c.cmaf.tracks[key] = &cmafTrack{Key: key, State: translate.CMAFTrack{Directory: formatTrackDirectory(key.Path)}}
 	}
@@ -110,6 +114,9 @@ func (c *channel) restoreCMAFTracks() error {
 	c.cmaf.tracks = map[fileKey]*cmafTrack{}
 	return readFormatStates(c, cmafFilePrefix, func(track *cmafTrack) {
 		track.declaration, c.cmaf.tracks[track.Key] = track.State.Declaration, track
+		if err := c.restoreOpenSegment(track); err != nil {
+			c.reporter.reportError(c.name, err)
+		}
 	})
 }
 
@@ -157,6 +164,10 @@ type cmafRequest struct {
 // receiveCMAF adds the fragments in body to the channel as they arrive. All are durable when it returns.
 func receiveCMAF(target *registeredChannel, key fileKey, sender uint32, body io.Reader) (err error) {
 	r := &cmafRequest{target: target, sender: sender}
+	if !target.hasCMAFTrack(key) {
+		// The rest of an earlier encoder precedes the segments of a new one.
+		target.cutRestoredSegments()
+	}
 	if r.track, err = target.acquireCMAFTrack(key); err != nil {
 		return err
 	}
@@ -168,7 +179,7 @@ func receiveCMAF(target *registeredChannel, key fileKey, sender uint32, body io.
 	}()
 	// An encoder that reconnects replaces a connection whose failure this side may not have noticed.
 	r.track.mutex.Lock()
-	r.track.owner, r.track.State.TargetDuration = r, target.options.SegmentDuration
+	r.track.owner, r.track.Sender, r.track.State.TargetDuration = r, sender, target.options.SegmentDuration
 	r.track.State.DiscardPartialFragment()
 	r.track.mutex.Unlock()
 	for err == nil {
@@ -239,7 +250,9 @@ func (r *cmafRequest) updateTrack(hasHeader bool, update func(*translate.CMAFTra
 	if track.owner != r {
 		return errTrackReplaced
 	}
+	restartCount := track.State.RestartCount
 	err := update(&track.State)
+	defer c.storeOpenSegment(track)
 	if length := track.State.CountBufferedBytes(); r.target.uploadMemory.addLength(length - r.chargedLength) {
 		r.chargedLength = length
 	} else {
@@ -250,7 +263,14 @@ func (r *cmafRequest) updateTrack(hasHeader bool, update func(*translate.CMAFTra
 	}
 	files := track.State.TakeFiles()
 	if hasHeader = hasHeader && err == nil; len(files) == 0 && !hasHeader {
+		// The open segment of a restarted encoder must not be restored to the earlier one's numbers.
+		if track.State.RestartCount != restartCount && len(track.State.GetOpenSegment()) > 0 {
+			c.writeFormatState(cmafFilePrefix, track.Key, track)
+		}
 		return err
+	}
+	if len(files) > 0 {
+		c.removeOpenSegment(track)
 	}
 	if !track.State.IsCarried() {
 		c.reporter.reportOmissions(c.name, []string{fmt.Sprintf("the CMAF track %s, whose handler %q is neither video, audio nor subtitles", track.Key.Path, track.State.Declaration.Kind)})

@@ -102,3 +102,24 @@ func TestAudioFileBeyondTheVideoIsCarriedAfterTheLastEntry(t *testing.T) {
 		})
 	})
 }
+
+func TestLastAudioFileOfOneFrameJoinsItsPredecessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount = 4
+		p, encoder := startFormatPublisher(t), &dashEncoder{sources: newCMAFSources(dashSegmentLength, 0), windowLength: 5}
+		pushOpenSegments(p, encoder, segmentCount-1)
+		time.Sleep(dashSegmentLength * sampleDuration)
+		audio, lastIndex := encoder.sources[2], (segmentCount-1)*dashSegmentLength
+		p.expectAccepted(encoder.formatSegmentPath(audio, segmentCount-1), audio.encodeFragment(lastIndex, dashSegmentLength))
+		p.expectAccepted(encoder.formatSegmentPath(audio, segmentCount), audio.encodeFragment(lastIndex+dashSegmentLength, 1))
+		p.expectAccepted("live.mpd", encoder.formatMPD(segmentCount, "static"))
+		for _, source := range encoder.sources[:2] {
+			p.expectAccepted(encoder.formatSegmentPath(source, segmentCount-1), source.encodeFragment(lastIndex, dashSegmentLength))
+		}
+		time.Sleep(time.Minute)
+		p.expectSamples(encoder.sources[2:], 0, segmentCount*dashSegmentLength+1)
+		if files := p.sink.listSubmissions()[segmentCount-1].Tracks[0].Files; len(files) != 1 || files[0].Duration != (dashSegmentLength+1)*sampleDuration {
+			t.Errorf("the last entry has the audio files %+v, expected one with all samples", files)
+		}
+	})
+}

@@ -23,7 +23,7 @@ import (
 // addFiles adds files as uploads of the encoder with id, and returns when they are durable.
 func (c *registeredChannel) addFiles(id string, sender uint32, files []translate.File) (err error) {
 	for _, file := range files {
-		err = cmp.Or(err, c.addUpload(upload{path: id + "/" + file.Path, body: file.Body, arrivalTime: time.Now(), sender: sender, isTranslated: true}))
+		err = cmp.Or(err, c.addUpload(upload{path: id + "/" + file.Path, body: file.Body, arrivalTime: time.Now(), firstArrivalTime: file.RestoredTime, sender: sender, isTranslated: true}))
 	}
 	for _, file := range files {
 		c.syncWaitingUpload(id+"/"+file.Path, file.Body)

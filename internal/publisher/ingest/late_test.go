@@ -15,8 +15,7 @@ func TestFileThatIsTooLateBeginsNoEntry(t *testing.T) {
 			// The slot of p2 expires between two uploads.
 			segments := append(cutPeriod("p", 0, 60), cutPeriod("q", 60, 112)...)
 			source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"}), "high/2.seg", delay))
-			source.checkLabels(joinNames(segments), "low")
-			source.checkLabels("|p0 p1 - p3 q0 q1 q2 q3 q4 q5 q6", "high")
+			source.checkLabels(joinNames(segments), "low", "high")
 		})
 	}
 }

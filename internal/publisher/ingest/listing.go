@@ -37,10 +37,10 @@ func (c *catalog) lacksFile(file upload) bool {
 		!slices.ContainsFunc(c.pending, func(other upload) bool { return other.path == file.path })
 }
 
-// beginsAfter reports whether file is older than the encoder process that lists its path.
+// beginsAfter reports whether file is older than the encoder process that lists its path. A translated one has come with its playlist.
 func (l *listing) beginsAfter(file upload) bool {
 	age, processAge := l.clock.originTime.Add(l.start+l.duration).Sub(file.firstArrivalTime), float64(l.sequence+1)*l.duration.Seconds()
-	return !file.firstArrivalTime.IsZero() && age.Seconds() > min(processAge*3/4, maxOutage.Seconds())
+	return !file.firstArrivalTime.IsZero() && !file.isTranslated && age.Seconds() > min(processAge*3/4, maxOutage.Seconds())
 }
 
 // hasFile reports whether file repeats a segment that has arrived.

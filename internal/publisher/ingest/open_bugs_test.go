@@ -3,7 +3,6 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -98,28 +97,6 @@ func (p *formatPublisher) checkSampleCount(source cmafSource, expectedCount int)
 		return fmt.Errorf("the entries have %d of %d samples", count, expectedCount)
 	}
 	return nil
-}
-
-func TestCrashKeepsTheCompleteFragmentsOfALongCMAFRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const fragmentLength, sampleCount = 10, 3*dashSegmentLength + 30
-		p, source := startFormatPublisher(t), newCMAFSources(dashSegmentLength, 0)[0]
-		reader, writer := io.Pipe()
-		go p.sendUpload("final/Streams(video)", reader)
-		testutil.RequireValue(writer.Write(source.encodeHeader()))
-		for index := 0; index < sampleCount; index += fragmentLength {
-			time.Sleep(fragmentLength * sampleDuration)
-			testutil.RequireValue(writer.Write(source.encodeFragment(index, fragmentLength)))
-		}
-		synctest.Wait()
-		// The request of the crashed process stays blocked until the end of the test.
-		p.crashAndRestart()
-		p.server.channels.resumeChannels([]string{"final"})
-		time.Sleep(time.Minute)
-		testutil.ExpectFailure(t, "crash-loses-open-cmaf-segment", "^the entries have 150 of 180 samples$", func() error { return p.checkSampleCount(source, sampleCount) })
-		testutil.RequireSuccess(t, writer.Close())
-		synctest.Wait()
-	})
 }
 
 func TestCMAFEncoderThatRestartsEarlyOnTheSameFileIsPlayedAgain(t *testing.T) {

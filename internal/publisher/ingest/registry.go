@@ -53,6 +53,7 @@ func (r *registry) acquireChannel(name string) (*registeredChannel, error) {
 		r.channels[name] = &registeredChannel{
 			channel: newChannel(name, r.options, r.reporter, &r.heldMemory), uploadMemory: &memoryAccount{budget: &r.uploadMemory},
 		}
+		r.channels[name].awaitReconnects()
 	}
 	r.channels[name].uploadCount++
 	return r.channels[name], nil

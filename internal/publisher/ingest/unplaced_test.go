@@ -25,8 +25,8 @@ func TestSegmentWithoutAnEntryIsKeptAndNamed(t *testing.T) {
 			scheduleBroadcast(t, slices.Concat(cutPeriod("p", 0, 32), []testSegment{{"long", 32, 48, ""}}, cutPeriod("q", 80, 32)), encrypted)},
 		"initialization section never received": {"", "-hls_fmp4_init_resend 1",
 			addDowntime(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", width: 160}), "restart", tick, 40*tick)},
-		"too late": {"|p0 p1 - p3 p4 p5 p6 p7 p8 p9 p10 p11", "at most 10s late",
-			delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "v"}), "v/2.seg", 15*time.Second)},
+		"too late": {"|p0 p1 - p3 p4 p5 p6 p7 p8 p9 p10 p11", "no media playlist lists",
+			delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "v"}), "v/2.seg", 30*time.Second)},
 	} {
 		runScheduled(t, name, func(t *testing.T, source *encoder) {
 			source.pushUploads(testCase.uploads)

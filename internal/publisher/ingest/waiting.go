@@ -190,10 +190,13 @@ func (c *channel) syncWaitingUpload(uploadPath string, body []byte) {
 
 // listWaitingChannels returns the channels for which the previous process has left uploads.
 func listWaitingChannels(directory string) (names []string) {
-	paths, _ := fs.Glob(os.DirFS(directory), "*.waiting/*") // The pattern is valid.
-	for _, path := range paths {
-		names = append(names, strings.TrimSuffix(filepath.Dir(path), ".waiting"))
+	for _, pattern := range []string{"*.waiting/*", "*.formats/*" + openSegmentExtension} {
+		paths, _ := fs.Glob(os.DirFS(directory), pattern) // The pattern is valid.
+		for _, path := range paths {
+			names = append(names, strings.TrimSuffix(filepath.Dir(path), filepath.Ext(filepath.Dir(path))))
+		}
 	}
+	slices.Sort(names)
 	return slices.Compact(names)
 }
 

@@ -33,6 +33,8 @@ var trackKinds = map[string]Kind{"vide": KindVideo, "soun": KindAudio, "text": K
 type File struct {
 	Path string
 	Body []byte
+	// RestoredTime is zero, or when the previous process has received the file's end.
+	RestoredTime time.Time
 }
 
 // CMAFTrack cuts the boxes of one track of DASH-IF CMAF ingest into segments. Its exported fields must survive a restart.
@@ -73,7 +75,9 @@ type CMAFTrack struct {
 	followsHeader bool
 	// isInLastSegment is set by the brand lmsg, which marks all fragments up to the end of the request or the next header.
 	isInLastSegment bool
-	files           []File
+	// restoredTime is as in File, for segment.
+	restoredTime time.Time
+	files        []File
 }
 
 // CountBufferedBytes returns the length of the boxes that are in no File yet.
@@ -118,7 +122,7 @@ func (t *CMAFTrack) endTrack() {
 	t.Further.discardHeld()
 	if t.isInLastSegment = false; !t.Playlist.IsEnded && len(t.Playlist.Listings) > 0 {
 		t.Playlist.IsEnded = true
-		t.files = append(t.files, File{t.Declaration.PlaylistURI, t.Playlist.Render()})
+		t.files = append(t.files, File{Path: t.Declaration.PlaylistURI, Body: t.Playlist.Render()})
 	}
 }
 
@@ -145,7 +149,12 @@ func (t *CMAFTrack) addHeader(moov []byte) error {
 	if err != nil {
 		return err
 	}
-	if t.cutSegment(); !bytes.Equal(section, t.InitSection) {
+	isChanged := !bytes.Equal(section, t.InitSection)
+	// An encoder that reconnects after a crash can complete the segment.
+	if isChanged || !t.IsRestored() {
+		t.cutSegment()
+	}
+	if isChanged {
 		t.Further.discardHeld()
 		t.Further.isInterleaved = false
 	}
@@ -181,7 +190,8 @@ func (t *CMAFTrack) beginFragment(moof []byte) (err error) {
 		return errors.New(`box moov must follow box ftyp, got "moof"`)
 	}
 	// The keyframe shows that the previous segment is complete, long before its own samples have arrived.
-	if hasSamples && ((info.Start-t.End).Abs() > cutTolerance || info.IsSync && t.endsSegment(info.Start)) {
+	// A restored segment outlasts the repeat of its fragments.
+	if hasSamples && (!t.IsRestored() || !precedesEnd(info, t.End)) && ((info.Start-t.End).Abs() > cutTolerance || info.IsSync && t.endsSegment(info.Start)) {
 		t.cutSegment()
 	}
 	t.prefix, t.fragment, t.hasSamples = append(t.prefix, moof...), &info, hasSamples
@@ -204,8 +214,7 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		}
 		return nil
 	}
-	// An encoder that reconnects can number its moof boxes anew.
-	checksum, goesBack := crc32.Update(uint32(info.Start.Microseconds()), crc32.IEEETable, mdat), precedesEnd(*info, t.End)
+	checksum, goesBack := computeChecksum(info, mdat), precedesEnd(*info, t.End)
 	isRepeat := goesBack && t.isRepeat(info, checksum)
 	switch t.followsHeader = false; {
 	case isRepeat:
@@ -219,7 +228,23 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 	if t.Further.followMainFragment(goesBack); len(t.segment) == 0 {
 		t.segmentStart = info.Start
 	}
-	t.segment, t.End = append(append(t.segment, prefix...), mdat...), info.Start+info.Duration
+	t.segment, t.restoredTime = append(append(t.segment, prefix...), mdat...), time.Time{}
+	t.recordFragment(info, checksum)
+	t.completeFragment()
+	if brands, _, _ := bytes.Cut(prefix, []byte("moof")); len(brands) > 8 && string(brands[4:8]) == "styp" && bytes.Contains(brands, []byte("lmsg")) {
+		t.isInLastSegment = true
+	}
+	return nil
+}
+
+// computeChecksum omits the moof box, which an encoder that reconnects can number anew.
+func computeChecksum(info *remux.FragmentInfo, mdat []byte) uint32 {
+	return crc32.Update(uint32(info.Start.Microseconds()), crc32.IEEETable, mdat)
+}
+
+// recordFragment takes the newest one of the open segment.
+func (t *CMAFTrack) recordFragment(info *remux.FragmentInfo, checksum uint32) {
+	t.End = info.Start + info.Duration
 	t.Remembered = append(t.Remembered[max(0, len(t.Remembered)+1-maxRememberedCount):], checksum)
 	if t.hasChunks = t.hasChunks || !info.IsSync; info.IsSync {
 		if t.hasSync {
@@ -227,11 +252,6 @@ func (t *CMAFTrack) endFragment(mdat []byte) error {
 		}
 		t.syncTime, t.hasSync = info.Start, true
 	}
-	t.completeFragment()
-	if brands, _, _ := bytes.Cut(prefix, []byte("moof")); len(brands) > 8 && string(brands[4:8]) == "styp" && bytes.Contains(brands, []byte("lmsg")) {
-		t.isInLastSegment = true
-	}
-	return nil
 }
 
 // completeFragment adds the held fragments to the open segment, and cuts that if no further fragment belongs to it.
@@ -279,12 +299,12 @@ func (t *CMAFTrack) cutSegment() {
 		Duration: t.End - t.segmentStart, Keys: formatKeys(&t.header.InitDescription),
 	}
 	if !t.isDeclared {
-		t.files, t.isDeclared = append(t.files, File{t.Directory + "/" + listed.InitURI, t.InitSection}), true
+		t.files, t.isDeclared = append(t.files, File{Path: t.Directory + "/" + listed.InitURI, Body: t.InitSection}), true
 	}
 	t.Playlist.addListing(listed)
-	t.files = append(t.files, File{t.Directory + "/" + listed.URI, t.segment}, File{t.Declaration.PlaylistURI, t.Playlist.Render()})
+	t.files = append(t.files, File{Path: t.Directory + "/" + listed.URI, Body: t.segment, RestoredTime: t.restoredTime}, File{Path: t.Declaration.PlaylistURI, Body: t.Playlist.Render()})
 	if t.SentLength, t.SentDuration = t.SentLength+int64(len(t.segment)), t.SentDuration+listed.Duration; t.header.Bitrate == 0 && t.SentDuration > 0 {
 		t.Declaration.Bitrate = int64(8 * float64(t.SentLength) / t.SentDuration.Seconds())
 	}
-	t.segment = nil
+	t.segment, t.restoredTime = nil, time.Time{}
 }

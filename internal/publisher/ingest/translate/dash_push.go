@@ -128,7 +128,7 @@ func (p *DASHPush) TakePlaylists(uploads Uploads, hasRecentEnd bool) (multivaria
 		}
 		for _, version := range versions {
 			track.addKeys(version, uploads)
-			files, p.playlists[track.PlaylistURI] = append(files, File{track.PlaylistURI, version.Render()}), version
+			files, p.playlists[track.PlaylistURI] = append(files, File{Path: track.PlaylistURI, Body: version.Render()}), version
 		}
 	}
 	if p.isChanged {
