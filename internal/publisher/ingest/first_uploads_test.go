@@ -21,7 +21,7 @@ const faultyUploadCount = 20
 
 var (
 	recordedCuePattern = regexp.MustCompile(`cue\d+\.`)
-	firstVideoPattern  = regexp.MustCompile(`mpegts/[01]/0\.ts|subtitles/0/0\.m4s|stream[01]-00001\.m4s|video/1\.m4s`)
+	firstVideoPattern  = regexp.MustCompile(`gstreamer-hls/0\.ts|mpegts/[01]/0\.ts|subtitles/0/0\.m4s|stream[01]-00001\.m4s|video/1\.m4s`)
 )
 
 // uploadFaults each return uploads with a fault at index.

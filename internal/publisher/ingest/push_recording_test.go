@@ -16,11 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/testutil/broadcasttest"
 )
 
-var recordsPushes = flag.Bool("record-pushes", false, "replace testdata/pushes by new recordings of ffmpeg and Shaka Packager")
+var recordsPushes = flag.Bool("record-pushes", false, "replace testdata/pushes by new recordings of ffmpeg, GStreamer and Shaka Packager")
 
 // In these commands, '~' is a space inside an argument.
 const (
@@ -41,6 +42,9 @@ var recordedPushes = map[string][]string{
 		-hls_segment_type fmp4 -hls_fmp4_init_resend 1 -hls_segment_filename URL/%v/%d.m4s` + recordedHLSOutput},
 	"ffmpeg-dash": {recordedSource + `-map 0:v -map 0:v -map 1:a -s:v:1 96x54 -b:v:1 12k -f dash -seg_duration 2 -window_size 5
 		-adaptation_sets id=0,streams=v~id=1,streams=a -method PUT URL/live.mpd`},
+	"gstreamer-hls": {`gst-launch-1.0 -q hlssink2 name=sink target-duration=2 max-files=0 location=DIRECTORY/%d.ts playlist-location=DIRECTORY/index.m3u8
+		videotestsrc is-live=true num-buffers=600 pattern=ball ! video/x-raw,width=64,height=36,framerate=25/1 ! openh264enc gop-size=50 bitrate=8000 ! h264parse ! sink.video
+		audiotestsrc is-live=true num-buffers=375 wave=white-noise ! audio/x-raw,rate=16000,channels=1 ! avenc_aac bitrate=8000 ! aacparse ! sink.audio`},
 	"shaka-hls": {recordedPackager + "--hls_master_playlist_output URL/master.m3u8 --hls_playlist_type LIVE", recordedFeed},
 	// A feed with a high bitrate fills the packager's probe before the first segment ends.
 	"shaka-hls-padded": {recordedPackager + "--hls_master_playlist_output URL/master.m3u8 --hls_playlist_type LIVE", recordedSource + "-muxrate 500k -f mpegts udp://127.0.0.1:PORT?pkt_size=1316"},
@@ -95,8 +99,10 @@ func recordPush(t *testing.T, name string, commands []string) {
 			t.Error(err, writeErr)
 		}
 	}))
+	directory := t.TempDir()
+	go forwardDirectory(t, directory, server.URL)
 	packagerPath := testutil.RequireValue(broadcasttest.GetPackagerPath("../../.."))
-	replacer := strings.NewReplacer("~", " ", "URL", server.URL, "PORT", server.URL[strings.LastIndex(server.URL, ":")+1:], "CUES", "testdata/pushes/cues.srt", "PACKAGER", packagerPath)
+	replacer := strings.NewReplacer("~", " ", "URL", server.URL, "PORT", server.URL[strings.LastIndex(server.URL, ":")+1:], "CUES", "testdata/pushes/cues.srt", "PACKAGER", packagerPath, "DIRECTORY", directory)
 	var process *exec.Cmd
 	for _, command := range commands {
 		arguments := strings.Fields(strings.Replace(command, "INPUTS", "", 1))
@@ -116,4 +122,19 @@ func recordPush(t *testing.T, name string, commands []string) {
 	time.Sleep(time.Second)
 	server.Close()
 	testutil.RequireSuccess(t, errors.Join(archive.Close(), compressor.Close(), file.Close()))
+}
+
+// forwardDirectory uploads each version of a playlist after its new segments. GStreamer's hlssink2 leaves that to its application.
+func forwardDirectory(t *testing.T, directory, address string) {
+	sent := map[string]string{}
+	for wait.Sleep(t.Context(), 10*time.Millisecond) == nil {
+		playlist, _ := os.ReadFile(filepath.Join(directory, "index.m3u8")) // It does not exist at first.
+		for _, name := range append(strings.Fields(string(playlist)), "index.m3u8") {
+			if body, err := os.ReadFile(filepath.Join(directory, name)); err == nil && len(body) > 0 && sent[name] != string(body) {
+				sent[name] = string(body)
+				request := testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodPut, address+"/"+name, strings.NewReader(sent[name])))
+				_ = testutil.RequireValue(http.DefaultClient.Do(request)).Body.Close() // The response is empty.
+			}
+		}
+	}
 }
