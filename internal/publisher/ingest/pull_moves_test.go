@@ -169,3 +169,13 @@ func TestPullLosesNoTimeInAMoveToABackupWithFewerRenditions(t *testing.T) {
 		servers.pullFrom(t, drawStartDelay(random)).expectPulledSegments("low audio", 0, 7, 107, 120)
 	})
 }
+
+// By its playlists and timestamps, this backup equals the lagging one of TestMoveToABackupWithEqualTimestampsAndALongLagRepeatsNothing.
+func TestMoveToAnEncoderThatHasStartedLaterOmitsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		servers := newServerPair(20)
+		servers.backup.runs[0], servers.backup.startTime = encoderRun{segmentCount: 14, firstSample: 5300}, time.Now().Add(11300*time.Millisecond)
+		servers.primary.failBetween("/", 25*time.Second, time.Hour)
+		servers.pullFrom(t, 3*time.Second).expectEverySegment(pulledTracks, 20, 0)
+	})
+}
