@@ -67,7 +67,10 @@ func (c *channel) finishSessions(now time.Time) {
 		if endTime, ok := s.getEndTime(); ok && !now.Before(endTime) {
 			c.submitEnd(now, s)
 		} else if (isReplaced || c.endRequest != nil) && !s.isFlushed && !now.Before(s.getRemainderTime()) {
-			s.submitRemainders(now)
+			// The origin would put an operator's end before entries that are submitted along with it.
+			if s.submitRemainders(now); s.isFlushed && c.endRequest != nil {
+				s.submitLoneAudio(now)
+			}
 		}
 		if silence := now.Sub(selectLatest(s.getLastUploadTime(), c.lastPause.endTime, c.openTime)); isReplaced && silence >= maxOutage {
 			c.removeSession(s)
@@ -153,7 +156,6 @@ func (c *channel) getRequestedEndTime() (time.Time, bool) {
 func (c *channel) submitRequestedEnd(now time.Time) {
 	for _, s := range c.sessions {
 		s.submitRemainders(now)
-		s.submitLoneAudio(now)
 	}
 	end := newEndSubmission(c.endRequest.Header, time.Time{})
 	if last := c.findLastAssembler(); last != nil {

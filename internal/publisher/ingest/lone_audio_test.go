@@ -18,6 +18,9 @@ func TestAudioThatOutlastsItsVideoIsSaved(t *testing.T) {
 			source.pushUploads(dropUploads(scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a"}), "v/", 4*roundDuration))
 			if c.isEnded {
 				source.putFile("v/index.m3u8", []byte("#EXTM3U\n#EXT-X-ENDLIST\n"))
+				// The origin must have the audio long before the end.
+				time.Sleep(time.Second)
+				source.checkLabels(joinNames(segments), "a")
 			}
 			time.Sleep(2 * audioQueueTimeout)
 			source.checkLabels(joinNames(segments), "a")
