@@ -42,23 +42,35 @@ func RankRegions(deployment *config.Config) []*config.Region {
 	return regions
 }
 
-// FindParents returns the level of the region with regionName, and its ParentCount parents on the
+// FindParents returns the level of the region with regionName, and up to ParentCount parents on the
 // level before, in the order of preference. A root, or a region without shields, has level 0 and no parents.
+//
+// A restricted region is no parent. Once a level ends with one, the unrestricted regions
+// up to it share all further regions, beyond ChildCount if they must. Without any unrestricted region, every region is a root.
 func FindParents(deployment *config.Config, regionName string) (level int, parents []*config.Region) {
 	regions := RankRegions(deployment)
 	index := slices.IndexFunc(regions, func(region *config.Region) bool { return region.Name == regionName && len(region.Shields) > 0 })
-	var previousLevel []*config.Region
-	for width := RootCount; index >= width; width *= ChildCount {
-		previousLevel, regions, index, level = regions[:width], regions[width:], index-width, level+1
+	isRestricted := func(region *config.Region) bool { return region.IsRestricted }
+	var candidates []*config.Region
+	levelStart := 0
+	for width := RootCount; index >= levelStart+width; width *= ChildCount {
+		candidates, levelStart, level = regions[levelStart:levelStart+width], levelStart+width, level+1
+		if isRestricted(candidates[width-1]) {
+			candidates = regions[:levelStart]
+			break
+		}
 	}
-	if level == 0 {
+	// A region with a replica is a root even if it is restricted.
+	if candidates = slices.DeleteFunc(slices.Clone(candidates), isRestricted); len(candidates) == 0 {
 		return 0, nil
 	}
 	// The children of one region have different further parents, so its failure adds at most one child to each other region.
-	width := len(previousLevel)
-	first, siblingIndex := index%width, index/width
-	for _, offset := range [ParentCount]int{0, 1 + siblingIndex, 1 + (siblingIndex+width/2)%(width-1)} {
-		parents = append(parents, previousLevel[(first+offset)%width])
+	width := len(candidates)
+	first, siblingIndex, otherCount := (index-levelStart)%width, (index-levelStart)/width, max(width-1, 1)
+	for _, offset := range [ParentCount]int{0, 1 + siblingIndex%otherCount, 1 + (siblingIndex+width/2)%otherCount} {
+		if parent := candidates[(first+offset)%width]; !slices.Contains(parents, parent) {
+			parents = append(parents, parent)
+		}
 	}
 	return level, parents
 }

@@ -56,3 +56,25 @@ func TestRankPrefersReplicasThenUnrestrictedRegionsThenShields(t *testing.T) {
 		t.Errorf("the order is %s, expected [4 3 2 1 0]", order)
 	}
 }
+
+func TestRestrictedRegionsAreNoParents(t *testing.T) {
+	t.Parallel()
+	for _, unrestrictedCount := range []int{0, 1, 2, 3, 39, 40, 41, 1000} {
+		deployment := newDeployment(1100)
+		deployment.Origins = []config.OriginNode{{Region: "1099"}}
+		for index := unrestrictedCount; index < len(deployment.Regions); index++ {
+			deployment.Regions[index].IsRestricted = true
+		}
+		levels := map[string]int{}
+		for index, region := range tree.RankRegions(deployment) {
+			level, parents := tree.FindParents(deployment, region.Name)
+			expectedCount := min(unrestrictedCount, tree.ParentCount)
+			if levels[region.Name] = level; index < tree.RootCount {
+				expectedCount = 0
+			}
+			if len(parents) != expectedCount || slices.ContainsFunc(parents, func(parent *config.Region) bool { return parent.IsRestricted || levels[parent.Name] >= level }) {
+				t.Fatalf("with %d unrestricted regions, region %s on level %d has the parents %v, expected %d unrestricted ones on earlier levels", unrestrictedCount, region.Name, level, parents, expectedCount)
+			}
+		}
+	}
+}
