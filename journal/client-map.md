@@ -16,7 +16,7 @@ reserve and steering manifest, and `region=` selected it. Prefixes were part of 
 A region's clients are the addresses whose home it is, not all that its prefixes contain. A longer prefix of another region is then an exception, which serves no outsider in either reading.
 The cost is that two sites of one network cannot back each other up.
 
-A database is followed without a reload, because its metadata is last, so a partly written one is invalid. A partly written list is valid, and would evict viewers.
+A database is followed without a reload, because its metadata is last, so a partly written one is invalid. A [partly written list](bug-partly-written-prefix-file.md) is valid, and would evict viewers.
 The reader's memory map was not used: a file that is truncated in place would end the process with SIGBUS.
 
 ## The table
