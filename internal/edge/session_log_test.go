@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -19,6 +20,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/telemetry"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func logRecords(settings config.SessionLogSettings, records ...audience.Record) (output string, droppedCount uint64) {
@@ -131,5 +133,31 @@ func TestSessionLogHasEachByteOnceAfterAnOutage(t *testing.T) {
 		if len(totals) != sessionCount || log.droppedCount.Load() != 0 {
 			t.Errorf("got %d sessions and %d dropped records, expected %d and 0", len(totals), log.droppedCount.Load(), sessionCount)
 		}
+	})
+}
+
+// A crash is the absence of any further call. See journal/bug-crash-loses-billed-bytes.md.
+func TestRecordsHaveTheBytesOfASessionUpToACrash(t *testing.T) {
+	var recordedBytes int64
+	collector := audience.Collector{HandleRecord: func(record *audience.Record) bool {
+		recordedBytes = record.SentBytes
+		return true
+	}}
+	collector.RecordInterval.Store(int64(time.Minute))
+	session := collector.OpenSession(0, &auth.Ticket{}, wire.PlayerNative)
+	var maxMissingBytes int64
+	for now := time.Second; now <= 5*time.Minute; now += time.Second {
+		sentBytes := session.SentBytes.Add(1000)
+		session.RecordProgress(now)
+		maxMissingBytes = max(maxMissingBytes, sentBytes-recordedBytes)
+	}
+	if maxMissingBytes > 60_000 {
+		t.Errorf("a crash can lose %d bytes, expected at most one interval's 60000", maxMissingBytes)
+	}
+	testutil.ExpectFailure(t, "crash-loses-billed-bytes", "can lose", func() error {
+		if maxMissingBytes > 1000 {
+			return fmt.Errorf("a crash can lose %d bytes of a session with 1000 a second", maxMissingBytes)
+		}
+		return nil
 	})
 }

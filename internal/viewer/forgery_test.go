@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -61,4 +62,16 @@ func TestAnnouncementOfAJoinReplyOpensNoSession(t *testing.T) {
 		t.Fatal("no join reply had an Announcement")
 	}
 	s.expectCounts(map[EventKind]int{EventAttached: 1})
+}
+
+// See journal/bug-observer-delays-viewer.md.
+func TestForgedSymbolsDoNotDelayAJoin(t *testing.T) {
+	t.Parallel()
+	segments := joinWithCorruption(t, 2*second).listEvents(EventSegment)
+	testutil.ExpectFailure(t, "observer-delays-viewer", "no segment", func() error {
+		if len(segments) == 0 || segments[0].Time-startTime > second {
+			return errors.New("the viewer has no segment after 1 s")
+		}
+		return nil
+	})
 }

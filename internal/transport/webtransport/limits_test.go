@@ -1,9 +1,12 @@
 package webtransport
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestOneSenderLeavesConnectionsAndHandshakesToOthers(t *testing.T) {
@@ -43,4 +46,20 @@ func TestFewAddressesLeaveConnectionsAndHandshakesToOthers(t *testing.T) {
 			t.Errorf("%+v: a proven address is refused while the others hold %d connections", test, l.count)
 		}
 	}
+}
+
+// See journal/bug-many-addresses-take-connections.md.
+func TestManyAddressesWithoutATokenLeaveAConnectionToAViewer(t *testing.T) {
+	const maxCount = 400
+	l, now, sender := newLimits(func() int { return maxCount }), time.Now(), netip.MustParseAddr("198.18.0.0")
+	for range maxCount {
+		now, sender = now.Add(10*time.Millisecond), sender.Next()
+		l.acquireConnection(now, sender, true)
+	}
+	testutil.ExpectFailure(t, "many-addresses-take-webtransport-connections", "is refused", func() error {
+		if l.acquireConnection(now, netip.MustParseAddr("192.0.2.1"), true) == nil {
+			return errors.New("a viewer is refused while as many addresses as connections hold one each")
+		}
+		return nil
+	})
 }
