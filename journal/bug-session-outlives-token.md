@@ -7,4 +7,4 @@
   A time before the match's end cuts off the first backend's whole audience. The match's end is not known either: a stream ends at halftime, and the next follows. Four hours cover a build-up, extra time and penalties.
 - **Rejected.** Ending only native sessions at `exp`: `RefreshToken` is optional, and a token service that is down must not stop the audience. Refusing tokens without `session_exp`: that is every released token that omits it.
 - **Bound.** A session ends at `session_exp`, or else 4 hours after `exp`, within a second. `spillway revoke` ends it earlier, and `session_exp` equal to `exp` removes the extension.
-- **Test.** `TestSessionEndsFourHoursAfterItsTokenUnlessRevoked`.
+- **Tests.** `TestSessionEndsAtItsRevocationOrWithinFourHoursOfItsToken`, and `TestSessionEndsSoonAfterItsTokenExpires`, which is expected to fail.

@@ -9,4 +9,4 @@
 - **Rejected.** Counting by address too evicts the viewers behind a carrier's NAT, and does not stop a token that is really shared. Requiring `sub` refuses every released token that omits it.
 - **Bound.** On a full edge, one such token keeps an eighth of the playing sessions against viewers with a subject, so it takes eight to refuse one. The refusal has a retry time.
   The backend knows which case it is, and says so with `sub` or `max_sessions`. An operator sees such a token in the list of subjects with the most sessions, and can revoke it.
-- **Test.** `TestItTakesEightTokensWithoutSubjectToFillAnEdge`.
+- **Tests.** `TestSevenTokensWithoutSubjectLeaveRoomForAnotherViewer`, and `TestEightTokensWithoutSubjectLeaveRoomForAnotherViewer`, which is expected to fail.

@@ -125,7 +125,7 @@ func newServer(env *node.Environment) (*server, error) {
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
 	s.revocations = revocation.NewFollower(env, s.relay.ListFollowedURLs)
-	s.shared.Ledger.IsRevoked = s.revocations.IsRevoked
+	s.shared.Ledger.IsRevoked, s.revocations.ListSubjects = s.revocations.IsRevoked, s.shared.Ledger.ListSubjects
 	s.sessionLog.epoch, s.sessionLog.manifestBytes = s.shared.Epoch, &s.shared.Audience.ManifestBytes
 	s.shared.Audience.Clock, s.shared.Audience.HandleRecord = &s.shared.Clock, s.sessionLog.addRecord
 	s.shared.Pacer.WakeInterval = env.GetConfig().Edge.WakeInterval

@@ -85,7 +85,7 @@ func newHTTPSService(env *node.Environment, shared *delivery.Shared, source *rel
 		RadioLinks: &s.shared.Networks.RadioLinks,
 		ID:         shared.EdgeID, Edge: s, Timeline: source, Ledger: shared.Ledger, Meter: s.meter,
 		GetRetention: env.GetConfig().Origin.GetRetention, Metrics: env.Metrics,
-		IsHandingOver: s.isHandingOver.Load, IsReturning: s.isReturning,
+		IsHandingOver: s.isHandingOver.Load, IsReturning: s.isReturning, InquireVerdict: s.serveVerdicts().InquireVerdict,
 		IsAdopted: func(request *http.Request) bool { return env.FindAdoptedAddress(request) != nil },
 	})
 	s.inheritSessions()

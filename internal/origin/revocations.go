@@ -44,7 +44,7 @@ func (s *server) startRevocations(ctx context.Context) error {
 		handler.ServeHTTP(writer, request)
 	})
 	s.env.Handle("GET "+revocation.PathPrefix, serveList, pki.RoleOrigin, pki.RoleShield, pki.RoleAdmin)
-	s.env.Handle("POST "+revocation.LookupPath, serveList, pki.RoleAdmin)
+	s.env.Handle("POST "+revocation.LookupPath, serveList, pki.RoleShield, pki.RoleAdmin)
 	s.tasks.Go(func() { follower.Run(ctx) })
 	s.tasks.Go(func() { file.Run(ctx) })
 	return nil

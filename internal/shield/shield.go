@@ -48,7 +48,9 @@ func Run(ctx context.Context, env *node.Environment) error {
 	var group sync.WaitGroup
 	group.Go(func() { source.Run(ctx) })
 	revocations := revocation.NewFollower(env, source.ListFollowedURLs)
-	env.Handle("GET "+revocation.PathPrefix, revocation.NewHandler(&revocations.List), pki.RoleEdge, pki.RoleSteering, pki.RoleShield, pki.RoleOrigin)
+	listHandler := revocation.NewHandler(&revocations.List)
+	env.Handle("GET "+revocation.PathPrefix, listHandler, pki.RoleEdge, pki.RoleSteering, pki.RoleShield, pki.RoleOrigin)
+	env.Handle("POST "+revocation.LookupPath, revocations.ForwardLookups(listHandler), pki.RoleEdge, pki.RoleShield)
 	group.Go(func() { revocations.Run(ctx) })
 	env.SetReadinessCheck(func() error {
 		if time.Since(source.GetStatus().ConfirmedTime) > maxTimelineAge {

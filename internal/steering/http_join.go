@@ -111,7 +111,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	if playlist = s.describeStream(writer, request, join, replayOffset); playlist == nil {
 		return nil, false
 	}
-	now, sessionEndTime, prefixes := time.Now(), handler.ticket.GetSessionEndTime(), handler.ticket.ClientPrefixes
+	now, sessionEndTime, limits := time.Now(), handler.ticket.GetSessionEndTime(), handler.ticket.Limits
 	cdns, prefersCDN := s.chooseCDNs(join, query, address)
 	var retryAfter time.Duration
 	if !prefersCDN && !isContinued {
@@ -140,7 +140,8 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	}
 	if isContinued {
 		playlist.Ticket, playlist.Edges = query.Get("ticket"), handler.candidates
-		if endTime := handler.ticket.GetSessionEndTime(); endTime.After(sessionEndTime) || !slices.Equal(prefixes, grant.ClientPrefixes) {
+		endTime := handler.ticket.GetSessionEndTime()
+		if endTime.After(sessionEndTime) || endTime.Equal(sessionEndTime) && limits.MaxSessions != grant.MaxSessions || !slices.Equal(limits.ClientPrefixes, grant.ClientPrefixes) {
 			playlist.Ticket = hlsformat.SealTicket(keys.ticketCipher, &handler.ticket, endTime)
 		}
 		return playlist, true

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,12 +27,16 @@ const minCheckInterval = 10 * time.Millisecond
 // a hung upstream nor a backlog delays a single revocation. It copies a backlog from one upstream at a time.
 type Follower struct {
 	List
-	client *http.Client
-	logger *slog.Logger
+	// ListSubjects, if it is set before Run, returns the subjects whose records must not wait for a backlog.
+	ListSubjects func() []string
+	client       *http.Client
+	logger       *slog.Logger
 	// listURLs returns the scheme and address of each current upstream.
 	listURLs func() []string
 	// answered is notified by each answer to a long poll.
 	answered wait.Signal
+	// backlogSource is the latest result of findBacklog.
+	backlogSource atomic.Pointer[upstream]
 
 	// mutex guards upstreams and their fields.
 	mutex     sync.Mutex
@@ -70,7 +75,7 @@ func NewFollower(env *node.Environment, listURLs func() []string) *Follower {
 func (f *Follower) Run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	startTime := time.Now()
+	startTime, lookupTime := time.Now(), time.Time{}
 	for previousCutoff := int64(0); ctx.Err() == nil; {
 		answered, now := f.answered.Watch(), time.Now()
 		_ = f.Merge(nil, now) // Without records it only compacts, and cannot fail.
@@ -78,7 +83,12 @@ func (f *Follower) Run(ctx context.Context) {
 		cutoff := computeRetentionCutoff(now)
 		f.updateUpstreams(ctx, &polls, cutoff < previousCutoff)
 		previousCutoff = cutoff
-		if source := f.findBacklog(now); source != nil {
+		source := f.findBacklog(now)
+		if f.backlogSource.Store(source); source != nil {
+			if f.ListSubjects != nil && !now.Before(lookupTime) {
+				f.lookUpSubjects(ctx, source.url)
+				lookupTime = time.Now().Add(lookupInterval)
+			}
 			f.copyPage(ctx, source)
 			continue
 		}

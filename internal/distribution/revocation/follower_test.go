@@ -24,6 +24,8 @@ type fleet struct {
 	Client
 	handlers map[string]http.Handler
 	tasks    sync.WaitGroup
+	// viewerSubjects play on the node called edge.
+	viewerSubjects []string
 }
 
 func runWithFleet(t *testing.T, run func(*testing.T, *fleet)) {
@@ -54,8 +56,15 @@ func (f *fleet) startNode(name string, upstreamNames ...string) *Follower {
 		}
 		return urls
 	}}
-	follower.hasFingerprints = name == "edge"
-	f.handlers[name] = NewHandler(&follower.List)
+	if follower.hasFingerprints = name == "edge"; follower.hasFingerprints {
+		follower.ListSubjects = func() []string { return f.viewerSubjects }
+	}
+	if f.handlers[name] = NewHandler(&follower.List); strings.HasPrefix(name, "shield") {
+		mux := http.NewServeMux()
+		mux.Handle("/", f.handlers[name])
+		mux.Handle("POST "+LookupPath, follower.ForwardLookups(f.handlers[name]))
+		f.handlers[name] = mux
+	}
 	f.SetHandler(name, f.handlers[name])
 	f.tasks.Go(func() { follower.Run(f.t.Context()) })
 	return follower
@@ -119,6 +128,24 @@ func TestSingleRevocationOvertakesABacklog(t *testing.T) {
 		f.expectAfter(time.Second, edge, "thief", true)
 		f.expectAfter(0, edge, subjects[len(subjects)-1], false)
 		f.expectAfter(time.Minute, edge, subjects[len(subjects)-1], true)
+	})
+}
+
+func TestRestartedRegionLearnsOfItsRevokedViewersBeforeTheBacklog(t *testing.T) {
+	runWithFleet(t, func(_ *testing.T, f *fleet) {
+		subjects := listSubjects(400_000)
+		f.setRevoked(time.Hour, subjects...)
+		time.Sleep(time.Minute)
+		// They need two requests.
+		f.viewerSubjects = append([]string{"honest"}, subjects[len(subjects)-7000:]...)
+		f.startNode("shield", "origin-0", "origin-1", "origin-2")
+		edge := f.startNode("edge", "shield")
+		time.Sleep(deadline - time.Second)
+		for _, subject := range f.viewerSubjects {
+			f.expectAfter(0, edge, subject, subject != "honest")
+		}
+		f.expectAfter(0, edge, subjects[len(subjects)-7001], false)
+		f.expectAfter(time.Minute, edge, subjects[len(subjects)-7001], true)
 	})
 }
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strings"
@@ -49,24 +50,40 @@ func (l *Ledger) CheckRights(now time.Time, ticket *auth.Ticket, address netip.A
 		return wire.DenialRevoked
 	case !ticket.ClientPrefixes.AllowsAddress(address):
 		return wire.DenialAddress
-	case ticket.MaxSessions == 0 || !l.hasEndedSessions.Load():
-		return 0
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.endedSessions.hasKey(sessionKey{ticket.Subject, ticket.Session}) {
+	case ticket.MaxSessions > 0 && l.HasVerdict(ticket.Subject, ticket.Session):
 		return wire.DenialSessionLimit
 	}
 	return 0
 }
 
-// SetRenewalSubject makes a revocation of subject end s too.
-func (l *Ledger) SetRenewalSubject(s *Session, subject string) {
-	if subject != s.Subject {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		s.renewalSubject = subject
+// HasVerdict reports whether the session with id has exceeded the limit of subject.
+func (l *Ledger) HasVerdict(subject string, id wire.SessionID) bool {
+	if !l.hasEndedSessions.Load() {
+		return false
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.endedSessions.hasKey(sessionKey{subject, id})
+}
+
+// RenewSession gives s the end and the limit of ticket, unless that ends earlier: the token that keeps
+// a session open also limits it. In either case, a revocation of the subject of ticket ends s too.
+func (l *Ledger) RenewSession(s *Session, ticket *auth.Ticket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if ticket.Subject != s.Subject {
+		s.renewalSubject = ticket.Subject
+	}
+	if endTime := ticket.GetSessionEndTime(); !endTime.Before(s.endTime) {
+		s.endTime, s.maxSessions = endTime, int32(ticket.MaxSessions)
+	}
+}
+
+// ListSubjects returns the distinct subjects whose revocation would end a session.
+func (l *Ledger) ListSubjects() (subjects []string) {
+	l.VisitSessions(func(s *Session) { subjects = append(subjects, s.Subject, s.renewalSubject) })
+	slices.Sort(subjects)
+	return slices.DeleteFunc(slices.Compact(subjects), func(subject string) bool { return subject == "" })
 }
 
 // RecordActivity notes that the viewer of s has taken a segment. A pause begins a new interval.
@@ -113,7 +130,7 @@ func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Du
 }
 
 // ApplyVerdicts ends the sessions that verdicts name, and denies their tickets from now on.
-// It returns verdicts for the other edges that an evicted HLS player would turn to.
+// It returns verdicts for the other edges that an evicted viewer would turn to.
 func (l *Ledger) ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sessioncount.Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -125,8 +142,11 @@ func (l *Ledger) ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sess
 	for _, s := range slices.Backward(l.sessions) {
 		if s.maxSessions > 0 && l.endedSessions.hasKey(sessionKey{s.Subject, s.ID}) {
 			l.evictSession(s, wire.DenialSessionLimit.GetRefusalReason())
+			// The viewer presents its latest ticket.
+			subject := cmp.Or(s.renewalSubject, s.Subject)
+			l.endedSessions.addKey(sessionKey{subject, s.ID})
 			for _, edge := range s.pathways {
-				forwarded = append(forwarded, sessioncount.Record{Subject: s.Subject, Session: s.ID, Edge: edge})
+				forwarded = append(forwarded, sessioncount.Record{Subject: subject, Session: s.ID, Edge: edge})
 			}
 		}
 	}

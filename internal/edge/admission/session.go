@@ -54,14 +54,14 @@ type Viewer struct {
 	Transport    Transport
 	// ticketTime ranks the viewer for eviction. The time of admission would not, because an HLS player starts at steering.
 	ticketTime time.Time
-	// endTime is when the session ends.
+	// endTime is when the session ends. RenewSession changes it, maxSessions and renewalSubject.
 	endTime     time.Time
 	maxSessions int32
 	// priorPlayTime is that of the ticket.
 	priorPlayTime time.Duration
 	// renewalSubject is that of the latest token if it differs from Subject, as it does without a "sub" claim.
 	renewalSubject string
-	// pathways holds the edges to which an HLS player with maxSessions can take its ticket.
+	// pathways holds the edges that the ticket lists.
 	pathways []wire.EdgeID
 }
 
@@ -71,15 +71,12 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 	if isRebalanced {
 		moveHold = RebalanceMoveHold
 	}
-	viewer := Viewer{
+	return Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
 		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
 		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions), priorPlayTime: ticket.PriorPlayTime,
+		pathways: ticket.Candidates,
 	}
-	if transport == TransportHLS && ticket.MaxSessions > 0 {
-		viewer.pathways = ticket.Candidates
-	}
-	return viewer
 }
 
 // Session is one admitted viewer, on any transport. Viewer does not change.
@@ -145,15 +142,6 @@ func (l *Ledger) TakeMoveRequest(s *Session) bool {
 	defer l.mutex.Unlock()
 	wouldGain := s.moveCondition.Swap(nil)
 	return wouldGain != nil && (*wouldGain)(s)
-}
-
-// ExtendSession postpones the end of s to endTime, if that is later.
-func (l *Ledger) ExtendSession(s *Session, endTime time.Time) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if endTime.After(s.endTime) {
-		s.endTime = endTime
-	}
 }
 
 // EvictExpired closes the sessions that have outlived their tokens or are revoked at now, and reports whether there were any.

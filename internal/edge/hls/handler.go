@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -100,6 +101,8 @@ type Options struct {
 	IsHandingOver func() bool
 	// IsReturning, if not nil, reports whether other edges still serve viewers that this one had before a takeover.
 	IsReturning func() bool
+	// InquireVerdict, if not nil, copies into Ledger the verdict that the other edges of ticket may have. It waits only briefly.
+	InquireVerdict func(ticket *auth.Ticket)
 }
 
 // Handler serves media playlists, segments and steering manifests under hlsformat.PathPrefix.
@@ -107,6 +110,7 @@ type Handler struct {
 	inherited    inheritedSessions
 	options      Options
 	mux          *http.ServeMux
+	outsiderMux  http.ServeMux
 	store        *store
 	requests     requestCache
 	tickets      atomic.Pointer[ticketCache]
@@ -120,7 +124,7 @@ type Handler struct {
 	pacer *pacing.Pacer
 	// expiredTrackLimiter enforces expiredTrackPullRate.
 	expiredTrackLimiter *rate.Limiter
-	clipLimiter         *rate.Limiter
+	pullBudget          pullBudget
 	startTime           time.Time
 	// lifetime ends when Run returns.
 	lifetime    context.Context
@@ -147,7 +151,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.traffic.createTables()
-	h.clipLimiter = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst)
+	h.pullBudget.limiter, h.pullBudget.maxReservedCount = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst), reservedEntriesPerCore*runtime.GOMAXPROCS(0)
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.sessions.refusalTimes = map[wire.SessionID]refusalPeriod{}
@@ -167,6 +171,9 @@ func NewHandler(options Options) *Handler {
 	h.addRoute(hlsformat.PlacedPattern, h.serveMultivariant)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{rendition}/{file}", h.servePull)
 	h.addRoute("GET "+overflow.PullPrefix+"{channel}/{file}", h.servePull)
+	for _, pattern := range []string{hlsformat.MediaPattern, dashformat.FilePattern, "/"} {
+		h.outsiderMux.HandleFunc(pattern, h.serveOutsider)
+	}
 	return h
 }
 
@@ -199,7 +206,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	writer.Header().Add("Connection", "close") // Each route removes this value, and keeps one that the caller has set.
 	if !mayUseEdge {
-		h.writeError(writer, request, errOutsider)
+		h.outsiderMux.ServeHTTP(writer, request)
 		return
 	}
 	h.mux.ServeHTTP(writer, request)

@@ -12,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -206,7 +207,7 @@ func (h *Handler) openSession(opened *openedTicket, isReplay, mustStay bool, now
 	}
 	ticket := &opened.Ticket
 	if s := h.sessions.findSession(newSessionKey(ticket), now); s != nil {
-		s.extendAdmission(ticket.GetSessionEndTime())
+		s.renewAdmission(ticket)
 		opened.session.Store(s)
 		return s, nil
 	}
@@ -214,6 +215,9 @@ func (h *Handler) openSession(opened *openedTicket, isReplay, mustStay bool, now
 	h.AdmitInherited()
 	if h.options.Edge.ShouldViewersMove() && !mustStay {
 		return nil, errLeaving
+	}
+	if h.inquireVerdict(opened, now) {
+		return nil, wire.DenialSessionLimit
 	}
 	recent, err := h.store.listRecent(ticket.Channel)
 	if err != nil {

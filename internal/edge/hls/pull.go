@@ -22,18 +22,6 @@ import (
 // keeps the track names of its join after the encoder has renamed them, and an edge cannot tell those from invented ones.
 const expiredTrackPullRate = media.MaxTrackCount
 
-// pulledClipEntryRate limits the entries per second in the clips that the CDN pulls. Every viewer can invent their names, which no cache has.
-// A short clip still finds tokens while long ones are refused. The burst holds a clip of 24 hours in segments of 1 s.
-const pulledClipEntryRate, pulledClipEntryBurst = 50_000, 200_000
-
-// chargeClip returns errTooFast unless clip may be rendered for r. A session has its own limit.
-func (h *Handler) chargeClip(r *mediaRequest, clip *presentation.Presentation) error {
-	if r.session == nil && !h.clipLimiter.AllowN(time.Now(), min(len(clip.Entries), pulledClipEntryBurst)) {
-		return errTooFast
-	}
-	return nil
-}
-
 // servePull answers the CDN. It has no session and takes no slot, but its bytes are within the egress budget.
 // Each segment has one path, with its own version or none, so that no viewer can make the CDN pull it more than twice.
 func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (err error) {
@@ -73,6 +61,9 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	}
 	r.views = h.store.getViews(strings.Clone(channel))
 	if err := h.updateView(r); err != nil {
+		return err
+	}
+	if err := h.chargeRewind(r); err != nil {
 		return err
 	}
 	ctx, cancel := r.newWaitContext()

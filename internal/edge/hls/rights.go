@@ -3,9 +3,12 @@ package hls
 import (
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
+	"github.com/bolero-sports/spillway/internal/protocol/sessioncount"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -23,6 +26,33 @@ func (h *Handler) authorizeTicket(text string, address netip.Addr, now time.Time
 		return opened, denial
 	}
 	return opened, nil
+}
+
+// inquireVerdict reports whether opened has exceeded its limit without this edge's knowledge.
+// A verdict reaches only the edges that the ticket lists, and only their running processes.
+func (h *Handler) inquireVerdict(opened *openedTicket, now time.Time) bool {
+	wouldKnow := slices.Contains(opened.Candidates, h.options.ID) && opened.IssuedAt.After(h.startTime)
+	if opened.MaxSessions == 0 || wouldKnow || now.Sub(opened.IssuedAt) <= sessioncount.MinOverlap || h.options.InquireVerdict == nil ||
+		opened.wasInquired.Load() || h.sessions.getSession(newSessionKey(&opened.Ticket)) != nil {
+		return false
+	}
+	h.options.InquireVerdict(&opened.Ticket)
+	opened.wasInquired.Store(true)
+	return h.options.Ledger.HasVerdict(opened.Subject, opened.Session)
+}
+
+// serveOutsider redirects a script player that has left this edge's network, and refuses any other request.
+// Its held steering manifest went to the previous address, and video.js changes its pathway only when it gets one.
+func (h *Handler) serveOutsider(writer http.ResponseWriter, request *http.Request) {
+	file, _, isValid := parseRequestFile(request)
+	if opened, err := h.authorizeTicket(request.PathValue("ticket"), viewerhttp.GetRemoteAddress(request).Addr(), time.Now()); isValid && err == nil && viewerhttp.IsFromScript(request) {
+		_, isRedirected := h.redirects.findRedirect(opened.Session)
+		r := &mediaRequest{Request: request, writer: writer, ticket: opened, file: file, player: hlsformat.GetPlayer(&opened.Ticket, request.Header)}
+		if (isRedirected || h.sessions.getSession(newSessionKey(&opened.Ticket)) != nil) && h.redirectRequest(r) {
+			return
+		}
+	}
+	h.writeError(writer, request, errOutsider)
 }
 
 // openRequestTicket is authorizeTicket for a request that the mux has routed. The caller may modify the result.

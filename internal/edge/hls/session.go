@@ -93,8 +93,8 @@ type session struct {
 	// admission is replaced when an evicted viewer is admitted again.
 	admission                        *admission.Session
 	lastRequestTime, moveRequestTime time.Time
-	// endTime is the latest end among the session's tickets.
-	endTime time.Time
+	// renewal is the one of the session's tickets that ends last.
+	renewal *auth.Ticket
 	// lastSendTime is when the viewer last acknowledged bytes of a response.
 	lastSendTime time.Time
 	// lastPlayTime is when the viewer last requested a segment, or had none left to request.
@@ -231,7 +231,7 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	defer s.mutex.Unlock()
 	s.admission, s.lastRequestTime, s.lastPlayTime, s.lastSegmentTime, s.grantedIndex = opened, now, now, now, 0
 	s.isRewound = false
-	s.options.Ledger.ExtendSession(opened, s.endTime)
+	s.options.Ledger.RenewSession(opened, s.renewal)
 	if s.isIdle {
 		s.isIdle = false
 		if s.replayClock.getMaxPlayhead() != 0 {
@@ -242,15 +242,15 @@ func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay boo
 	return true
 }
 
-// extendAdmission postpones the end of s to endTime, if that is later.
-func (s *session) extendAdmission(endTime time.Time) {
+// renewAdmission applies ticket, which never changes, now and at each later admission of s.
+func (s *session) renewAdmission(ticket *auth.Ticket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !endTime.After(s.endTime) {
+	if s.renewal != nil && ticket.GetSessionEndTime().Before(s.renewal.GetSessionEndTime()) {
 		return
 	}
-	if s.endTime = endTime; !s.isIdle {
-		s.options.Ledger.ExtendSession(s.admission, endTime)
+	if s.renewal = ticket; !s.isIdle {
+		s.options.Ledger.RenewSession(s.admission, ticket)
 	}
 }
 

@@ -73,7 +73,7 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 	} else if s.recordRequest(now) {
 		return s
 	}
-	s.extendAdmission(created.ticket.GetSessionEndTime())
+	s.renewAdmission(&created.ticket)
 	select {
 	case t.admissions <- struct{}{}:
 	default:

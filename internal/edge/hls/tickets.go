@@ -23,6 +23,8 @@ type openedTicket struct {
 	// session has last been admitted for the ticket, and may have ended since.
 	session  atomic.Pointer[session]
 	manifest atomic.Pointer[cachedManifest]
+	// wasInquired is set once inquireVerdict has asked other edges.
+	wasInquired atomic.Bool
 	auth.Ticket
 }
 

@@ -70,6 +70,9 @@ func listSessions(records []Record) []session {
 	for len(records) > 0 {
 		union, count := records[0], 1
 		for ; count < min(len(records), edgesPerSession) && records[count].Session == union.Session && records[count].StartTime <= union.ActivityTime+MinOverlap; count++ {
+			if records[count].ActivityTime > union.ActivityTime { // A renewal can have changed the limit.
+				union.Limit = records[count].Limit
+			}
 			union.ActivityTime, union.Count = max(union.ActivityTime, records[count].ActivityTime), max(union.Count, records[count].Count)
 			union.Seniority = max(union.Seniority, union.StartTime-records[count].getJoinTime())
 		}

@@ -1,0 +1,8 @@
+# video.js froze when its device left a restricted region's network
+
+- **Found by** a model that tested the rights independently.
+- **Symptom.** Three players froze for 24.2 to 25.7 s, until the end of the run.
+- **Cause.** The held steering manifest went to the previous address. video.js changes its pathway only on a manifest, and the edge answered each reload with status 403.
+- **Fix.** A restricted edge redirects the requests of a script player whose session it has, as a draining edge does. It still sends no media. Other outsiders get status 403.
+- **Result.** The three players froze for 0.5 s.
+- **Tests.** `TestOnlyAViewerThatHasLeftARestrictedNetworkIsRedirected`, and the script `video_js_freezes_after_leaving_restricted_network`.
