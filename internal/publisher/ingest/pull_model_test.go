@@ -73,7 +73,9 @@ type serverModel struct {
 	maxLostCounts map[string]int
 	// maxSessionCount is 0 for no limit.
 	maxSessionCount int
-	startTime       time.Time
+	// editFile, unless nil, returns what replaces the result of serveFile.
+	editFile  func(request *http.Request, elapsed time.Duration, body []byte) []byte
+	startTime time.Time
 }
 
 func (m *serverModel) formatMultivariant(elapsed time.Duration) []byte {
@@ -180,6 +182,9 @@ func (m *serverModel) RoundTrip(request *http.Request) (*http.Response, error) {
 	seed := uint64(time.Since(m.startTime)) + uint64(len(request.URL.Path))
 	time.Sleep(time.Duration(rand.New(rand.NewPCG(seed, 0)).Int64N(int64(m.maxDelay) + 1)))
 	body, status := m.serveFile(request), http.StatusOK
+	if m.editFile != nil {
+		body = m.editFile(request, time.Since(m.startTime), body)
+	}
 	if err := request.Context().Err(); err != nil {
 		return nil, err
 	} else if body == nil {

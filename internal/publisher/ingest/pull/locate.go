@@ -82,6 +82,8 @@ func (l *locator) locateByContent() (location, error) {
 		if found, err := l.readContent(namedIndex); err != nil || anchor.Digest == 0 || l.isSameMedia(anchorIndex, namedIndex, found, true) {
 			return continueAfter(namedIndex), nil
 		}
+	} else if found := l.locateByName(); l.getLast().Digest == 0 && l.host == l.Host && found.verdict == verdictContinues {
+		return found, nil // All content has left the playlist during gaps.
 	} else if hole, isFound := l.locateHoleByNumber(); isFound {
 		return hole, nil
 	}
@@ -173,6 +175,12 @@ func (l *locator) locateHoleByNumber() (hole location, isFound bool) {
 	if first.sequence <= last.Sequence || missedCount > uint64(max(0, l.getMaxHoleDuration()/min(duration, max(first.duration, duration/4)))) {
 		return location{}, false
 	}
+	hole = location{verdict: verdictContinues, missedCount: missedCount}
+	// Timestamps jump at a splice, and an advertisement repeats its bytes. Numbers that fit the elapsed time then decide.
+	listedDuration := time.Duration(missedCount)*duration + l.playlist.measureRange(0, len(l.playlist.segments))
+	if l.host == l.Host && l.playlist.hasSplice() && (l.now.Sub(l.LiveTime)-listedDuration).Abs() <= getStallTimeout(l.playlist.targetDuration) {
+		return hole, true
+	}
 	// The oldest segment may be gone by now.
 	index := min(1, len(l.playlist.segments)-1)
 	found, err := l.readContent(index)
@@ -181,7 +189,7 @@ func (l *locator) locateHoleByNumber() (hole location, isFound bool) {
 	if err == nil && (l.hasTimedContent(found) || isTimed && (offset < -duration/2 || offset > l.getMaxHoleDuration())) {
 		return location{}, false
 	}
-	return location{verdict: verdictContinues, missedCount: missedCount}, true
+	return hole, true
 }
 
 // locateHoleByTime finds a playlist that begins after the last record by its timestamps, or without those by its dates.

@@ -147,8 +147,8 @@ func (m *move) findBoundary() *boundary {
 		end = max(end, last.Duration-newest.measureEncoderLead(last)+newest.measureLead(reference.newest))
 	}
 	playlist, duration := reference.seen.playlist, max(reference.newest.Duration, time.Millisecond)
-	// A stream that has ended is followed by a new one, which begins at its live point.
-	if reference.track.passed.IsEnded {
+	// A stream that has long ended is followed by a new one, which begins at its live point.
+	if passed := &reference.track.passed; passed.IsEnded && time.Since(passed.ProgressTime) > maxServerLag {
 		end = max(end, duration-playlist.measureRange(max(0, len(playlist.segments)-startSegmentCount), len(playlist.segments)))
 	}
 	index, start := playlist.findIndexAt(end, duration)
@@ -185,6 +185,9 @@ func (o *origin) probeOffer(ctx context.Context, f *offer) (err error) {
 	}
 	f.passed.Host = ""
 	nextIndex, isProven, err := f.locate(&locator{&f.passed, playlist, f.seen.source.address.Host, time.Now(), readContent})
+	for nextIndex < len(playlist.segments) && playlist.segments[nextIndex].isGap {
+		nextIndex++
+	}
 	if f.hasNewMedia = nextIndex < len(playlist.segments); err == nil && f.hasNewMedia && f.hasFailedSegment {
 		_, err = readContent(nextIndex)
 	}

@@ -30,6 +30,8 @@ type declaration struct {
 	// uris are those of the media playlist: the first server's, and then the backups'.
 	uris      []string
 	isOmitted bool
+	// copyKey is equal for the copies of a rendition on several servers.
+	copyKey string
 }
 
 func (d *declaration) isVariant() bool { return strings.HasPrefix(d.line, variantTag) }
@@ -64,6 +66,7 @@ func parseDeclarations(lines []string) (parsed declarations, err error) {
 		if parsed = append(parsed, added); added.isVariant() {
 			variant, count = added, count+1
 		} else if added.getGroup() != "" {
+			added.copyKey = added.formatAttributes("URI", "GROUP-ID")
 			if count++; uriAttribute.MatchString(line) {
 				added.uris = []string{added.attributes.GetValue("URI")}
 			}
@@ -133,12 +136,29 @@ func (a groupAliases) replaceGroups(variant *declaration, groups map[string]decl
 	return renditions
 }
 
+// findCopy returns the rendition that differs from d only in its URI and its group, or nil.
+func (all declarations) findCopy(d *declaration) *declaration {
+	if index := slices.IndexFunc(all, func(other *declaration) bool { return other.copyKey == d.copyKey }); index >= 0 {
+		return all[index]
+	}
+	return nil
+}
+
+// canShareVariant reports whether the renditions of one server include those of the other. Both or neither must have separate audio.
+func (all declarations) canShareVariant(other declarations) bool {
+	if len(all) < len(other) {
+		all, other = other, all
+	}
+	isAudio := func(d *declaration) bool { return d.attributes.GetValue("TYPE") == "AUDIO" }
+	return slices.ContainsFunc(all, isAudio) == slices.ContainsFunc(other, isAudio) && !slices.ContainsFunc(other, func(d *declaration) bool { return all.findCopy(d) == nil })
+}
+
 // selectTracks omits the variants of other pathways, the backups, and the groups that only those use.
-// A backup has the attributes and the renditions of an earlier variant, and another URI (RFC 8216, section 6.2.3).
+// A backup has the attributes of an earlier variant, another URI (RFC 8216, section 6.2.3), and renditions that canShareVariant accepts.
 func (all declarations) selectTracks() declarations {
 	var pathway *string
 	aliases := groupAliases{}
-	groups, primaries, primaryRenditions, isUsed := all.listGroups(), map[string]*declaration{}, map[string]declarations{}, map[*declaration]bool{}
+	groups, primaries, primaryRenditions, isUsed := all.listGroups(), map[string]declarations{}, map[*declaration]declarations{}, map[*declaration]bool{}
 	for _, variant := range all {
 		if !variant.isVariant() {
 			continue
@@ -147,23 +167,22 @@ func (all declarations) selectTracks() declarations {
 		for _, groupType := range groupTypes {
 			renditions = append(renditions, groups[groupType+" "+variant.attributes.GetValue(groupType)]...)
 		}
-		parts := []string{variant.formatAttributes(groupTypes...)}
-		for _, rendition := range renditions {
-			parts = append(parts, rendition.formatAttributes("URI", "GROUP-ID"))
-		}
-		key := strings.Join(parts, "\n")
+		key := variant.formatAttributes(groupTypes...)
 		pathway = cmp.Or(pathway, new(variant.attributes.GetValue("PATHWAY-ID")))
-		switch primary := primaries[key]; {
+		switch index := slices.IndexFunc(primaries[key], func(other *declaration) bool { return primaryRenditions[other].canShareVariant(renditions) }); {
 		case variant.attributes.GetValue("PATHWAY-ID") != *pathway:
 			variant.isOmitted = true
-		case primary == nil:
-			primaries[key], primaryRenditions[key] = variant, renditions
-		case primary.uris[0] != variant.uris[0]:
+		case index < 0:
+			primaries[key], primaryRenditions[variant] = append(primaries[key], variant), renditions
+		case primaries[key][index].uris[0] != variant.uris[0]:
+			primary := primaries[key][index]
 			variant.isOmitted = true
 			primary.addBackup(variant)
 			aliases.addBackup(primary, variant)
-			for index, rendition := range renditions {
-				primaryRenditions[key][index].addBackup(rendition)
+			for _, rendition := range renditions {
+				if own := primaryRenditions[primary].findCopy(rendition); own != nil {
+					own.addBackup(rendition)
+				}
 			}
 		}
 		for _, rendition := range renditions {

@@ -21,7 +21,7 @@ type observation struct {
 	// firstTime is when the current run of the encoder was first seen, or when the polls began. advanceCount counts the run's new segments since.
 	firstTime    time.Time
 	advanceCount int
-	// advanceTime is zero until the run has listed a new segment, or one with a current date. listTime estimates when the newest one was listed.
+	// advanceTime is zero until the run has listed a new segment, or one with a current date. A gap is none. listTime estimates when the newest one was listed.
 	advanceTime, listTime time.Time
 	// pollTime is that of the last answer that was not a cache's.
 	pollTime             time.Time
@@ -43,12 +43,14 @@ func (s *observation) addPlaylist(source resource, playlist *mediaPlaylist, now 
 	case s.playlist != nil && !isKnown && s.isSuccessor(playlist, now):
 		hasAdvanced = true
 		s.advanceCount += max(1, int(newest.sequence-s.playlist.getNewest().sequence))
-		s.advanceTime, s.listTime = now, estimateListTime(s.listTime.Add(playlist.measureAfter(s.playlist.getNewest().sequence)), now, now.Sub(s.pollTime))
+		if s.listTime = estimateListTime(s.listTime.Add(playlist.measureAfter(s.playlist.getNewest().sequence)), now, now.Sub(s.pollTime)); !newest.isGap {
+			s.advanceTime = now
+		}
 	case s.isLive(now):
 		return false // A cache has answered.
 	default:
 		s.firstTime, s.advanceCount, s.advanceTime, s.listTime = now, 0, time.Time{}, now.Add(-newest.duration/2)
-		if !newest.date.IsZero() && now.Sub(newest.date.Add(newest.duration)).Abs() < getStallTimeout(playlist.targetDuration) {
+		if !newest.isGap && !newest.date.IsZero() && now.Sub(newest.date.Add(newest.duration)).Abs() < getStallTimeout(playlist.targetDuration) {
 			s.advanceTime = now
 		}
 	}

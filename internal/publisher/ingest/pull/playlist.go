@@ -94,6 +94,14 @@ func (p *mediaPlaylist) measureAfter(sequence uint64) time.Duration {
 	return p.measureRange(int(min(sequence-first.sequence+1, uint64(len(p.segments)))), len(p.segments))
 }
 
+// hasSplice reports whether the playlist lists a discontinuity, or counts one that has left it.
+func (p *mediaPlaylist) hasSplice() bool {
+	return slices.ContainsFunc(p.segments, func(listed segment) bool { return listed.isDiscontinuity }) || slices.ContainsFunc(p.segments[0].tags, func(line string) bool {
+		count, isSequence := strings.CutPrefix(line, "#EXT-X-DISCONTINUITY-SEQUENCE:")
+		return isSequence && strings.Trim(count, " 0") != ""
+	})
+}
+
 func (p *mediaPlaylist) getPollInterval() time.Duration {
 	return time.Duration(pollFraction * float64(p.targetDuration))
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,8 +55,12 @@ type origin struct {
 
 	mutex  sync.Mutex
 	tracks map[string]*track
+	// retiredDirectories are those of retireTrack, the oldest first.
+	retiredDirectories []string
 	// restartTime is when a track has first noticed the origin's last restart.
 	restartTime time.Time
+	// restartBoundary is nil, or where a video track has last begun a generation.
+	restartBoundary *boundary
 	selection
 }
 
@@ -129,7 +134,7 @@ func (o *origin) setTracks(ctx context.Context, playlist *multivariantPlaylist, 
 			o.tracks[directory] = added
 			followers.Go(func() {
 				if added.followPlaylist(added.lifetime); ctx.Err() == nil {
-					o.target.RemoveState(directory)
+					o.retireTrack(directory)
 				}
 			})
 		}
@@ -140,6 +145,17 @@ func (o *origin) setTracks(ctx context.Context, playlist *multivariantPlaylist, 
 				followers.Go(func() { t.watchPlaylist(t.lifetime, listed, seen) })
 			}
 		}
+	}
+}
+
+// retireTrack keeps the history of a track that is no longer listed, which can return, until maxTrackCount others have left.
+func (o *origin) retireTrack(directory string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.retiredDirectories = append(slices.DeleteFunc(o.retiredDirectories, func(other string) bool { return other == directory || o.tracks[other] != nil }), directory)
+	if len(o.retiredDirectories) > maxTrackCount {
+		o.target.RemoveState(o.retiredDirectories[0])
+		o.retiredDirectories = o.retiredDirectories[1:]
 	}
 }
 

@@ -21,6 +21,9 @@ const (
 // errTimestampJump ends a poll that has trusted the origin's names.
 var errTimestampJump = errors.New("the timestamps do not continue the previous segment's")
 
+// errListedGap makes a gap wait for a move, like a segment that fails.
+var errListedGap = errors.New("the playlist lists a gap instead of the segment")
+
 // track follows one media playlist.
 type track struct {
 	origin    *origin
@@ -39,7 +42,9 @@ type track struct {
 	seen         observation
 	lastPollTime time.Time
 	// isTrusted means that address has continued the history, and that nothing has put its names in doubt since.
-	isTrusted      bool
+	isTrusted bool
+	// hasFailedFetch means that the last request for a segment has failed, so that no track waits for the next.
+	hasFailedFetch bool
 	targetDuration time.Duration
 	// initSection is the one with InitName, or nil if it must be fetched again.
 	initSection []byte
@@ -265,13 +270,20 @@ func (t *track) getSkipTimeout() (timeout time.Duration) {
 func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	playlist, listed := next.playlist, &next.playlist.segments[next.index]
 	backlog := playlist.measureRange(next.index+1, len(playlist.segments))
-	t.updateStatus(func() { t.backlog = backlog + listed.duration })
+	if !t.hasFailedFetch {
+		t.updateStatus(func() { t.backlog = backlog + listed.duration })
+	}
 	fetched, err := t.fetchSegment(ctx, next)
-	if err != nil {
+	if t.hasFailedFetch = err != nil; err != nil {
+		t.updateStatus(func() { t.backlog = 0 })
 		if errors.Is(err, errTimestampJump) || ctx.Err() != nil {
 			return err
 		}
-		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < t.getSkipTimeout() {
+		timeout := t.getSkipTimeout()
+		if backlog == 0 {
+			timeout = max(timeout, maxRetryDuration) // The stream's last segment has no gap that a retry could fill.
+		}
+		if t.failureTime = cmp.Or(t.failureTime, time.Now()); backlog == 0 && !playlist.isEnded || time.Since(t.failureTime) < timeout {
 			return err
 		}
 		t.origin.reportError(ctx, fmt.Errorf("the segment is skipped: %w", err))
@@ -288,9 +300,9 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	if err == nil {
 		t.waitForPeers(ctx, next, passed)
 	}
-	if !t.commitRecord(next, passed, err == nil) {
+	if !t.commitRecord(next, passed, err == nil && (!listed.isGap || t.isText)) {
 		return errServerChanged
-	} else if err != nil && backlog > 0 {
+	} else if err != nil && backlog > 0 && !listed.isGap {
 		t.recordSkip(listed, next.number)
 	}
 	defer t.updateStatus(func() { t.ingestedGeneration = t.Generation })
@@ -310,6 +322,12 @@ func (t *track) commitRecord(next *cursor, passed position, isFetched bool) (isC
 	}
 	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(passed.content) {
 		t.Records = nil // The encoder repeats its bytes, which would all look stale.
+	}
+	if next.isRestart && !t.isAudio && !t.isText {
+		t.origin.restartBoundary = &boundary{Reference: passed}
+	}
+	if next.isRestart && !isFetched {
+		t.ProgressTime = time.Now() // decideRestart must not follow the same restart again.
 	}
 	passed.Number, next.isRestart = next.number, false
 	t.addRecord(passed.record)
@@ -339,7 +357,12 @@ func (t *track) fetchSegment(ctx context.Context, next *cursor) (fetched fetched
 		t.initSection = nil // This also applies to the next segment, if listed is a gap or is skipped.
 	}
 	if listed.isGap {
-		return fetchedSegment{}, nil
+		t.updateStatus(func() {
+			if !t.isText && t.hasLiveBackup() {
+				err = describeError(listed.address, errListedGap)
+			}
+		})
+		return fetchedSegment{}, err
 	}
 	if fetched.body, _, err = t.origin.fetchResource(ctx, listed.resource); err != nil {
 		return fetchedSegment{}, err
@@ -358,7 +381,7 @@ func (t *track) fetchSegment(ctx context.Context, next *cursor) (fetched fetched
 	case !next.isVerified:
 		t.initSection = nil
 		return fetchedSegment{}, errTimestampJump
-	case t.hasTimedContent(fetched.content):
+	case t.hasTimedContent(fetched.content) && next.number == t.getLast().Number+1:
 		return fetchedSegment{}, describeError(listed.address, errors.New("the segment repeats an earlier one without EXT-X-DISCONTINUITY"))
 	default:
 		return fetched, nil

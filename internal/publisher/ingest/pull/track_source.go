@@ -97,17 +97,18 @@ func (t *track) findPeer() (last position, isFound bool) {
 // canBegin reports whether the track may take its first segment, or the first of a generation, from playlist. That must be live or fit the other tracks.
 func (t *track) canBegin(ctx context.Context, playlist *mediaPlaylist) (bool, error) {
 	var peer position
-	var isRedundant, hasPeer, isBorrowed, isJoin, isMoveDue bool
+	var isRedundant, hasPeer, isBorrowed, isJoin, isMoveDue, awaitsVideo bool
 	t.updateStatus(func() {
 		o := t.origin
 		peer, hasPeer = t.findPeer()
 		isRedundant, isBorrowed, isJoin = o.isRedundant(), t.isBorrowed(), !t.hasRecords() || t.Generation < o.generation
+		awaitsVideo = t.awaitsVideo()
 		isMoveDue = t.hasLiveBackup() && min(time.Since(t.ProgressTime), time.Since(t.graceTime)) < 2*getStallTimeout(t.targetDuration)
 	})
 	hasAdvanced := t.seen.hasAdvancedTo(playlist)
 	switch {
 	case !isRedundant:
-		return true, nil
+		return !awaitsVideo, nil
 	case !isJoin && !isBorrowed:
 		return hasAdvanced && t.seen.advanceTime.After(t.ProgressTime) && !isMoveDue, nil
 	case !hasPeer:
@@ -120,6 +121,15 @@ func (t *track) canBegin(ctx context.Context, playlist *mediaPlaylist) (bool, er
 	newest, err := t.readNewestPosition(ctx, playlist)
 	isFitting, isKnown := newest.compareTimestamps(peer)
 	return err == nil && (isFitting || !isKnown && hasAdvanced), err
+}
+
+// awaitsVideo reports whether t is audio or subtitles that the multivariant playlist has added, and no video has reached ingest since.
+// Only that shows whether its encoder is a new one. The caller holds the origin's mutex.
+func (t *track) awaitsVideo() bool {
+	isVideo := func(other *track) bool { return !other.isAudio && !other.isText && other.passed.hasRecords() }
+	return !t.hasRecords() && (t.isAudio || t.isText) && t.origin.hasTrack(isVideo) && !t.origin.hasTrack(func(other *track) bool {
+		return isVideo(other) && !other.passed.ProgressTime.Before(t.graceTime) && other.ingestedGeneration == t.origin.generation
+	})
 }
 
 func (t *track) readNewestPosition(ctx context.Context, playlist *mediaPlaylist) (position, error) {
@@ -155,13 +165,22 @@ func (t *track) findBeginning(ctx context.Context, next *cursor) (*cursor, error
 	return next, nil
 }
 
-// alignFirstIndex returns the segment with which another track has just begun, or else index. Each has waited for canBegin from another time on.
+// alignFirstIndex returns the segment with which another track has just begun or restarted, or else index. Each has waited for canBegin from another time on.
 func (t *track) alignFirstIndex(ctx context.Context, playlist *mediaPlaylist, index int) int {
 	o, isRedundant := t.origin, false
-	if t.updateStatus(func() { isRedundant = o.isRedundant() }); !isRedundant {
+	var restart *boundary
+	t.updateStatus(func() {
+		if isRedundant = o.isRedundant(); time.Since(o.restartTime) < reportedStallCount*t.targetDuration {
+			restart = o.restartBoundary
+		}
+	})
+	if !isRedundant && restart == nil {
 		return index
 	}
 	newest, _ := t.readNewestPosition(ctx, playlist) // Without its content, dates and numbers decide.
+	if !isRedundant {
+		return min(restart.findIndex(playlist, newest), len(playlist.segments)-1)
+	}
 	t.updateStatus(func() {
 		if o.start == nil || time.Since(o.start.Reference.ListTime) > reportedStallCount*t.targetDuration {
 			o.start = &boundary{newest, -playlist.measureRange(index, len(playlist.segments)-1)}
