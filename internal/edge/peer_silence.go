@@ -26,7 +26,7 @@ const (
 	witnessReplyTimeout = time.Second
 	// statusRequestTimeout bounds the time for which a dead connection hides the return of an edge.
 	statusRequestTimeout = 5 * time.Second
-	// localWitnessCount witnesses are in the polling edge's region, and one more is in the polled edge's.
+	// localWitnessCount witnesses are in the polling edge's region, one more is in the polled edge's, and one in a third.
 	localWitnessCount = 2
 )
 
@@ -34,6 +34,8 @@ const (
 type statusPoller struct {
 	own       config.Node
 	inquiries *inquiryTable
+	// otherRegions holds some regions other than that of own.
+	otherRegions []*config.Region
 	// listEdges returns possible witnesses, among them some of region.
 	listEdges func(region string) []loadreport.Peer
 	// fetchStatus reads a Status from target, which is an address and a path.
@@ -80,7 +82,7 @@ func (p *statusPoller) pollStatus(ctx context.Context, peer *loadreport.Peer) (h
 func (p *statusPoller) askWitnesses(ctx context.Context, peer *loadreport.Peer) (result inquiryResult) {
 	witnesses := p.listWitnesses(peer, p.own.Region, localWitnessCount)
 	if peer.Region != p.own.Region {
-		witnesses = slices.Concat(witnesses, p.listWitnesses(peer, peer.Region, 1))
+		witnesses = slices.Concat(witnesses, p.listWitnesses(peer, peer.Region, 1), p.listThirdRegionWitness(peer))
 	}
 	replies := make(chan witnessReply, len(witnesses))
 	for _, address := range witnesses {
@@ -103,6 +105,16 @@ func (p *statusPoller) askWitnesses(ctx context.Context, peer *loadreport.Peer) 
 		}
 	}
 	return result
+}
+
+// listThirdRegionWitness returns up to one address. Only its edge reaches both this edge and peer if just the path between their regions has failed.
+func (p *statusPoller) listThirdRegionWitness(peer *loadreport.Peer) []string {
+	for _, region := range p.otherRegions {
+		if addresses := p.listWitnesses(peer, region.Name, 1); region.Name != peer.Region && len(addresses) > 0 {
+			return addresses
+		}
+	}
+	return nil
 }
 
 // listWitnesses returns the addresses of up to count edges of region, other than peer and this edge.
@@ -142,7 +154,7 @@ func (s *httpsService) FetchStatus(ctx context.Context, id wire.EdgeID) (hls.Sta
 		return hls.Status{}, nil
 	}
 	nodes := s.peers.Load()
-	poller := statusPoller{own: nodes.own, inquiries: &s.inquiries, fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince, isServedLocally: s.servesViewersOf}
+	poller := statusPoller{own: nodes.own, otherRegions: nodes.fallbackRegions, inquiries: &s.inquiries, fetchStatus: s.fetchPeerStatus, wasStaleSince: s.wasStaleSince, isServedLocally: s.servesViewersOf}
 	poller.listEdges = func(region string) []loadreport.Peer {
 		return slices.Concat(nodes.listEdges(region, maxServerCount), s.directory.getListed(), peers)
 	}

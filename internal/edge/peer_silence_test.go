@@ -117,3 +117,35 @@ func newStatusPoller(edges []loadreport.Peer, wasStale bool) statusPoller {
 		listEdges: func(string) []loadreport.Peer { return edges }, wasStaleSince: func(time.Time) bool { return wasStale },
 	}
 }
+
+func TestFailedPathBetweenTwoRegionsIsNoFailureOfTheirEdges(t *testing.T) {
+	for _, isPeerDead := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			edges := []loadreport.Peer{{Name: "own", Region: "east"}, {Name: "peer", NodeAddress: "peer", Region: "west"}}
+			for _, region := range []string{"east", "west", "north"} {
+				edges = append(edges, loadreport.Peer{Name: region, NodeAddress: region, Region: region})
+			}
+			poller := newStatusPoller(edges, false)
+			poller.otherRegions = []*config.Region{{Name: "west"}, {Name: "north"}}
+			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
+				switch address, _, _ := strings.Cut(target, "/"); {
+				case address == "north" && !isPeerDead:
+					time.Sleep(witnessTimeout / 2)
+					return hls.Status{}, nil
+				case address == "east":
+					time.Sleep(witnessTimeout)
+					return hls.Status{Reason: wire.ReasonFailover}, nil
+				}
+				<-ctx.Done()
+				return hls.Status{}, ctx.Err()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), witnessDelay+witnessTimeout)
+			defer cancel()
+			startTime := time.Now()
+			if _, err := poller.pollStatus(ctx, &edges[1]); (err != nil) != isPeerDead || time.Since(startTime) > witnessDelay+witnessTimeout {
+				t.Errorf("isPeerDead is %t, and the poll returned %v after %v", isPeerDead, err, time.Since(startTime))
+			}
+			time.Sleep(witnessReplyTimeout) // The silent witnesses time out.
+		})
+	}
+}
