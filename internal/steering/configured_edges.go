@@ -2,20 +2,14 @@ package steering
 
 import (
 	"context"
-	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bolero-sports/spillway/internal/config"
-	"github.com/bolero-sports/spillway/internal/node/pki"
-	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
-	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
-	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 const maxConcurrentLookups = 32
@@ -60,18 +54,4 @@ func (s *server) resolveEdge(ctx context.Context, edge loadreport.Report) {
 			s.placer.AddResolvedEdge(now, &edge)
 		}
 	})
-}
-
-// serveMembership answers hlsformat.MembershipPath.
-func (s *server) serveMembership(writer http.ResponseWriter, request *http.Request) {
-	id, err := hlsformat.ParsePathwayID(request.PathValue("edge"))
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
-		return
-	}
-	isMember := slices.ContainsFunc(s.env.GetConfig().ListNodes(), func(node config.Node) bool {
-		return node.Role == pki.RoleEdge && wire.ComputeEdgeID(node.Name) == id
-	})
-	s.updatePlacer(func(time.Duration) { isMember = isMember || s.placer.HasLocalEdge(id) })
-	httpcall.WriteJSON(writer, isMember)
 }

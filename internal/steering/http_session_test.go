@@ -192,17 +192,6 @@ func TestFirstManifestNeedsNoReserve(t *testing.T) {
 	}
 }
 
-func TestMembershipCoversOnlyKnownEdges(t *testing.T) {
-	f := startHLSFixture(t)
-	for name, expected := range map[string]string{"edge-1": "true", "removed-edge": "false"} {
-		target := "https://" + f.target.GetNode().Address + hlsformat.MembershipPath + hlsformat.FormatPathwayID(wire.ComputeEdgeID(name))
-		request := testutil.RequireValue(http.NewRequest(http.MethodGet, target, nil))
-		if status, body := testutil.SendRequest(f.deployment.NewClient(pki.RoleEdge), request); strings.TrimSpace(body) != expected {
-			t.Errorf("%s: got status %d and %q, expected %s", name, status, body, expected)
-		}
-	}
-}
-
 func TestContinuedSessionGetsTheClientPrefixesOfItsNewToken(t *testing.T) {
 	f := startHLSFixture(t)
 	ticket := f.fetchTicket(http.MethodGet, "index.m3u8?start=edge")

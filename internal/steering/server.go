@@ -115,7 +115,6 @@ func Run(ctx context.Context, env *node.Environment) error {
 	}
 
 	env.Handle("POST "+loadreport.Path, http.HandlerFunc(s.handleReport), pki.RoleEdge)
-	env.Handle("GET "+hlsformat.MembershipPath+"{edge}", http.HandlerFunc(s.serveMembership), pki.RoleEdge)
 	env.Handle("POST "+hlsformat.MovePath, http.HandlerFunc(s.handleHLSMove), pki.RoleEdge)
 	s.handlePeerPath(loadreport.PeersPath, s.listPeers)
 	s.handlePeerPath(loadreport.LookupPath, s.lookUpPeer)

@@ -52,13 +52,13 @@ func TestEntriesRoundTripEveryField(t *testing.T) {
 	}
 }
 
-func TestFrameWithoutExtensionsIsAPrefixAndIsAccepted(t *testing.T) {
-	released := appendEntry([]byte{1}, sampleEntry)
-	if !bytes.HasPrefix(encodeEntriesFrame([]*media.Entry{sampleEntry})[frameHeaderLength:], released) {
-		t.Error("a frame does not begin with the bytes that nodes before 0.6.0 read")
+func TestFrameWithoutItsExtensionsIsRefused(t *testing.T) {
+	truncated := appendEntry([]byte{1}, sampleEntry)
+	if !bytes.HasPrefix(encodeEntriesFrame([]*media.Entry{sampleEntry})[frameHeaderLength:], truncated) {
+		t.Error("a frame does not begin with its entries")
 	}
-	if entries, err := parseEntries(released); err != nil || entries[0].Renditions[0].Digest != sampleEntry.Renditions[0].Digest || entries[0].Renditions[0].IsFiller {
-		t.Errorf("parseEntries returned %+v and %v, expected the entry without filler marks", entries, err)
+	if _, err := parseEntries(truncated); err == nil {
+		t.Error("parseEntries accepted an entry without its timestamps and filler marks")
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 )
 
 // A frame ends in one extension for each of its entries, with the change of container, the time origin, the timestamps and the filler marks.
-// Nodes before 0.6.0 ignore these bytes and send none, so both versions share the feed during a rolling upgrade.
 
 func appendExtension(buffer []byte, entry *media.Entry) []byte {
 	buffer = appendUvarints(buffer, uint64(entry.ContainerChange.End), uint64(entry.ContainerChange.Discontinuity))
@@ -25,9 +24,6 @@ func appendExtension(buffer []byte, entry *media.Entry) []byte {
 }
 
 func readExtension(reader *wire.Reader, entry *media.Entry) {
-	if reader.GetRemainingLength() == 0 {
-		return
-	}
 	entry.ContainerChange = media.ContainerChange{End: readDuration(reader), Discontinuity: uint32(reader.ReadUvarint(math.MaxUint32))}
 	entry.TimeOrigin = media.TimeOrigin{
 		Sequence: reader.ReadUvarint(math.MaxUint64), SavedUnixMicros: int64(reader.ReadUvarint(math.MaxUint64)), Start: readDuration(reader), Timestamp: readDuration(reader),

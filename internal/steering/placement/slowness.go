@@ -60,14 +60,11 @@ func (p *pool) markSlowEdges(now time.Duration) {
 
 // hasFasterPeers reports whether most edges with minViewerCount viewers were unaffected and measurably faster around one of the slow transfers of e.
 func (p *pool) hasFasterPeers(now time.Duration, e *edge, minViewerCount int) bool {
-	transfers, maxAge := e.report.Transfers, maxDepartureAge
-	if len(transfers) == 0 { // The edge runs version 0.5.
-		transfers = []loadreport.Transfer{{Duration: loadreport.SlowTransferDuration}}
-	}
+	maxAge := maxDepartureAge
 	if e.health.isSlowerThanPeers {
 		maxAge = loadreport.SlowTransferMemory
 	}
-	return slices.ContainsFunc(transfers, func(slow loadreport.Transfer) bool {
+	return slices.ContainsFunc(e.report.Transfers, func(slow loadreport.Transfer) bool {
 		if slow.Duration < loadreport.SlowTransferDuration || slow.Age > maxAge {
 			return false
 		}

@@ -44,10 +44,10 @@ func TestPeersWithLongTransfersAreFasterOnlyIfThoseAreUsualOrFromOneShield(t *te
 
 func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 	for _, test := range []struct {
-		name                               string
-		edgeCount, slowCount               int
-		modifyPeer                         func(*simulatedEdge)
-		isStarved, isOldVersion, isLagging bool
+		name                 string
+		edgeCount, slowCount int
+		modifyPeer           func(*simulatedEdge)
+		isStarved, isLagging bool
 	}{
 		{name: "one of 2", edgeCount: 2, slowCount: 1, isLagging: true},
 		{name: "an eighth", edgeCount: 16, slowCount: 2, isLagging: true},
@@ -60,10 +60,6 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 		{name: "the peers have left a hung shield", edgeCount: 16, slowCount: 1, isLagging: true, modifyPeer: setTransfers(350, 20)},
 		{name: "peers are a little over 3 times as fast", edgeCount: 3, slowCount: 1, isLagging: true, modifyPeer: setTransfers(380, 100)},
 		{name: "peers hedge at every shield", edgeCount: 3, slowCount: 1, modifyPeer: setTransfers(380, 380)},
-		{name: "one edge of version 0.5", edgeCount: 3, slowCount: 1, isOldVersion: true, isLagging: true, modifyPeer: setTransfers(20, 20)},
-		{name: "one edge of version 0.5 and slow shields", edgeCount: 3, slowCount: 1, isOldVersion: true, modifyPeer: setTransfers(600, 500)},
-		{name: "all edges of version 0.5", edgeCount: 3, slowCount: 1, isOldVersion: true, isLagging: true},
-		{name: "all edges of version 0.5 are slow", edgeCount: 3, slowCount: 3, isOldVersion: true},
 		{name: "peers are full", edgeCount: 2, slowCount: 1, modifyPeer: func(edge *simulatedEdge) { edge.report.MaxViewers = len(edge.viewers) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -83,9 +79,7 @@ func TestEdgeWithSlowFetchesLosesItsViewersOnlyIfFewAreSlow(t *testing.T) {
 				for reportIndex := range 2 {
 					for _, edge := range slowEdges {
 						edge.report.HasSlowFetches, edge.report.IsStarved = true, test.isStarved
-						if !test.isOldVersion {
-							setTransfers(1200, 1200)(edge)
-						}
+						setTransfers(1200, 1200)(edge)
 						s.sendReport(edge)
 					}
 					s.runFor(maxReportDelay + simulationStep)
