@@ -21,7 +21,7 @@ type CacheSettings struct {
 	ReplaySize units.Size `yaml:"replay_size"`
 	// ReplayLifetime is how long a replayed segment is kept after its fetch.
 	ReplayLifetime time.Duration `yaml:"replay_lifetime"`
-	// MaxReplayFetches bounds concurrent upstream fetches for replay. Further ones wait up to 1 s and are then refused.
+	// MaxReplayFetches bounds concurrent upstream fetches for replay; a full link lowers that bound. Further ones wait up to 1 s and are then refused.
 	MaxReplayFetches int `yaml:"max_replay_fetches"`
 	// MergeMisses makes concurrent misses of one segment share one fetch. Set it to false only to measure a stampede.
 	MergeMisses bool `yaml:"merge_misses"`

@@ -278,9 +278,7 @@ func (c *catalogChannel) findOlder(key segmentKey, findEntry func(context.Contex
 
 // GetEncoding implements delivery.Channel.
 func (c *catalogChannel) GetEncoding(segment *delivery.Segment, rendition int, tracks string) (*fec.Encoded, error) {
-	recent := c.ListRecent()
-	isLive := segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
-	key := newEncodingKey(segment.Entry, rendition, tracks)
+	isLive, key := c.isLive(segment), newEncodingKey(segment.Entry, rendition, tracks)
 	if isLive {
 		c.demandMutex.Lock()
 		if asked := (demandKey{rendition, key.Contents}); c.demands[asked].sequence < segment.Sequence {
@@ -303,6 +301,16 @@ func (c *catalogChannel) HasEncoding(segment *delivery.Segment, rendition int, t
 	live, _ := c.liveEncodings.Peek(key)
 	replay, _ := c.replayEncodings.Peek(key)
 	return hasBytes(live) || hasBytes(replay)
+}
+
+// CanFetchInTime implements delivery.Channel.
+func (c *catalogChannel) CanFetchInTime(segment *delivery.Segment, rendition int, tracks string) bool {
+	return c.isLive(segment) || float64(segment.Renditions[rendition].Bitrate) <= c.relay.GetMaxReplayBitrate(time.Now()) || c.HasEncoding(segment, rendition, tracks)
+}
+
+func (c *catalogChannel) isLive(segment *delivery.Segment) bool {
+	recent := c.ListRecent()
+	return segment.Sequence+liveSegmentCount > recent[len(recent)-1].Sequence
 }
 
 // lostEncoding stands in a cache for a segment that the origin has lost, or that is too long to send. nil stands for an expired one.

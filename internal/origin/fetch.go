@@ -6,7 +6,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/background"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/origin/storage"
@@ -28,10 +30,10 @@ func (s *server) CancelFetches(peerID uint64) {
 // FetchFile implements replica.Host.
 func (s *server) FetchFile(peerID uint64, segment upload.Segment) {
 	peer := s.peers[peerID]
-	ctx := peer.fetchContext
+	ctx, repairCount := peer.fetchContext, s.replica.CountRepairs()
 	s.RunInBackground(func() func() {
 		result := replica.FetchStored
-		if err := s.copyFile(ctx, s.getPeerAddress(peerID), segment); err == nil {
+		if err := s.copyFile(ctx, s.getPeerAddress(peerID), segment, &peer.roundTrip, repairCount); err == nil {
 			s.metrics.fetchedBytes.Add(float64(segment.Length))
 		} else {
 			s.env.Logger.Debug("fetch from a peer failed", "peer", peer.name, "error", err)
@@ -41,25 +43,33 @@ func (s *server) FetchFile(peerID uint64, segment upload.Segment) {
 			}
 		}
 		return func() {
+			s.replica.SetRepairLimit(s.repairLimit.GetCount())
 			s.replica.HandleFetchResult(segment.Digest, result)
 			s.progress.Notify()
 		}
 	})
 }
 
-func (s *server) copyFile(ctx context.Context, address string, segment upload.Segment) error {
+// copyFile passes the duration of the transfer, beside which repairCount repairs run, to s.repairLimit.
+func (s *server) copyFile(ctx context.Context, address string, segment upload.Segment, roundTrip *background.RoundTripEstimate, repairCount int) error {
 	if err := s.storage.Segments.CheckSpace(segment); err != nil {
 		return err
 	}
+	requestTime := time.Now()
 	body, err := httpcall.OpenURL(ctx, s.env.HTTPClient, "https://"+address+filesPath+segment.Digest.String())
 	if err != nil {
 		return err
 	}
 	defer body.Close()
+	startTime := time.Now()
+	roundTrip.RecordSample(startTime, startTime.Sub(requestTime))
 	commit, err := s.storage.Segments.ReceiveSegment(body, segment)
 	if err != nil {
 		return err
 	}
+	s.repairLimit.RecordTransfer(time.Now(), background.Transfer{
+		Duration: time.Since(startTime), ReceivedLength: segment.Length, Length: segment.Length, BackgroundCount: repairCount, RoundTrip: roundTrip.GetRoundTrip(),
+	})
 	return commit()
 }
 

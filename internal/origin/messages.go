@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/distribution/background"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/origin/replica"
 	"github.com/bolero-sports/spillway/internal/system/wait"
@@ -39,6 +40,7 @@ type peerLink struct {
 	// fetchContext is the context of all running fetches from the peer.
 	fetchContext  context.Context
 	cancelFetches context.CancelFunc
+	roundTrip     background.RoundTripEstimate
 }
 
 func newPeerLinks(ctx context.Context, env *node.Environment, ownID uint64) map[uint64]*peerLink {

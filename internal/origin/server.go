@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/background"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/node"
@@ -35,14 +36,15 @@ var errSuperseded = errors.New("the other replicas have continued without entrie
 var errFilesRemoved = errors.New("files were removed from data_directory; start the replica again, and it copies them from its peers")
 
 type server struct {
-	env        *node.Environment
-	settings   config.OriginSettings
-	storage    *storage.Storage
-	failpoints storage.FailpointHook
-	window     *feed.Window
-	metrics    *metrics
-	startTime  time.Time
-	peers      map[uint64]*peerLink
+	env         *node.Environment
+	settings    config.OriginSettings
+	storage     *storage.Storage
+	failpoints  storage.FailpointHook
+	window      *feed.Window
+	metrics     *metrics
+	startTime   time.Time
+	peers       map[uint64]*peerLink
+	repairLimit *background.Limit
 	// A backlog has a queue of its own, so that it takes only a fixed share from live uploads.
 	liveUploads, backlogUploads *uploadQueue
 	// lifetime is cancelled when the replica stops, which is before the requests' contexts are.
@@ -79,6 +81,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	s := &server{
 		lifetime: ctx, env: env, settings: env.GetConfig().Origin, failpoints: failpoints, window: feed.NewWindow(), startTime: time.Now(),
 		lastMaintenanceTime: time.Now(), logQueue: newLogQueue(), liveUploads: newUploadQueue(maxLiveWeight), backlogUploads: newUploadQueue(maxBacklogWeight),
+		repairLimit: background.NewLimit(replica.MaxRepairFetchCount),
 	}
 	stopRequest, s.requestStop = context.WithCancelCause(stopRequest)
 	defer s.requestStop(nil)
@@ -102,6 +105,7 @@ func runWithFailpoints(stopRequest context.Context, env *node.Environment, failp
 	rand.Read(replicaConfig.Seed[:])
 	s.peers = newPeerLinks(ctx, env, replicaConfig.ID)
 	s.replica = replica.New(replicaConfig, contents, s)
+	s.replica.SetRepairLimit(s.repairLimit.GetCount())
 	s.metrics = newMetrics(env.Metrics, s.getStatus)
 	env.Metrics.MustRegister(missedMediaCollector(s.measureMissedMedia))
 	s.registerHandlers()

@@ -115,6 +115,7 @@ func (s *server) placeHLSViewer(writer http.ResponseWriter, request *http.Reques
 	cdns, prefersCDN := s.chooseCDNs(join, query, address)
 	var retryAfter time.Duration
 	if !prefersCDN && !isContinued {
+		handler.isReplay = playlist.ReplayOffset > 0
 		retryAfter = handler.placeViewer(now, rand.Uint64(), join, grant.Subject, address)
 	}
 	if len(handler.candidates) == 0 && len(cdns) == 0 && !handler.placeOnYieldingEdge(now, grant.Subject) {

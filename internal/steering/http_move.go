@@ -43,7 +43,7 @@ func (s *server) handleHLSMove(writer http.ResponseWriter, request *http.Request
 			join.RegionHint = region.Name
 		}
 	}
-	handler := joinHandler{server: s, knownNetwork: ticket.Network, isHLSMove: true}
+	handler := joinHandler{server: s, knownNetwork: ticket.Network, isHLSMove: true, isReplay: move.IsReplay}
 	handler.placeViewer(now, rand.Uint64(), join, ticket.Subject, cmp.Or(move.Address, ticket.Address))
 	if move.Reason == wire.ReasonJoin && len(handler.candidates) > 0 {
 		handler.candidates = s.listPathwayEdges(handler.candidates)

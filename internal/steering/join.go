@@ -91,6 +91,8 @@ type joinHandler struct {
 	knownNetwork uint32
 	// isHLSMove says that an edge asks for a player, and may send it to any of the candidates.
 	isHLSMove bool
+	// isReplay is known only for a stock player. A native viewer tries its other candidates after a refusal.
+	isReplay bool
 	// isUDP says that the viewer uses the native protocol without TLS.
 	isUDP bool
 }

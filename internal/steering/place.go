@@ -27,6 +27,7 @@ func (h *joinHandler) placeViewer(now time.Time, requestID uint64, join *wire.Jo
 		Reason:      join.Reason,
 		CurrentEdge: join.CurrentEdge,
 		UsesTLS:     !h.isUDP,
+		IsReplay:    h.isReplay,
 		HasPlayed:   join.CurrentBitrate > 0,
 	}
 	if recent := s.relay.ListRecent(join.Channel); len(recent) > 0 {

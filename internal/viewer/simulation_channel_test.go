@@ -165,6 +165,8 @@ func (c edgeCatalog) GetEncoding(segment *delivery.Segment, rendition int, _ str
 	return encoding, nil
 }
 
+func (edgeCatalog) CanFetchInTime(*delivery.Segment, int, string) bool { return true }
+
 func (edgeCatalog) HasEncoding(*delivery.Segment, int, string) bool { return true }
 
 func (c edgeCatalog) GetTagBatch(first uint64) *wire.TagList {

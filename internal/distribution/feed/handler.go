@@ -150,11 +150,11 @@ func (h *handler) serveSegment(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	if segmentRequest.Priority == Replay {
-		if err := h.replayLimiter.AcquireSlot(request.Context()); err != nil {
+		if err := h.replayLimiter.AcquireSlot(request.Context(), segmentRequest.Length); err != nil {
 			writeError(writer, err)
 			return
 		}
-		defer h.replayLimiter.ReleaseSlot()
+		defer h.replayLimiter.ReleaseSlot(segmentRequest.Length)
 	}
 	if gate, isGated := h.source.(GatedSource); isGated && !gate.Admit(time.Now().Add(transferSpread)) {
 		writeError(writer, ErrOverloaded)

@@ -23,7 +23,7 @@
 // every other failure is one to retry.
 //
 // A shield also asks its next parent after 300 ms of silence or 500 ms of transfer, or up to 1.4 s if such hedges lose. It reads
-// from the origin only while all parents refuse it, as during an upgrade from 0.5, are silent for 1 s, or lack for 3 s what a
+// from the origin only while all parents refuse it, are silent for 1 s, or lack for 3 s what a
 // replica has. A shield serves only shields that are farther from the origin than itself, so different configurations form no
 // cycle.
 //
@@ -39,6 +39,11 @@
 //   - Without BBR, it fetches a segment as up to 48 concurrent ranges of at least 24 KiB, because CUBIC and Reno slow a
 //     connection at every loss. It opens up to 64 connections per replica. Further segments use one connection each, so many
 //     channels on a lossy path need BBR.
+//
+// # Replay
+//
+// Every transfer is timed from its first byte, and package background derives the number of replay slots from that. A
+// transfer does not count if another upstream of its tier has just been much faster, because the fault is then not in their shared link.
 //
 // # Failover
 //

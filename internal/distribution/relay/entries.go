@@ -128,10 +128,10 @@ func (r *Relay) lookUpEntries(ctx context.Context, key lookupKey, attempt attemp
 	}
 	key.timelineID, key.epoch = r.GetStatus().TimelineID, r.GetRevisions(key.channel).Epoch
 	entries, err := r.lookups.Get(ctx, key, func() ([]*media.Entry, error) {
-		if err := r.lookupLimiter.AcquireSlot(r.lifetime); err != nil {
+		if err := r.lookupLimiter.AcquireSlot(r.lifetime, 0); err != nil {
 			return nil, err
 		}
-		defer r.lookupLimiter.ReleaseSlot()
+		defer r.lookupLimiter.ReleaseSlot(0)
 		return runHedged(r.lifetime, r.orderUpstreams(ComputeSegmentKey(key.channel, 0)), lookupPolicy, r.hedgeBudget, attempt)
 	})
 	if errors.Is(err, media.ErrUnknownChannel) {

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 )
 
@@ -31,17 +29,17 @@ func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]by
 	if r.isPeer() {
 		request.Edge = r.options.Name
 	}
-	fetch := segmentFetch{r, request, r.getTransfer(request.Digest)}
+	fetch := segmentFetch{relay: r, request: request, transfer: r.getTransfer(request.Digest)}
 	defer fetch.transfer.releasePrefix()
-	segment, err := fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy(), r.hedgeBudget)
+	segment, err := fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy())
 	if errors.Is(err, errDeselected) {
-		segment, err = fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy(), r.hedgeBudget)
+		segment, err = fetch.askUpstreams(r.orderUpstreams(upstreamKey), r.getLivePolicy())
 	}
 	if referral, isReferred := errors.AsType[*feed.ReferralError](err); isReferred {
 		// A peer has passed no health check, so the hedge that leaves it needs no budget.
 		peer := r.newUpstream(Upstream{Name: referral.Edge, URL: r.options.FindPeerURL(referral.Edge), Tier: TierFallback})
 		peer.suspect, fetch.request.Edge, fetch.request.AbandonedEdge = true, "", referral.Edge
-		segment, err = fetch.askUpstreams(slices.Insert(r.orderUpstreams(upstreamKey), 0, peer), livePolicy, r.hedgeBudget)
+		segment, err = fetch.askUpstreams(slices.Insert(r.orderUpstreams(upstreamKey), 0, peer), livePolicy)
 	}
 	if !overdue.Stop() {
 		r.overdueLiveCount.Add(-1)
@@ -52,23 +50,9 @@ func (r *Relay) fetchLive(request feed.SegmentRequest, upstreamKey uint64) ([]by
 	return segment, err
 }
 
-// fetchReplay sheds the request while a live fetch is overdue, since they share the upstream path.
-func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) ([]byte, error) {
-	err := feed.ErrOverloaded
-	if r.overdueLiveCount.Load() <= 0 {
-		err = r.replayLimiter.AcquireSlot(r.lifetime)
-	}
-	if err != nil {
-		r.metrics.shedCount.Inc()
-		return nil, err
-	}
-	defer r.replayLimiter.ReleaseSlot()
-	return segmentFetch{r, request, nil}.askUpstreams(r.orderUpstreams(upstreamKey), replayPolicy, r.replayHedgeBudget)
-}
-
 // askUpstreams names edges only to the near tier, whose other clients are this node's peers.
-func (f segmentFetch) askUpstreams(upstreams []*upstream, policy hedgePolicy, budget *rate.Limiter) ([]byte, error) {
-	return runHedged(f.relay.lifetime, upstreams, policy, budget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
+func (f segmentFetch) askUpstreams(upstreams []*upstream, policy hedgePolicy) ([]byte, error) {
+	return runHedged(f.relay.lifetime, upstreams, policy, f.relay.hedgeBudget, func(ctx context.Context, upstream *upstream, onProgress func()) ([]byte, error) {
 		attempt := f
 		attempt.request.IsHedge = f.request.IsHedge || upstream != upstreams[0]
 		if upstream.Tier != TierNear {
@@ -89,7 +73,7 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 	var hasReturned atomic.Bool
 	defer hasReturned.Store(true)
 	slowTimer := time.AfterFunc(slowTransferTime, func() {
-		if !hasReturned.Load() {
+		if !hasReturned.Load() && f.request.Priority == Live { // An upstream may queue a replay.
 			f.relay.recordSlowTransfer(upstream, f.request)
 		}
 	})
@@ -100,7 +84,8 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 		transferID = upstream.transferTimes.startTransfer()
 		defer upstream.transferTimes.endTransfer(transferID)
 	}
-	startTime := time.Now()
+	startTime, meter := time.Now(), f.relay.startTransferMeter(upstream, f.request)
+	defer meter.stopMeter()
 	segment, err := upstream.fetchSegment(ctx, f.request, func(progress feed.Progress) {
 		if progress.IsWaiting {
 			slowTimer.Reset(slowTransferTime)
@@ -109,6 +94,7 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 		if f.transfer != nil {
 			f.transfer.extendPrefix(progress.Prefix)
 		}
+		meter.recordProgress(progress)
 		onProgress()
 	})
 	f.relay.metrics.countAttempt(len(segment), err)
@@ -116,6 +102,7 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 		upstream.wasFast.Store(err == nil && time.Since(startTime) < slowTransferTime/2)
 	}
 	if err == nil {
+		meter.recordProgress(feed.Progress{Prefix: segment})
 		f.relay.startUpcoming(upstream, f.request)
 	} else if errors.Is(err, feed.ErrOverloaded) && f.request.Priority == Live {
 		upstream.retryTime.Store(new(time.Now().Add(maxRefusalHold - rand.N(maxRefusalHold/2))))

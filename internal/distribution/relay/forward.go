@@ -68,10 +68,16 @@ func (r *Relay) OpenSegment(ctx context.Context, request feed.SegmentRequest) (i
 	if !r.hasSequence(request) && r.GetStatus().IsStale(time.Now()) || r.isPeer() && !r.liveSegments.Contains(request.Digest) {
 		return nil, feed.ErrUnavailable
 	}
-	if request.Priority == Live {
-		if err := r.referEdge(ctx, request); err != nil {
+	// A PartialSegment is sent in chunks, and a client can time its bytes only once a whole chunk has arrived.
+	if request.Priority == Replay {
+		segment, err := r.getSegment(ctx, request, r.computeForwardKey(request))
+		if err != nil {
 			return nil, err
 		}
+		return io.NopCloser(bytes.NewReader(segment)), nil
+	}
+	if err := r.referEdge(ctx, request); err != nil {
+		return nil, err
 	}
 	if segment := r.peekSegment(request.Digest); segment != nil {
 		return io.NopCloser(bytes.NewReader(segment)), nil

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bolero-sports/spillway/internal/config"
+	"github.com/bolero-sports/spillway/internal/distribution/background"
 	"github.com/bolero-sports/spillway/internal/distribution/cache"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
@@ -72,13 +73,21 @@ type Relay struct {
 	lookups        *cache.Cache[lookupKey, []*media.Entry]
 	transfers      *cache.Cache[media.Digest, *transfer]
 	referrals      referrals
-	replayLimiter  *feed.ReplayLimiter
 	lookupLimiter  *feed.ReplayLimiter
+	// replayLimiter has as many slots as replayLimit allows. replayTransferCount also counts hedges.
+	replayLimiter       *feed.ReplayLimiter
+	replayLimit         *background.Limit
+	replayTransferCount atomic.Int32
+	// receivingReplaySurplus is the number of those transfers whose bytes are arriving, minus those whose upstream says that it waits.
+	receivingReplaySurplus atomic.Int32
+	// lowestWaiterCount replays of a lowest rendition wait for a slot.
+	lowestWaiterCount atomic.Int32
+	replayCeiling     bitrateCeiling
 	// hedgeBudget is shared by live fetches and lookups. Replay has its own, so that it cannot use up theirs.
 	hedgeBudget, replayHedgeBudget *rate.Limiter
 	// overdueLiveCount is the number of live fetches that have run for livePolicy.slowTimeout.
 	overdueLiveCount atomic.Int32
-	// stallTime is that of the latest recordStalledFetch that counted, or nil.
+	// stallTime is that of the latest recordStalledFetch that counted or of the latest starved replay, or nil.
 	stallTime atomic.Pointer[time.Time]
 }
 
@@ -96,9 +105,11 @@ func New(options Options) *Relay {
 		hedgeBudget:       rate.NewLimiter(hedgeRate, hedgeBurst),
 		replayHedgeBudget: rate.NewLimiter(hedgeRate, hedgeBurst),
 		replayLimiter:     feed.NewReplayLimiter(settings.MaxReplayFetches),
+		replayLimit:       background.NewLimit(settings.MaxReplayFetches),
 		lookupLimiter:     feed.NewReplayLimiter(maxConcurrentLookups),
 	}
 	r.lifetime, r.endLifetime = context.WithCancel(context.Background())
+	r.replayLimiter.SetSlotCount(r.replayLimit.GetCount())
 	r.metrics = newMetrics(r)
 	r.SetUpstreams(options.Upstreams)
 	return r

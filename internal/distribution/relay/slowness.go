@@ -36,11 +36,16 @@ func (r *Relay) HasSlowFetches(now time.Time) bool {
 			slowCount++
 		}
 	}
-	return slowCount >= minSlowUpstreamCount || r.HasStalledFetches(now)
+	return slowCount >= r.countRequiredSlowUpstreams() || r.HasStalledFetches(now)
+}
+
+// countRequiredSlowUpstreams is 1 for a node with a single upstream. Only steering's comparison with other edges can then tell whose fault it is.
+func (r *Relay) countRequiredSlowUpstreams() int {
+	return max(min(len(r.getUpstreams()), minSlowUpstreamCount), 1)
 }
 
 // HasStalledFetches reports whether a live fetch has recently taken stalledFetchTime while every near upstream was slow or had failed.
-// One of them must still have sent heartbeats, because otherwise the fault is that of the whole tier.
+// One of them must still have sent heartbeats, because otherwise the fault is that of the whole tier. A starved replay counts too.
 func (r *Relay) HasStalledFetches(now time.Time) bool {
 	stallTime := r.stallTime.Load()
 	return stallTime != nil && now.Sub(*stallTime) < slowTransferMemory
@@ -60,17 +65,13 @@ func (r *Relay) recordStalledFetch() {
 		nearCount++
 		hasHeartbeat = hasHeartbeat || upstream.hasRecentUpdate()
 	}
-	if nearCount >= minSlowUpstreamCount && slowCount > 0 && hasHeartbeat {
+	if nearCount >= r.countRequiredSlowUpstreams() && slowCount > 0 && hasHeartbeat {
 		r.stallTime.Store(&now)
 	}
 }
 
-// recordSlowTransfer ignores replay, which an upstream may queue. It also ignores a transfer
-// during an outage of the origin or across its end, because an upstream that has lost the origin waits without saying so.
+// recordSlowTransfer ignores a transfer during an outage of the origin or across its end, because an upstream that has lost the origin waits without saying so.
 func (r *Relay) recordSlowTransfer(source *upstream, request feed.SegmentRequest) {
-	if request.Priority != Live {
-		return
-	}
 	transfer := &slowTransfer{request, time.Now()}
 	if !r.GetStatus().IsStale(transfer.slowTime) {
 		source.markSlow(transfer)
@@ -113,7 +114,7 @@ func (r *Relay) probeSlowUpstreams(ctx context.Context, group *sync.WaitGroup) {
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, livePolicy.timeout)
 				defer cancel()
-				_, _ = segmentFetch{r, *request, nil}.runAttempt(ctx, upstream, func() {}) // Only its duration matters.
+				_, _ = segmentFetch{relay: r, request: *request}.runAttempt(ctx, upstream, func() {}) // Only its duration matters.
 			})
 		}
 	}

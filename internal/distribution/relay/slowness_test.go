@@ -180,3 +180,18 @@ func TestTransfersAreReportedWithTheirDurationsAndAges(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowLinkToTheOnlyShieldIsDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startShields()
+		edge := f.startRelay("edge", false, listUpstreams(relay.TierNear, nearShields[0]))
+		if f.detectSlowFetches(edge, relay.Live) {
+			t.Fatal("HasSlowFetches is true while the link is fast")
+		}
+		f.setLinks([]string{"edge"}, allShields, slowLink)
+		if f.deliverEntry(edge); !edge.HasSlowFetches(time.Now()) {
+			t.Error("HasSlowFetches is false after one entry over a slow link")
+		}
+	})
+}

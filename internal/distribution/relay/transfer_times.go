@@ -47,6 +47,13 @@ func (t *transferTimes) endTransfer(id uint64) {
 	delete(t.startTimesByID, id)
 }
 
+// recordWait adds a replay that has so far waited for the upstream's link for duration.
+func (t *transferTimes) recordWait(duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.history.RecordTransfer(time.Now(), duration)
+}
+
 // listTransfers returns the history, and the oldest transfer in progress.
 func (t *transferTimes) listTransfers(now time.Time, upstreamName string) []loadreport.Transfer {
 	t.mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/bolero-sports/spillway/internal/distribution/background"
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 )
 
@@ -82,6 +83,8 @@ type upstream struct {
 	rangeSlots    rangeSlots
 	upcoming      upcomingFetches
 	transferTimes transferTimes
+	baseRoundTrip background.RoundTripEstimate
+	latestRate    atomic.Pointer[transferRate]
 	// isReplica means that the other upstreams hold the same segments, so avoiding this one costs no cache miss.
 	isReplica bool
 
@@ -285,6 +288,7 @@ func (u *upstream) startHealthCheck() <-chan singleflight.Result {
 			}
 			u.isAbandoned.Store(false)
 			u.roundTrip = time.Since(startTime)
+			u.baseRoundTrip.RecordSample(time.Now(), u.roundTrip)
 			u.prefersRanges.Store(prefersRanges)
 		}
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/transport/owners"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -15,8 +16,6 @@ import (
 const (
 	// floorFraction of capacity may be reserved as floors. The rest covers size variation.
 	floorFraction = 0.91
-	// replayFraction of the floors and viewer slots is open to replay, so that live viewers are refused last.
-	replayFraction = 0.9
 	// grantFraction of capacity is shared as renditions. It is below floorFraction
 	// because larger segments queue longer, and joins must still find room.
 	grantFraction = 0.88
@@ -230,7 +229,7 @@ func (l *Ledger) RecordUplinkCut(capacity float64) {
 func (l *Ledger) hasRoom(request *Request) bool {
 	fraction := 1.0
 	if request.Replay {
-		fraction = replayFraction
+		fraction = loadreport.ReplayFraction
 	}
 	return float64(l.load.ViewerCount) < fraction*float64(l.load.MaxViewers) && l.load.Floor+request.Floor <= fraction*l.load.FloorCapacity
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -76,8 +77,8 @@ func TestReclaimedSlotFollowsTheRulesOfAdmission(t *testing.T) {
 	}{
 		"live takes the last slot":                  {false, maxViewers - 1, 0},
 		"live displaces a subject with every slot":  {false, maxViewers, 0},
-		"replay takes a slot that is open to it":    {true, replayFraction*maxViewers - 1, 0},
-		"replay leaves the last slots to live ones": {true, replayFraction * maxViewers, wire.RefusalFull},
+		"replay takes a slot that is open to it":    {true, loadreport.ReplayFraction*maxViewers - 1, 0},
+		"replay leaves the last slots to live ones": {true, loadreport.ReplayFraction * maxViewers, wire.RefusalFull},
 	} {
 		ledger := NewLedger(1e6, maxViewers)
 		returning := openSubjectSessions(ledger, "returning", 1)[0]

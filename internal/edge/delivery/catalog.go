@@ -36,6 +36,8 @@ type Channel interface {
 	GetEncoding(segment *Segment, rendition int, tracks string) (*fec.Encoded, error)
 	// HasEncoding reports whether a rendition is ready to send. It starts no fetch.
 	HasEncoding(segment *Segment, rendition int, tracks string) bool
+	// CanFetchInTime reports whether a rendition is ready to send, or the edge's feed has room for it. It starts no fetch.
+	CanFetchInTime(segment *Segment, rendition int, tracks string) bool
 }
 
 // Segment is a timeline entry as an edge knows it. It is immutable.

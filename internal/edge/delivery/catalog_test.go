@@ -95,3 +95,35 @@ func TestFetchedSegmentThatWaitsForThePacerIsNotLate(t *testing.T) {
 		t.Errorf("Late is %t during the fetch and %t after it, expected true and false", wasLate, isLate)
 	}
 }
+
+func TestOnlyAReplayIsLimitedToWhatTheFeedCarries(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1e9, 10, smallLadder...)
+	s.runUntil(time.Minute)
+	s.channel.maxFetchBitrate = 400e3
+	replay := s.addViewer(time.Minute, newFixedLink(20e6, 0), func(config *playout.Config) { config.ReplayOffset = 40 * time.Second })
+	live := s.addViewer(time.Minute, newFixedLink(20e6, 0))
+	s.runUntil(70 * time.Second)
+	for index, expected := range []float64{400e3, 1e6} {
+		if measured := s.measurePlayback(time.Duration(80+10*index)*time.Second, []*testViewer{replay, live}[index]); measured.meanBitrate != expected {
+			t.Errorf("viewer %d has the mean bitrate %v, expected %v", index, measured.meanBitrate, expected)
+		}
+	}
+}
+
+func TestSegmentsOf4SecondsArriveWithin5Seconds(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 60e6, 100, 100e3, 600e3)
+	s.channel.segmentDuration = 4 * time.Second
+	s.runUntil(30 * time.Second)
+	viewers := s.addViewers(60, 16*time.Second, newFixedLink(50e6, 0))
+	s.runUntil(80 * time.Second)
+	for _, viewer := range viewers {
+		events := viewer.listEvents(playout.EventSegment)
+		for index := 1; index < len(events); index++ {
+			requireAtMost(t, "interval between segments", events[index].Time-events[index-1].Time, 5*time.Second)
+		}
+		requireAtLeast(t, "segment count", len(events), 9)
+		requireAtMost(t, "late notices", len(viewer.listEvents(playout.EventStreamLate)), 0)
+	}
+}

@@ -78,7 +78,7 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 	granted, nextWireRate := e.requestGrant(s, segment)
 	// Planning for one step above the grant leaves time for that step when it is granted.
 	plannedBits := sizeAllowance * nextWireRate * s.segmentDuration.Seconds()
-	e.planNextTransfer(s, s.controller.GetSendDuration(congestion.ByteCount(plannedBits/8)))
+	e.planNextTransfer(s, now-segment.SavedTime, s.controller.GetSendDuration(congestion.ByteCount(plannedBits/8)))
 
 	if s.holdCount > 0 {
 		granted = min(granted, int(s.rendition))
@@ -93,6 +93,10 @@ func (e *Engine) chooseRendition(now time.Duration, s *session, segment *Segment
 	if s.phase == phaseAdmitted {
 		// The viewer's own account of its link is trusted only for the rendition that it has.
 		granted = min(granted, int(s.rendition))
+	}
+	// A download has no deadline.
+	for s.isReplay && !s.isDownload && granted > 0 && (!segment.hasRendition(granted) || !s.channel.CanFetchInTime(segment, granted, s.channel.tracks)) {
+		granted--
 	}
 	return s.findTimelyRendition(segment, granted, max(slack-s.getReserve(failoverReserve), slack/2))
 }

@@ -14,6 +14,10 @@ const (
 	// Transfers spread over at least minSpread and at most maxSpread, in proportion to the edge's utilization.
 	minSpread, maxSpread = 0.4, 0.95
 	spreadPerUtilization = 1.25
+	// A viewer reaches its position in that spread in steps, which keep its transfers at most maxTransferInterval
+	// apart, so that segments of 4 s arrive within 5 s of each other. Longer segments have steps of minSpreadStep.
+	maxTransferInterval = 4300 * time.Millisecond
+	minSpreadStep       = 0.075
 	// shortTransferDuration is a first transfer short enough that the second can wait for its report.
 	// Otherwise the second is queued ahead of the first one's repair. A viewer that plays parts has more time, because it starts at the beginning.
 	shortTransferDuration, shortPartTransferDuration = 0.1, 0.5
@@ -111,6 +115,9 @@ func (s *session) computePriority() time.Duration {
 		return s.attachTime - scaleDuration(s.segmentDuration, joinAdvantage)
 	case s.isReplay:
 		return s.getLatestStartTime() + replayPenalty
+	case s.segmentDuration > maxTransferInterval/2:
+		// The deadlines of a channel's viewers are equal, so a queue would serve them in another order each time.
+		return min(s.getLatestStartTime(), s.transferStartTime+s.segmentDuration+s.getMaxSpreadStep())
 	default:
 		return s.getLatestStartTime()
 	}
@@ -181,12 +188,16 @@ func (s *session) predictStartTime(recent []*Segment) time.Duration {
 }
 
 // planNextTransfer places the next transfer, which should take sendDuration, in
-// the segment interval. A viewer that needs most of the interval starts at once.
-func (e *Engine) planNextTransfer(s *session, sendDuration time.Duration) {
+// the segment interval. A viewer that needs most of the interval starts at once. The current transfer starts segmentAge after its save.
+func (e *Engine) planNextTransfer(s *session, segmentAge, sendDuration time.Duration) {
 	load := e.shared.Ledger.GetLoad()
 	spread := min(max(spreadPerUtilization*max(load.Granted/load.Capacity, e.shared.GetUtilization()), minSpread), maxSpread)
 	// Starts that coincide share one wake-up of the worker.
 	granularity := min(s.segmentDuration*viewersPerStart/time.Duration(len(e.sessions)), maxStartGranularity)
-	s.expectedSendDuration = sendDuration
-	s.startOffset = scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.spreadPosition)).Truncate(granularity)
+	offset := scaleDuration(max(scaleDuration(s.segmentDuration, spread)-sendDuration, 0), float64(s.spreadPosition))
+	s.expectedSendDuration, s.startOffset = sendDuration, min(offset, max(segmentAge, 0)+s.getMaxSpreadStep()).Truncate(granularity)
+}
+
+func (s *session) getMaxSpreadStep() time.Duration {
+	return max(maxTransferInterval-s.segmentDuration, scaleDuration(s.segmentDuration, minSpreadStep))
 }

@@ -65,7 +65,9 @@ type session struct {
 	segmentDuration time.Duration
 	// startOffset delays a transfer after its segment is due, and expectedSendDuration is how long it should take.
 	startOffset, expectedSendDuration time.Duration
-	maxBitrate                        int64
+	// transferStartTime is when the transfer before sendSequence began.
+	transferStartTime time.Duration
+	maxBitrate        int64
 
 	attachTime, lastReceiveTime, lastBurstTime time.Duration
 	// allowanceTime is when the viewer's allowance permits the next burst, and startAllowanceTime the next transfer.

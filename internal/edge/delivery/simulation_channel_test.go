@@ -24,6 +24,10 @@ var fullLadder = []int64{400e3, 1e6, 2.5e6, 5e6, 8e6}
 type testChannel struct {
 	// extraFetchDelays is indexed by rendition.
 	extraFetchDelays [media.MaxRenditionCount]time.Duration
+	// maxFetchBitrate is the limit of CanFetchInTime, or 0 for none.
+	maxFetchBitrate int64
+	// segmentDuration is that of the next entry, which starts at endTime.
+	segmentDuration, endTime time.Duration
 
 	simulation *simulation
 	cadence    feed.Cadence
@@ -42,12 +46,12 @@ type testChannel struct {
 }
 
 func newTestChannel(s *simulation, bitrates []int64) *testChannel {
-	return &testChannel{simulation: s, bitrates: bitrates, contents: map[media.Digest][]byte{}, encodings: map[media.Digest]*fec.Encoded{}}
+	return &testChannel{simulation: s, bitrates: bitrates, segmentDuration: testSegmentDuration, contents: map[media.Digest][]byte{}, encodings: map[media.Digest]*fec.Encoded{}}
 }
 
 func (c *testChannel) publishSegment() {
 	s := c.simulation
-	s.scheduleAt(s.now+testSegmentDuration, c.publishSegment)
+	s.scheduleAt(s.now+c.segmentDuration, c.publishSegment)
 	if !c.isPaused {
 		c.saveEntry()
 	}
@@ -56,15 +60,16 @@ func (c *testChannel) publishSegment() {
 func (c *testChannel) saveEntry() {
 	s := c.simulation
 	entry := &media.Entry{
-		Channel: testChannelName, Sequence: uint64(len(c.segments) + 1), Duration: testSegmentDuration,
-		TargetDuration: testSegmentDuration, Start: time.Duration(len(c.segments)) * testSegmentDuration,
+		Channel: testChannelName, Sequence: uint64(len(c.segments) + 1), Duration: c.segmentDuration,
+		TargetDuration: c.segmentDuration, Start: c.endTime,
 	}
+	c.endTime += c.segmentDuration
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], entry.Sequence)
 	source := rand.NewChaCha8(seed)
 	sizeFactor := 0.8 + 0.4*rand.New(source).Float64()
 	for _, bitrate := range c.bitrates {
-		content := make([]byte, int(float64(bitrate)/8*testSegmentDuration.Seconds()*sizeFactor))
+		content := make([]byte, int(float64(bitrate)/8*c.segmentDuration.Seconds()*sizeFactor))
 		_, _ = source.Read(content) // ChaCha8 never fails.
 		digest := media.ComputeDigest(content)
 		c.contents[digest] = content
@@ -137,6 +142,10 @@ func (c *testChannel) GetEncoding(segment *Segment, rendition int, _ string) (*f
 
 func (c *testChannel) HasEncoding(segment *Segment, rendition int, _ string) bool {
 	return c.encodings[segment.Renditions[rendition].Digest] != nil
+}
+
+func (c *testChannel) CanFetchInTime(segment *Segment, rendition int, _ string) bool {
+	return c.maxFetchBitrate == 0 || segment.Renditions[rendition].Bitrate <= c.maxFetchBitrate
 }
 
 func (*testChannel) GetTagBatch(uint64) *wire.TagList { return new(wire.TagList) }

@@ -202,7 +202,7 @@ func (e *Engine) startNextTransfer(now time.Duration, s *session) wire.RefusalRe
 		// No grant covers the excess of a segment that cannot be replaced by a smaller one.
 		e.shared.Ledger.AddBacklog(8 * (float64(segment.getLength(rendition)) - segment.meanByteRates[s.getLowestRendition(segment)]*segment.Duration.Seconds()))
 	}
-	s.sendSequence++
+	s.sendSequence, s.transferStartTime = s.sendSequence+1, now
 	s.phase = max(s.phase, phaseStarting)
 	if encoding == nil {
 		e.repeatAnnouncements(now, s)

@@ -49,6 +49,8 @@ type manifestRequest struct {
 	cdnPathways []string
 	// isRedirect excludes the edges without room. Steering still names a dead edge, which counts as full once its address is taken over.
 	isRedirect bool
+	// isReplay is set if only an edge that admits replays can take the viewer. mayUseLastSlots is that of its pendingMove.
+	isReplay, mayUseLastSlots bool
 }
 
 // listPlacedEdges returns the primary and the backup edge of the viewer's join.
@@ -70,7 +72,7 @@ func (r *manifestRequest) getTargetDuration() time.Duration {
 
 // newPendingMove returns a move of the viewer that begins now.
 func (r *manifestRequest) newPendingMove() pendingMove {
-	move := pendingMove{session: r.ticket.Session, startTime: time.Now()}
+	move := pendingMove{session: r.ticket.Session, startTime: time.Now(), mayUseLastSlots: r.mayUseLastSlots}
 	if r.newest != nil {
 		move.floor = getWireRate(r.newest, 0)
 	}
@@ -296,7 +298,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 			// The whole region may be silent.
 			backup, status, steeringEdge = r.self, h.GetStatus(), r.self.ID
 		}
-		if status.Reason == wire.ReasonJoin && backup.ID != r.route.Primary.ID && h.pendingMoves.reserveRoom(backup.ID, &status, r.newPendingMove(), directMoveFraction) {
+		if status.Reason == wire.ReasonJoin && backup.ID != r.route.Primary.ID && !status.IsFull && h.pendingMoves.reserveRoom(backup.ID, &status, r.newPendingMove(), directMoveFraction) {
 			return backup, true
 		}
 		if !r.hasCDN() {
@@ -305,6 +307,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 	}
 	placed, _ := h.options.Edge.RequestPlacement(r.Context(), steeringEdge, hlsformat.MoveRequest{
 		Ticket: r.route.Ticket, Reason: move.Reason, CurrentEdge: r.route.Primary.ID, CurrentBitrate: move.Bitrate, Address: viewerhttp.GetRemoteAddress(r.Request).Addr(),
+		IsReplay: r.isReplay || r.route.ReplayOffset > 0,
 	})
 	if r.route.IgnoresClones && move.Reason == wire.ReasonRebalance {
 		placed = slices.DeleteFunc(placed, func(candidate wire.Candidate) bool { return !r.isListed(candidate.ID) })

@@ -54,6 +54,11 @@ func (r *mediaRequest) release() {
 
 func (r *mediaRequest) getNewestEntry() *media.Entry { return r.recent[len(r.recent)-1] }
 
+// isReplay reports whether the URL of r shows that it belongs to a replay. That of a segment does so only after a redirect.
+func (r *mediaRequest) isReplay() bool {
+	return r.file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(r.URL.RawQuery, replaySegmentParameter)
+}
+
 // needsGrant reports whether r is a viewer's request for a rendition's segment.
 func (r *mediaRequest) needsGrant() bool {
 	return r.session != nil && r.file.IsRenditionSegment()
@@ -113,8 +118,10 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		}
 		now = time.Now()
 	}
-	isReplay := file.Playlist == hlsformat.ReplayPlaylist || strings.Contains(request.URL.RawQuery, replaySegmentParameter)
-	s, err := h.openSession(ticket, isReplay, mustStay, now)
+	isReplay := r.isReplay()
+	// A refusal would stop a player that no other edge can take.
+	isStranded := shouldMove && h.isPlayingAndPinned(r, &ticket.Ticket)
+	s, err := h.openSession(ticket, isReplay, mustStay || isStranded, now)
 	if err != nil {
 		return err
 	}
@@ -127,7 +134,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 		s.isReplay.Store(isReplay)
 		s.canRewind.Store(file.Playlist == hlsformat.RewindPlaylist)
 	}
-	if mustStay {
+	if mustStay || isStranded {
 		s.markImmovable()
 	}
 	return h.serveAdmitted(r, file)

@@ -41,7 +41,7 @@ func (h *Handler) serveMultivariant(writer http.ResponseWriter, request *http.Re
 	if playlist.Recent, err = h.store.listRecent(ticket.Channel); err != nil {
 		return err
 	}
-	move := hlsformat.MoveRequest{Ticket: playlist.Ticket, Reason: wire.ReasonJoin, Address: viewerhttp.GetRemoteAddress(request).Addr()}
+	move := hlsformat.MoveRequest{Ticket: playlist.Ticket, Reason: wire.ReasonJoin, Address: viewerhttp.GetRemoteAddress(request).Addr(), IsReplay: playlist.ReplayOffset > 0}
 	if ticket.Candidates[0] != h.options.ID || h.options.Edge.ShouldViewersMove() {
 		move.CurrentEdge = ticket.Candidates[0]
 	}

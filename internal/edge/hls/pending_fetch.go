@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
 
@@ -23,6 +24,9 @@ func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.
 	if segment := h.options.Timeline.PeekSegment(entry, segmentIndex); segment != nil {
 		return segment, nil
 	}
+	if r.session != nil && r.player.IsPinned() && priority == feed.Replay {
+		return h.fetchReplayUntilDeadline(ctx, entry, segmentIndex)
+	}
 	if r.session == nil || !viewerhttp.IsFromScript(r.Request) {
 		return h.options.Timeline.GetSegment(ctx, entry, segmentIndex, priority)
 	}
@@ -36,6 +40,16 @@ func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.
 			return nil, errFetchPending
 		}
 		if !isPending || ctx.Err() != nil {
+			return segment, err
+		}
+	}
+}
+
+// fetchReplayUntilDeadline repeats a fetch that has been shed, because a pinned player skips the segment or stops after an error.
+func (h *Handler) fetchReplayUntilDeadline(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {
+	for {
+		segment, err := h.options.Timeline.GetSegment(ctx, entry, segmentIndex, feed.Replay)
+		if !errors.Is(err, feed.ErrOverloaded) || wait.Sleep(ctx, feed.HeartbeatInterval) != nil {
 			return segment, err
 		}
 	}

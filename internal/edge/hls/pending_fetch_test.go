@@ -58,3 +58,22 @@ func TestLeavingEdgeEndsAScriptPlayersWaitForASegment(t *testing.T) {
 		})
 	}
 }
+
+// sheddingTimeline refuses every replay before readyTime.
+type sheddingTimeline delayedTimeline
+
+func (t sheddingTimeline) GetSegment(ctx context.Context, entry *media.Entry, index int, priority feed.Priority) ([]byte, error) {
+	if priority == feed.Replay && time.Now().Before(t.readyTime) {
+		return nil, feed.ErrOverloaded
+	}
+	return t.Timeline.GetSegment(ctx, entry, index, priority)
+}
+
+func TestPinnedPlayerWaitsForAReplaySegmentThatWasShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(2*feed.WindowLength, media.ContainerMPEGTS), ampleCapacity)
+		synctest.Wait()
+		edge.options.Timeline = sheddingTimeline{edge.options.Timeline, time.Now().Add(3 * time.Second)}
+		edge.expectStatus(edge.issueTicket(), "0/2.ts", http.StatusOK, ffmpegFields...)
+	})
+}

@@ -23,11 +23,13 @@ type pendingMove struct {
 	startTime time.Time
 	// floor is the wire rate that the viewer needs, in bit/s, or 0 if that is unknown.
 	floor float64
+	// mayUseLastSlots is set for a live player that a leaving edge redirects. Status.IsFull keeps those slots from the other moves.
+	mayUseLastSlots bool
 }
 
 // reserveRoom records move, or returns false if the pending moves to destination would then take over maxFraction of the room in its status.
 func (t *pendingMoveTable) reserveRoom(destination wire.EdgeID, status *Status, move pendingMove, maxFraction float64) bool {
-	if status.IsFull || status.FreeSlotCount == 0 {
+	if status.IsFull && !move.mayUseLastSlots || status.FreeSlotCount == 0 {
 		return !status.IsFull // An edge with room and without FreeSlotCount has not stated its room.
 	}
 	t.mutex.Lock()

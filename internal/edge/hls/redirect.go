@@ -120,6 +120,8 @@ func (h *Handler) redirectRequest(source *mediaRequest) bool {
 	}
 	viewerhttp.SetOwner(request, r.ticket.Subject)
 	s := h.sessions.getSession(newSessionKey(r.ticket))
+	r.isReplay = source.isReplay() || s != nil && s.isReplay.Load()
+	r.mayUseLastSlots = !r.isReplay && h.options.Edge.ShouldViewersMove()
 	target, isFound := h.redirects.findRedirect(r.ticket.Session)
 	if timeoutTime := h.redirects.timeoutTime.Load(); !isFound && file.Playlist == "" && s != nil && s.hasSlot() && timeoutTime != nil && time.Since(*timeoutTime) < segmentSearchInterval {
 		return false
@@ -162,7 +164,7 @@ func (h *Handler) chooseRedirectEdge(r *manifestRequest, target *redirect) bool 
 		next.edge, next.moveTime, next.moveCount = edge, time.Now(), getMoveCount(r.Request)
 		next.firstMoveTime = cmp.Or(next.firstMoveTime, next.moveTime)
 		// A refusal would stop the player.
-		if r.Context().Err() == nil && h.pendingMoves.reserveRoom(edge.ID, &status.Status, pendingMove{r.ticket.Session, next.moveTime, next.wireRate}, 1) {
+		if r.Context().Err() == nil && h.pendingMoves.reserveRoom(edge.ID, &status.Status, pendingMove{r.ticket.Session, next.moveTime, next.wireRate, r.mayUseLastSlots}, 1) {
 			h.redirects.addRedirect(r.ticket.Session, next, h.options.Ledger.GetLoad().MaxViewers)
 			h.metrics.moves.WithLabelValues(wire.ReasonLeave.String()).Inc()
 			*target = next

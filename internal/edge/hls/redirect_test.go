@@ -162,3 +162,41 @@ func TestRestartedEdgeRedirectsAPinnedPlayerBeyondItsNewLimit(t *testing.T) {
 		edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
 	})
 }
+
+func TestDrainedEdgeGivesTheLastSlotsOfItsPeerOnlyToLivePlayers(t *testing.T) {
+	for path, expectedStatus := range map[string]int{"0/live.m3u8": http.StatusMovedPermanently, "0/replay.m3u8?replay=24s&live_end=24s": http.StatusOK} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, ampleCapacity)
+			for range testMaxViewers * 9 / 10 {
+				edge.peer.getNewViewerText("0/live.m3u8")
+			}
+			ticket := edge.issueTicket()
+			edge.expectStatus(ticket, path, http.StatusOK, ffmpegFields...)
+			edge.isDraining.Store(true)
+			edge.expectStatus(ticket, path, expectedStatus, ffmpegFields...)
+		})
+	}
+}
+
+func TestPinnedPlayerWithoutAnotherEdgePlaysBeyondTheDeadlineOfADrain(t *testing.T) {
+	for _, hasRequestBeforeDeadline := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, ampleCapacity)
+			edge.peer.isDraining.Store(true)
+			ticket := edge.issueTicket()
+			edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, ffmpegFields...)
+			if edge.isDraining.Store(true); hasRequestBeforeDeadline {
+				edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, ffmpegFields...)
+			}
+			for range 3 {
+				edge.options.Ledger.EvictMovable(wire.RefusalUnavailable)
+				time.Sleep(2 * time.Second)
+				edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, ffmpegFields...)
+			}
+			if count := edge.CountPinnedViewers(); count != 1 {
+				t.Errorf("CountPinnedViewers returned %d, expected 1", count)
+			}
+			edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusServiceUnavailable, ffmpegFields...)
+		})
+	}
+}

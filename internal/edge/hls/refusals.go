@@ -24,9 +24,7 @@ type refusalPeriod struct{ firstTime, lastTime time.Time }
 
 // redirectOrRefuse answers a viewer for which the edge has no room. One that a takeover has brought here, or an evicted one that is pinned, has no other way to another edge.
 func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedirect bool) error {
-	// The edge's previous process may have had the session.
-	isEvictedAndPinned := r.player.IsPinned() && (h.sessions.getSession(newSessionKey(ticket)) != nil || time.Since(ticket.IssuedAt) > maxJoinTicketAge)
-	if mayRedirect && (isEvictedAndPinned || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r) {
+	if mayRedirect && (h.isPlayingAndPinned(r, ticket) || h.dependsOnTakeover(r.Request, ticket)) && h.redirectRequest(r) {
 		return nil
 	}
 	h.options.Edge.GetAudience().CountRefusal(h.options.Edge.GetTime(), ticket.Channel, wire.PlayerHLS)
@@ -37,6 +35,11 @@ func (h *Handler) redirectOrRefuse(r *mediaRequest, ticket *auth.Ticket, mayRedi
 		h.holdRefusal(r.Context(), ticket)
 	}
 	return errFull
+}
+
+// isPlayingAndPinned reports whether r is from a pinned player that is past its join. The edge's previous process may have had the session.
+func (h *Handler) isPlayingAndPinned(r *mediaRequest, ticket *auth.Ticket) bool {
+	return r.player.IsPinned() && (h.sessions.getSession(newSessionKey(ticket)) != nil || time.Since(ticket.IssuedAt) > maxJoinTicketAge)
 }
 
 // recordRefusal remembers that the edge had no slot for the session with id. The caller holds t.mutex.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -10,9 +11,9 @@ import (
 const (
 	// maxUrgentFetchCount bounds the fetches that an upload or a reader waits for.
 	maxUrgentFetchCount = 64
-	// maxRepairFetchCount bounds all other fetches. 16 segments of 0.8 MB in
+	// MaxRepairFetchCount bounds all other fetches. 16 segments of 0.8 MB in
 	// flight give 180 MB/s over a 70 ms round trip, and leave the disk to live uploads.
-	maxRepairFetchCount = 16
+	MaxRepairFetchCount = 16
 	// After both peers have failed, the retry delay doubles from 100 ms to 6.4 s.
 	fetchRetryTicks    = 4
 	maxFetchRetryShift = 6
@@ -53,7 +54,15 @@ type fetchQueues struct {
 	urgentCount, repairCount int
 	startedCount             int
 	copies                   copyTimes
+	// repairLimit is 0 until SetRepairLimit.
+	repairLimit int
 }
+
+// SetRepairLimit sets the number of concurrent fetches that nobody waits for, from 1 to MaxRepairFetchCount. It starts none.
+func (r *Replica) SetRepairLimit(count int) { r.files.repairLimit = count }
+
+// CountRepairs returns the number of those fetches that are running.
+func (r *Replica) CountRepairs() int { return r.files.repairCount }
 
 // ExpediteFetch moves a missing segment that a reader waits for ahead of all
 // repairs. It reports whether the segment is missing and a peer may have it.
@@ -121,7 +130,7 @@ func (r *Replica) startFetches() {
 		queues.urgent = queues.urgent[1:]
 		r.startFetch(next, true)
 	}
-	for len(queues.repairs) > 0 && queues.repairCount < maxRepairFetchCount {
+	for len(queues.repairs) > 0 && queues.repairCount < cmp.Or(queues.repairLimit, MaxRepairFetchCount) {
 		next := queues.repairs[len(queues.repairs)-1]
 		queues.repairs = queues.repairs[:len(queues.repairs)-1]
 		r.startFetch(next, false)

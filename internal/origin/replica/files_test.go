@@ -181,3 +181,20 @@ func TestOneOfTwoCrashedReplicasWaitsForAnOperator(t *testing.T) {
 		t.Errorf("expected 2 saved entries and no lost one, got %d and %d", len(s.checker.visible), s.checker.lostCount)
 	}
 }
+
+func TestRepairsKeepToTheirLimit(t *testing.T) {
+	s, a, b, _ := startCluster(t)
+	for sequence := range uint64(2 * replica.MaxRepairFetchCount) {
+		a.saveSequence(sequence + 1)
+	}
+	s.requireConvergence()
+	b.extraFetchDelay = time.Second
+	b.restartWithDisk(newSimulatedDisk())
+	b.process.replica.SetRepairLimit(1)
+	s.runFor(5 * time.Second)
+	if count, fileCount := b.process.replica.CountRepairs(), len(b.disk.files); count != 1 || fileCount > 5 {
+		t.Errorf("%d repairs are running and %d files are stored after 5 s, expected 1 and at most 5", count, fileCount)
+	}
+	b.process.replica.SetRepairLimit(replica.MaxRepairFetchCount)
+	s.requireConvergence()
+}

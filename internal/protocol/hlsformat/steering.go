@@ -297,11 +297,7 @@ type MoveRequest struct {
 	Reason         wire.JoinReason `json:"reason"`
 	CurrentEdge    wire.EdgeID     `json:"current_edge"`
 	CurrentBitrate int64           `json:"current_bitrate,omitempty"`
+	IsReplay       bool            `json:"replay,omitempty"`
 	// Address is the viewer's current one, which can differ from that of its ticket.
 	Address netip.Addr `json:"address,omitzero"`
 }
-
-// MembershipPath and the pathway ID of an edge form the versioned path at which a steering node
-// answers with a JSON boolean whether that edge is in its configuration, or reports to it as an added one.
-// Only edges of version 0.5 ask. Later ones use loadreport.LookupPath.
-const MembershipPath = "/v1/edge-membership/"

@@ -24,6 +24,8 @@ const (
 	OverdueAge = 750 * time.Millisecond
 	// IsolationAge is the heartbeat age from which a node has lost the stream. It is above a change of shield or of origin leader.
 	IsolationAge = 1200 * time.Millisecond
+	// ReplayFraction of an edge's floors and viewer slots is open to replay, so that live viewers are refused last.
+	ReplayFraction = 0.9
 	// MaxHomeRegionCount bounds Report.HomeRegions.
 	MaxHomeRegionCount = 256
 	// MaxNetworkCount bounds Report.Networks.

@@ -46,6 +46,8 @@ type Request struct {
 	HasPlayed   bool
 	// HasHighestRendition is set if that viewer plays the best rendition that it accepts, so that more capacity gains it nothing.
 	HasHighestRendition bool
+	// IsReplay prefers the edges below loadreport.ReplayFraction of their slots, because the others refuse a replay.
+	IsReplay bool
 	// UsesTLS excludes the edges whose certificate is invalid. Place clears it if all local ones are, because some players verify none.
 	UsesTLS bool
 
@@ -142,11 +144,10 @@ func (p *Placer) ScheduleRetry(now time.Duration, hasPlayed bool) time.Duration 
 // chooseCandidates applies the overload order: the best region with spare slots, any
 // edge that may have a free slot, and edges that seem to have failed if there are no others.
 func (c regionChoice) chooseCandidates(decision *Decision) {
-	if first := c.choosePool(); first != nil {
-		c.addRegionCandidates(first, decision)
-	}
-	if decision.edgeCount == 0 {
-		c.addAnyCandidates(decision)
+	c.addWorkingCandidates(decision)
+	if decision.edgeCount == 0 && c.request.IsReplay {
+		c.request.IsReplay = false // The estimates may be too high, so the edges decide.
+		c.addWorkingCandidates(decision)
 	}
 	if decision.edgeCount == 0 {
 		c.addUnclaimedSlot(decision)
@@ -168,6 +169,15 @@ func (c regionChoice) chooseCandidates(decision *Decision) {
 	}
 	if decision.edgeCount == 0 && c.request.HasPlayed {
 		c.addReservedSlot(decision)
+	}
+}
+
+func (c regionChoice) addWorkingCandidates(decision *Decision) {
+	if first := c.choosePool(); first != nil {
+		c.addRegionCandidates(first, decision)
+	}
+	if decision.edgeCount == 0 {
+		c.addAnyCandidates(decision)
 	}
 }
 
@@ -254,6 +264,7 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 	}
 	order, keyShare := pool.rings.recordJoin(p.computeKey(pool, request), request.isFirstAttempt, pool.edges)
 	s := selection{pool: pool, random: p.random, order: order, excluded: request.Excluded, usesTLS: request.UsesTLS, isMove: request.Reason == wire.ReasonRebalance}
+	s.isReplay = request.IsReplay
 	s.setBounds(pool.getReachableTotals(), p.settings.Epsilon)
 	isFirstPool := decision.edgeCount == 0
 	if p.settings.NetworkQuality {
@@ -268,9 +279,7 @@ func (p *Placer) addCandidates(now time.Duration, pool *pool, request *Request, 
 		s.chosen = decision.edges[:decision.edgeCount]
 		if e := p.selectEdge(&s, ringLength); e != nil {
 			decision.addEdge(e)
-		} else if s.avoided != nil && !s.isMove {
-			s.avoided = nil
-		} else {
+		} else if !s.relaxFilter() {
 			break
 		}
 	}

@@ -279,3 +279,21 @@ func TestRebalancingTicketAlsoNamesEdgesWithoutRoomForAMove(t *testing.T) {
 		t.Errorf("got %+v, expected edge-0 and then edge-1", candidates)
 	}
 }
+
+func TestReplayAvoidsAnEdgeThatRefusesReplays(t *testing.T) {
+	for _, hasOtherEdge := range []bool{true, false} {
+		placer, small, large := newPlacer(t, 0), newReport(0), newReport(1)
+		small.MaxViewers, small.ViewerCount, small.Demand = 400, 360, 360*meanDemand
+		large.ViewerCount, large.Demand = 1000, 1000*meanDemand
+		expected := small
+		if handleReport(t, placer, 0, small); hasOtherEdge {
+			handleReport(t, placer, 0, large)
+			expected = large
+		}
+		for range 10 {
+			if ids := placeViewer(placer, 0, placement.Request{IsReplay: true}); len(ids) == 0 || ids[0] != wire.ComputeEdgeID(expected.Name) || hasOtherEdge && len(ids) != 2 {
+				t.Fatalf("hasOtherEdge %t: got the edges %v, expected all of them with %s first", hasOtherEdge, ids, expected.Name)
+			}
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package placement
 
-import "math"
+import (
+	"math"
+
+	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+)
 
 const (
 	// maxSlotReserve is the fraction of an edge's slots that stays free while others have more.
@@ -32,6 +36,11 @@ func (p *pool) hasSpareSlots(e *edge) bool {
 		return false
 	}
 	return e.isLoadAssumed && e.state == EdgeSilent || p.estimateFreeSlots(e) > p.slotReserve*e.slots
+}
+
+// hasReplaySlot keeps one slot as a margin for rounding, and for the floor of the joining viewer.
+func (p *pool) hasReplaySlot(e *edge) bool {
+	return e.isLoadAssumed || p.estimateFreeSlots(e) >= (1-loadreport.ReplayFraction)*e.slots+1
 }
 
 // estimateRoom returns the viewers that e can gain at their whole demand, by the lower of its two limits.

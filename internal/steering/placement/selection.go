@@ -35,6 +35,8 @@ type selection struct {
 	// isMove admits only edges that can receive a rebalanced viewer.
 	isMove  bool
 	usesTLS bool
+	// isReplay admits only edges with a slot for a replay.
+	isReplay bool
 
 	average, bound float64
 }
@@ -47,9 +49,22 @@ func (s *selection) setBounds(sum *totals, epsilon float64) {
 
 func (s *selection) isEligible(e *edge) bool {
 	isAvailable := e.state.isUsable() || s.isLastResort && e.state != EdgeDraining
-	hasSlot := s.isLastResort || e.getMaxFreeSlots(e.expectedDepartureCount) >= 1
+	hasSlot := s.isLastResort || e.getMaxFreeSlots(e.expectedDepartureCount) >= 1 && (!s.isReplay || s.pool.hasReplaySlot(e))
 	return isAvailable && hasSlot && !s.avoided.containsEdge(e) && (!s.isMove || s.pool.canReceiveMove(e)) &&
 		!slices.Contains(s.chosen, e) && !slices.Contains(s.excluded, e.candidate.ID) && e.supportsTransport(s.usesTLS)
+}
+
+// relaxFilter drops one preference after a selection has found no edge, or returns false if none is left.
+func (s *selection) relaxFilter() bool {
+	switch {
+	case s.avoided != nil && !s.isMove:
+		s.avoided = nil
+	case s.isReplay && len(s.chosen) > 0:
+		s.isReplay = false // A backup may have room by the time of a failover.
+	default:
+		return false
+	}
+	return true
 }
 
 func (e *edge) supportsTransport(usesTLS bool) bool {

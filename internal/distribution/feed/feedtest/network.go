@@ -27,6 +27,27 @@ type Link struct {
 	IsBlocked bool
 	// ChunkDelay is the time to forward up to 16 KiB.
 	ChunkDelay time.Duration
+	// Bottleneck, if not nil, also carries the data.
+	Bottleneck *Bottleneck
+}
+
+// Bottleneck divides BitsPerSecond equally among the connections that have data for it.
+type Bottleneck struct {
+	BitsPerSecond float64
+	mutex         sync.Mutex
+	idleTime      time.Time
+}
+
+// reserveTime returns the time until length bytes have passed b, which may be nil.
+func (b *Bottleneck) reserveTime(length int) time.Duration {
+	if b == nil {
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delay := max(time.Until(b.idleTime), 0) + time.Duration(8*float64(length)/b.BitsPerSecond*float64(time.Second))
+	b.idleTime = time.Now().Add(delay)
+	return delay
 }
 
 // Network carries plain HTTP between named hosts in memory, so it works inside testing/synctest.
@@ -146,11 +167,15 @@ func (n *Network) startPump(source, destination net.Conn, getLink func() Link) {
 	n.pumps.Go(func() {
 		defer destination.Close()
 		defer waitForLink()
+		var err error
 		for chunk := range chunks {
 			waitForLink()
 			time.Sleep(getLink().ChunkDelay)
 			// After a failed write the loop only drains chunks.
-			_, _ = destination.Write(chunk)
+			if err == nil {
+				time.Sleep(getLink().Bottleneck.reserveTime(len(chunk)))
+				_, err = destination.Write(chunk)
+			}
 		}
 	})
 }
