@@ -18,6 +18,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/system/wait"
+	"github.com/bolero-sports/spillway/internal/system/wallclock"
 )
 
 const (
@@ -158,7 +159,7 @@ func (l *sessionLog) writeRecord(ctx context.Context, record *audience.Record) b
 		"session_id", fmt.Sprintf("%016x", uint64(record.Session)), "record_id", hex.EncodeToString(record.ID[:]), "sequence", record.Sequence,
 		"bytes_sent", record.SentBytes, "interval_bytes_sent", record.NewBytes,
 		"transport", record.Transport, "user_agent", record.UserAgent, "cmcd_sid", record.CMCDSessionID,
-		"start_time", l.epoch.Add(record.OpenTime).UTC().Truncate(time.Millisecond), "start_reason", record.Reason.String(), "duration_ms", record.Duration.Milliseconds(),
+		"start_time", wallclock.RefreshReading(l.epoch.Add(record.OpenTime)).UTC().Truncate(time.Millisecond), "start_reason", record.Reason.String(), "duration_ms", record.Duration.Milliseconds(),
 	}
 	message := "session continues"
 	if record.EndReason != "" {

@@ -46,7 +46,7 @@ func (e *Engine) handleAttach(now time.Duration, id wire.SessionID, from netip.A
 		ticket.ExpiresAt, ticket.SessionExpiresAt, ticket.Limits = renewal.ExpiresAt, renewal.SessionExpiresAt, renewal.Limits
 	}
 
-	wallTime := e.shared.Epoch.Add(now)
+	wallTime := e.shared.getWallTime(now)
 	ticketAge := wallTime.Sub(ticket.IssuedAt)
 	use := e.guard.findUse(now, id)
 	isFresh := ticket.Address == from.Addr().WithZone("").Unmap() && ticketAge.Abs() <= freshTicketAge && ticketAge <= now && !use.hadSession() && !e.guard.isFull(now) &&
@@ -86,7 +86,7 @@ func (e *Engine) countRefusal(now time.Duration, channel string, reason wire.Ref
 
 // admitViewer creates the session that e.attach asks for, or returns the reason for a refusal.
 func (e *Engine) admitViewer(now time.Duration, ticket *auth.Ticket, sealer wire.Sealer, nonce wire.Nonce, from netip.AddrPort) wire.RefusalReason {
-	if denial := e.shared.Ledger.CheckRights(e.shared.Epoch.Add(now), ticket, from.Addr()); denial != 0 {
+	if denial := e.shared.Ledger.CheckRights(e.shared.getWallTime(now), ticket, from.Addr()); denial != 0 {
 		return denial.GetRefusalReason()
 	}
 	if reason := e.checkAddress(ticket.Channel, from); reason != 0 {
@@ -133,7 +133,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		request.Demand = e.computeWireRate(newest, len(newest.Renditions)-1, prior.Loss)
 	}
 	if request.IsRebalanced && ticket.Candidates[0] != e.shared.EdgeID {
-		if e.shared.Epoch.Add(now).Sub(ticket.IssuedAt) < rebalanceAttemptDuration {
+		if e.shared.getWallTime(now).Sub(ticket.IssuedAt) < rebalanceAttemptDuration {
 			return wire.RefusalFull
 		}
 		request.IsRebalanced = false

@@ -112,7 +112,7 @@ func (e *Engine) applyTagRequest(now time.Duration, s *session, needsTags bool, 
 func (e *Engine) applyRenewal(now time.Duration, s *session, sealed []byte, channel string) {
 	if renewal, isValid := e.openRenewal(sealed, s.id, channel, s.admission.Subject); isValid {
 		e.shared.Ledger.RenewSession(s.admission, &renewal)
-		s.ticket.setLifetime(e.shared.Epoch.Add(now), &renewal)
+		s.ticket.setLifetime(e.shared.getWallTime(now), &renewal)
 	}
 }
 

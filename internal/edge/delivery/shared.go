@@ -11,6 +11,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wallclock"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
@@ -74,4 +75,9 @@ type Counters struct {
 	IgnoredRequests atomic.Uint64
 	// SkippedSegments counts segments that viewers jumped over.
 	SkippedSegments atomic.Uint64
+}
+
+// getWallTime converts a time of the engines' clock. It follows a correction of the wall clock since Epoch.
+func (s *Shared) getWallTime(now time.Duration) time.Time {
+	return wallclock.RefreshReading(s.Epoch.Add(now))
 }

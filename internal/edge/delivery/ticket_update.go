@@ -37,7 +37,7 @@ func (t *viewerTicket) setLifetime(wallTime time.Time, ticket *auth.Ticket) {
 func (e *Engine) storeTicket(ticket *auth.Ticket, sealed []byte) {
 	if s := e.sessions[ticket.Session]; s != nil {
 		s.ticket.sealed = bytes.Clone(sealed)
-		s.ticket.setLifetime(e.shared.Epoch.Add(s.attachTime), ticket)
+		s.ticket.setLifetime(e.shared.getWallTime(s.attachTime), ticket)
 		if keyIDs := e.shared.Tickets.Load().ListKeyIDs(); len(keyIDs) == 1 {
 			s.ticket.keyID = keyIDs[0]
 		}
@@ -48,11 +48,11 @@ func (e *Engine) storeTicket(ticket *auth.Ticket, sealed []byte) {
 func (e *Engine) updateTicket(now time.Duration, s *session) {
 	t := &s.ticket
 	if cipher := e.shared.Tickets.Load(); t.keyID != cipher.ListKeyIDs()[0] {
-		t.replaceKey(cipher, e.shared.Epoch.Add(s.attachTime))
+		t.replaceKey(cipher, e.shared.getWallTime(s.attachTime))
 	}
 	if t.pendingUpdateCount > 0 && now >= t.updateTime {
 		t.pendingUpdateCount, t.updateTime = t.pendingUpdateCount-1, now+ticketUpdateInterval
-		e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &wire.TicketUpdate{Ticket: t.sealed, WallTime: e.shared.Epoch.Add(now).UnixMilli()}))
+		e.sendControl(now, s, s.sealer.Seal(e.buffer[:0], s.id, &wire.TicketUpdate{Ticket: t.sealed, WallTime: e.shared.getWallTime(now).UnixMilli()}))
 	}
 }
 

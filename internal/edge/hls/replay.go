@@ -26,6 +26,7 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 	if route.LiveEnd == 0 {
 		return hlsformat.NewChannelPlaylist(history, presentation.FindStart(history, newest.GetEnd()-route.ReplayOffset), &r.file), nil
 	}
+	r.resolveJoinTime(route, history)
 	position := route.LiveEnd - route.ReplayOffset
 	if (newest.IsEnd || h.store.mayLackEntries()) && position >= newest.GetEnd() {
 		return playlist, errStreamLate // Steering is ahead of this edge.
@@ -120,6 +121,9 @@ func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route h
 	if playlist.ClipStart(position); playlist.HasEnded() && playlist.GetEnd() <= route.LiveEnd {
 		return
 	}
+	if !r.session.hasStarted(r.file.Track) {
+		r.session.replayStart.recordClippedRequest(r.file.Track, r.getNewestEntry().TargetDuration)
+	}
 	if !r.session.hasStarted(r.file.Track) && !r.URL.Query().Has(startedParameter) {
 		playlist.ClipEnd(position, media.MaxLiveLagSegments)
 	} else if r.player == hlsformat.PlayerChromium {
@@ -129,17 +133,6 @@ func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route h
 	if r.player == hlsformat.PlayerChromium {
 		r.session.replayClock.recordListing(playlist.GetLastEntry())
 	}
-}
-
-// hasStarted reports whether the player has chosen its first segment of a track, if track is one, or else of a rendition.
-func (s *session) hasStarted(track presentation.Track) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	hasRequested := s.requestedSequence != 0
-	if track.TrackID != "" {
-		hasRequested = s.hasRequestedTrack.Load()
-	}
-	return hasRequested || time.Since(s.ticket.IssuedAt) > maxFirstCandidateTicketAge
 }
 
 // waitForPlayhead blocks a reload that would repeat a replay playlist which clipToPlayhead has clipped.
@@ -152,6 +145,7 @@ func (h *Handler) waitForPlayhead(ctx context.Context, r *mediaRequest, route hl
 	if err != nil {
 		return
 	}
+	r.resolveJoinTime(route, history)
 	playhead := r.getReplayPlayhead(route.LiveEnd - route.ReplayOffset)
 	entries := history[presentation.FindStart(history, playhead):]
 	if len(entries) > media.MaxLiveLagSegments+1 && r.session.hasListed(r.file.Track, entries[media.MaxLiveLagSegments].Sequence) {

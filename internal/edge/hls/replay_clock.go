@@ -64,7 +64,7 @@ func (r *mediaRequest) loadMaxPlayhead() {
 // getReplayPlayhead returns the playhead of a replay that has started at position.
 func (r *mediaRequest) getReplayPlayhead(position time.Duration) time.Duration {
 	r.loadMaxPlayhead()
-	return r.session.replayClock.getPlayhead(position + time.Since(r.session.ticket.IssuedAt))
+	return r.session.replayClock.getPlayhead(position + r.session.getJoinAge())
 }
 
 // pausedReplayCount is how many removed sessions a pausedReplayTable keeps at least. It keeps at most twice as many.

@@ -132,6 +132,7 @@ func (h *Handler) admitSaved(inherited *inheritedSession) (_ *session, hasTimeli
 	newest := recent[len(recent)-1]
 	created := h.newSession(&ticket, newest)
 	if time.Since(time.UnixMilli(saved.savedAtUnixMilli)) >= created.idleTimeout {
+		h.sessions.keepMaxPlayhead(newSessionKey(&ticket), saved.maxPlayhead) // A paused player sends no request.
 		return nil, true
 	}
 	created.mergeSaved(saved) // A request can find it as soon as it is admitted.
@@ -159,6 +160,9 @@ func (s *session) mergeSaved(saved *savedSession) {
 	s.replayClock.mutex.Lock()
 	s.replayClock.maxPlayhead, s.replayClock.stoppedDuration = max(s.replayClock.maxPlayhead, saved.maxPlayhead), max(s.replayClock.stoppedDuration, saved.stoppedDuration)
 	s.replayClock.mutex.Unlock()
+	if saved.requestedSequence != 0 { // A player loads the playlists of its tracks before its first segment, or within a round trip.
+		s.hasRequestedTrack.Store(true)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if saved.requestedSequence >= s.requestedSequence {

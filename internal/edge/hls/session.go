@@ -73,6 +73,7 @@ type session struct {
 	heldReloadCount atomic.Int32
 	reloads         reloadHistory
 	replayClock     replayClock
+	replayStart     replayStart
 	// missedSequence is set by findMissedSequence.
 	missedSequence atomic.Uint64
 	// hasFailedOver is set by detectFailover.

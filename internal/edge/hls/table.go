@@ -61,6 +61,15 @@ func (t *sessionTable) getMaxPlayhead(key sessionKey) time.Duration {
 	return t.pausedReplays.getMaxPlayhead(key)
 }
 
+// keepMaxPlayhead raises what a later session of key inherits to position.
+func (t *sessionTable) keepMaxPlayhead(key sessionKey, position time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if position > t.pausedReplays.getMaxPlayhead(key) {
+		t.pausedReplays.setMaxPlayhead(key, position)
+	}
+}
+
 // admitSession admits the evicted or idle session of key again, or else created. It returns
 // nil if the edge is full. Concurrent requests with one ticket are admitted once.
 func (t *sessionTable) admitSession(key sessionKey, created *session, newest *media.Entry, isReplay bool, now time.Time) *session {

@@ -10,6 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wallclock"
 	"github.com/bolero-sports/spillway/internal/transport/owners"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -98,7 +99,7 @@ func (s *Sender) Find(now time.Duration, request Request) *Exchange {
 
 // ConsumeProof reports whether ticket proves address. Each ticket does so once.
 func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address netip.Addr) bool {
-	age := s.startTime.Add(now).Sub(ticket.IssuedAt)
+	age := wallclock.RefreshReading(s.startTime.Add(now)).Sub(ticket.IssuedAt)
 	if ticket.Address != address || age < -maxClockSkew || age >= auth.AddressProofLifetime || age > now {
 		return false
 	}
