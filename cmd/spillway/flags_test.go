@@ -22,7 +22,7 @@ func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 	w.expectFailure(exitUsage, "--timeout must be positive, got 0s", "restart", "--timeout", "0")
 }
 
-func TestIngestUsesClearTextOnlyOnLoopbackUnlessAllowed(t *testing.T) {
+func TestIngestUsesClearTextOnlyOnALoopbackOrPrivateAddressUnlessAllowed(t *testing.T) {
 	for _, c := range []struct {
 		flags     listenFlags
 		variable  string
@@ -33,6 +33,8 @@ func TestIngestUsesClearTextOnlyOnLoopbackUnlessAllowed(t *testing.T) {
 		{listenFlags{address: "192.0.2.1:8080"}, "0", true},
 		{listenFlags{address: "192.0.2.1:8080"}, "1", false},
 		{listenFlags{address: "192.0.2.1:8080", certificatePath: "ingest.pem"}, "", false},
+		{listenFlags{address: "0.0.0.0:8080"}, "", true},
+		{listenFlags{address: "10.0.0.1:8080"}, "", false},
 		{listenFlags{address: "127.0.0.1:8080"}, "", false},
 		{listenFlags{address: "[::1]:8080"}, "", false},
 		{listenFlags{address: "localhost:8080"}, "", false},

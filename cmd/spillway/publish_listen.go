@@ -79,15 +79,16 @@ func (f *listenFlags) checkSource(command *cobra.Command) error {
 }
 
 // checkEncryption precedes the listener, because an encoder sends its token before it reads any refusal.
+// An operator who names a private address has chosen its network, whereas an unspecified address includes every public one.
 func (f *listenFlags) checkEncryption() error {
 	if isAllowed, _ := strconv.ParseBool(os.Getenv(clearTextVariable)); isAllowed || f.address == "" || f.certificatePath != "" {
 		return nil
 	}
 	// openListener reports an invalid address.
-	if address, err := net.ResolveTCPAddr("tcp", f.address); err != nil || address.IP.IsLoopback() {
+	if address, err := net.ResolveTCPAddr("tcp", f.address); err != nil || address.IP.IsLoopback() || address.IP.IsPrivate() {
 		return nil //nolint:nilerr // See above.
 	}
-	return newUsageError("--listen %s is no loopback address, so the encoder's token would cross the network in clear text: add --tls-certificate and --tls-key, or set %s=1", f.address, clearTextVariable)
+	return newUsageError("--listen %s is neither a loopback nor a private address, so the encoder's token could cross any network in clear text: add --tls-certificate and --tls-key, or set %s=1", f.address, clearTextVariable)
 }
 
 // parsePulls omits each URL from its errors, because that can hold a credential.
@@ -159,8 +160,14 @@ func (f *listenFlags) openListener(ctx context.Context, logger *slog.Logger) (li
 			return nil, newUsageError("--tls-certificate and --tls-key: %w", err)
 		}
 	}
-	if listener, err = dualstack.ListenTCP(ctx, &net.ListenConfig{}, f.address); err != nil || f.certificatePath == "" {
-		return listener, err
+	if listener, err = dualstack.ListenTCP(ctx, &net.ListenConfig{}, f.address); err != nil {
+		return nil, err
+	}
+	if f.certificatePath == "" {
+		if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
+			logger.Warn("the ingest token crosses the network in clear text; add --tls-certificate and --tls-key", "address", address.String())
+		}
+		return listener, nil
 	}
 	logLimiter := rate.Sometimes{Interval: time.Second}
 	return tlsserver.ReportFailures(tls.NewListener(listener, tlsConfig), func(client net.Addr, err error) {
