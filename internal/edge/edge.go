@@ -24,6 +24,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/node/pki"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/system/wallclock"
 	"github.com/bolero-sports/spillway/internal/transport/dualstack"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 	"github.com/bolero-sports/spillway/internal/transport/udp"
@@ -121,7 +122,8 @@ func newServer(env *node.Environment) (*server, error) {
 	}
 	s.sessionLog = newSessionLog(env.Logger, func() *config.SessionLogSettings { return &env.GetConfig().Edge.SessionLog })
 	s.shared = &delivery.Shared{
-		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner, CheckAddress: s.checkAddress,
+		EdgeID: wire.ComputeEdgeID(env.Name), Epoch: time.Now(), RefreshWallTime: wallclock.RefreshReading,
+		ObserveJoin: s.observeJoin, SetOwner: s.tunnels.SetOwner, CheckAddress: s.checkAddress,
 		Ledger: admission.NewLedger(float64(entry.Capacity), entry.MaxViewers), Pacer: pacing.NewPacer(float64(entry.Capacity)),
 	}
 	s.revocations = revocation.NewFollower(env, s.relay.ListFollowedURLs)

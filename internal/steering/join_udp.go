@@ -45,6 +45,7 @@ func (h *udpJoinHandler) beginExchange(now time.Time, request firstpart.Request)
 	isProven := false
 	if h.canSendMedia() {
 		if proof, err := h.server.getKeys().ticketCipher.Open(join.AddressProof); err == nil {
+			h.firstParts.SetWallTime(elapsed, now)
 			isProven = h.firstParts.ConsumeProof(elapsed, &proof, request.From.Addr())
 		}
 		if isProven || len(h.message.Data) == wire.MaxDatagramSize {

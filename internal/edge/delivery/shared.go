@@ -11,7 +11,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/congestion"
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/system/wallclock"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
 
@@ -23,6 +22,8 @@ type Shared struct {
 	Pacer   *pacing.Pacer
 	// Epoch is the wall-clock time at which the engines' clock reads 0. Tickets issued before it may have been used.
 	Epoch time.Time
+	// RefreshWallTime, if not nil, applies the corrections of the wall clock since Epoch to a time that is computed from it.
+	RefreshWallTime func(time.Time) time.Time
 	// ObserveJoin receives the estimated time from a viewer's join request to its first complete segment.
 	ObserveJoin func(time.Duration)
 	// SetOwner, if not nil, receives each address at which a session is served, with the session's subject.
@@ -77,7 +78,10 @@ type Counters struct {
 	SkippedSegments atomic.Uint64
 }
 
-// getWallTime converts a time of the engines' clock. It follows a correction of the wall clock since Epoch.
+// getWallTime converts a time of the engines' clock.
 func (s *Shared) getWallTime(now time.Duration) time.Time {
-	return wallclock.RefreshReading(s.Epoch.Add(now))
+	if s.RefreshWallTime == nil {
+		return s.Epoch.Add(now)
+	}
+	return s.RefreshWallTime(s.Epoch.Add(now))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/protocol/fec"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
-	"github.com/bolero-sports/spillway/internal/system/wallclock"
 	"github.com/bolero-sports/spillway/internal/transport/owners"
 	"github.com/bolero-sports/spillway/internal/transport/pacing"
 )
@@ -97,9 +96,12 @@ func (s *Sender) Find(now time.Duration, request Request) *Exchange {
 	return exchange
 }
 
+// SetWallTime tells s what the wall clock, which can have been corrected since the start, reads at now.
+func (s *Sender) SetWallTime(now time.Duration, wallTime time.Time) { s.startTime = wallTime.Add(-now) }
+
 // ConsumeProof reports whether ticket proves address. Each ticket does so once.
 func (s *Sender) ConsumeProof(now time.Duration, ticket *auth.Ticket, address netip.Addr) bool {
-	age := wallclock.RefreshReading(s.startTime.Add(now)).Sub(ticket.IssuedAt)
+	age := s.startTime.Add(now).Sub(ticket.IssuedAt)
 	if ticket.Address != address || age < -maxClockSkew || age >= auth.AddressProofLifetime || age > now {
 		return false
 	}
