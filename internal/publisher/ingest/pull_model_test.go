@@ -232,7 +232,12 @@ func (m *serverModel) checkPull(t *testing.T) {
 	if p.sink.countEnds() != 1 || m.maxSessionCount > 0 && len(sessions) > m.maxSessionCount {
 		t.Errorf("got %d ends and %d sessions, expected 1 and at most %d", p.sink.countEnds(), len(sessions), m.maxSessionCount)
 	}
-	if timeline := p.sink.formatTimeline(); len(m.maxLostCounts) == 0 && strings.Contains(timeline, "-") {
+	// If the end has waited for a backup, late subtitles have their last cue in a remainder entry, which is no gap.
+	timeline := p.sink.formatTimeline()
+	if m.hasCues && m.lateTrack == "text" {
+		timeline = strings.TrimSuffix(timeline, " 0--")
+	}
+	if len(m.maxLostCounts) == 0 && strings.Contains(timeline, "-") {
 		t.Error("the timeline has a gap, expected none")
 	}
 	if t.Failed() {
