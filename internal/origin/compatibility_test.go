@@ -3,6 +3,7 @@ package origin
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,38 @@ func startClusterFromFixture(t *testing.T, commit string) *testCluster {
 		m.restartWithDisk(path)
 	}
 	return c
+}
+
+// These commits wrote the versions 6 and 7, each with one channel in its snapshot and one in the log after it.
+// A channel has the entries a1 and a2, the missed b0 and the held b2. The spool has its a3.
+func TestDataDirectoriesAndSpoolsWithCandidatesOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{"293b9ee2", "182b8b98"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			c, spoolDirectory := startClusterFromFixture(t, commit), t.TempDir()
+			testutil.RequireSuccess(t, os.CopyFS(spoolDirectory, os.DirFS(filepath.Join("testdata", commit, "spool"))))
+			m := c.members[0]
+			c.flushSpool(c.startPublisher(spoolDirectory, m))
+			for _, channel := range []string{"snapshot", "log"} {
+				listLabels := func(name string) (labels []string) {
+					entries, _ := m.feed.ListEntries(t.Context(), name, 1, 4)
+					for _, entry := range entries {
+						if !entry.IsEnd {
+							labels = append(labels, string(m.fetchSegment(entry, 0)))
+						}
+					}
+					return labels
+				}
+				// The time until the upload of a3 decides whether b2 goes on air.
+				testutil.WaitUntil(t, channel+" or its missed media has every segment once", func() bool {
+					labels, missed := listLabels(channel), listLabels(channel+media.MissedSuffix)
+					return slices.Equal(slices.Sorted(slices.Values(slices.Concat(labels, missed))), []string{"a1", "a2", "a3", "b0", "b2"}) &&
+						slices.Index(labels, "a2") == 1 && slices.Index(missed, "b0") == 0
+				})
+			}
+		})
+	}
 }
 
 // Commit 69f8337 saved uploads that are now invalid, in its snapshot and in the log after it: a gap with a file of 20 MB,
