@@ -186,6 +186,10 @@ func TestLockedStandbyReplacesAnEncoderWithAStoppedRendition(t *testing.T) {
 			}
 			standby := b.addSteadyRun(1, interval{segmentDuration, segmentCount * segmentDuration}, segmentDuration+skew, segmentDuration)
 			synctest.Test(t, b.simulate)
+			if len(b.copies) == 0 || b.copies[0].segments != [2]*segment{standby.segments[stopIndex-1], standby.segments[stopIndex-1]} {
+				t.Fatalf("expected a copy of the segment whose rendition the channel lacks, got\n%s", b.formatResult())
+			}
+			b.copies = b.copies[1:]
 			b.requireSegments(t, primary.segments[:stopIndex+1], standby.segments[stopIndex:])
 		})
 	}

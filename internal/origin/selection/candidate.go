@@ -20,6 +20,8 @@ type Candidate struct {
 	// HasDiscontinuity is Entry.Discontinuity.
 	HasDiscontinuity bool
 	Tracks           Tracks
+	// MissingMask has a bit for each rendition and track that lacks the encoder's media. The Selector keeps it from version 8 on.
+	MissingMask uint64
 	// Length is the size of its segments in bytes. HasEncoderSegment is false if all of them are filler.
 	Length            int
 	HasEncoderSegment bool

@@ -23,7 +23,8 @@
 //
 //   - the stream has ended, or the last encoder was on its publisher and is idle, or
 //   - it begins at the last input's first timestamp, over one segment later, and the last encoder sent EXT-X-ENDLIST or was on
-//     its publisher.
+//     its publisher. After EXT-X-ENDLIST on another publisher, it first waits up to 10 s for that encoder's restart. If the last input
+//     continues later, the two inputs are joined again, and the new encoder's first segments have been repeats.
 //
 // The origin tracks 32 sessions per channel, and holds up to 1,024 undecided candidates or 256 MiB for each. Further ones wait in
 // the spool.

@@ -84,8 +84,20 @@ func (s *Selector) isDisplaced(candidate *Candidate) bool {
 	return candidate.HasTimestamp && hasInput && hasOtherInput && !s.hasTimestamps(candidate, 0)
 }
 
-// evaluateProof has two proofs: equal timestamps of one input, and a Span that contains every time which the frames of candidate can have.
+// getSourceBounds returns an interval that contains the frames of c, whatever the delay of its encoder.
+func (c *Candidate) getSourceBounds() (earliestStart, latestEnd time.Duration) {
+	return c.EarliestStart - maxEncoderSkew, max(c.MaxEnd, c.LatestEnd) + maxEncoderSkew
+}
+
 func (s *Selector) evaluateProof(candidate *Candidate, clock time.Duration) proofState {
+	if state := s.evaluateSpans(candidate, clock); state != proofFound {
+		return state
+	}
+	return s.evaluateHoles(candidate, clock)
+}
+
+// evaluateSpans has two proofs: equal timestamps of one input, and a Span that contains every time which the frames of candidate can have.
+func (s *Selector) evaluateSpans(candidate *Candidate, clock time.Duration) proofState {
 	active := s.FindSession(s.Newest.Session)
 	isExtending := s.IsSpanOpen && active != nil && active.IsLive(clock)
 	if isExtending && s.findGuessedSpan(candidate) == len(s.Spans)-1 {
@@ -100,7 +112,7 @@ func (s *Selector) evaluateProof(candidate *Candidate, clock time.Duration) proo
 		}
 		return proofImpossible
 	}
-	earliestStart, latestEnd := candidate.EarliestStart-maxEncoderSkew, max(candidate.MaxEnd, candidate.LatestEnd)+maxEncoderSkew
+	earliestStart, latestEnd := candidate.getSourceBounds()
 	for index, span := range s.Spans {
 		hasStart := span.Start <= earliestStart || !s.IsVersion8 && span.BeginsStream && span.Start-maxEncoderSkew-candidate.TargetDuration <= earliestStart
 		switch {

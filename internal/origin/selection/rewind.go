@@ -3,6 +3,8 @@ package selection
 import (
 	"slices"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // A session that begins with the first shared timestamps of the timeline's input is a delayed standby, or has another input.
@@ -31,7 +33,7 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 	index := slices.IndexFunc(s.Sessions, func(session *EncoderSession) bool { return session.IsRewound })
 	if index < 0 || slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return !other.IsRewound && (other.findLastPictures() >= 0 || other.IsLive(clock) && !other.Last.HasEndList)
-	}) {
+	}) || s.awaitsRestart(&s.Sessions[index].Held[0], clock) {
 		return
 	}
 	var shift time.Duration
@@ -40,6 +42,9 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 		shift = max(s.Drift-first.Drift, s.VideoEnd-first.getStart()) &^ 1
 		if !s.IsVersion7 {
 			s.TimestampOffsets = nil
+		}
+		if s.IsVersion8 {
+			s.RewoundOffset = first.TimestampOffset
 		}
 		s.TimestampOffsets = appendBounded(s.TimestampOffsets, first.TimestampOffset+shift, maxTimestampOffsetCount)
 	}
@@ -52,6 +57,25 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 			}
 		}
 	}
+}
+
+// awaitsRestart reports whether the encoder on air, which has stopped cleanly, may start again before its end is due, and so show that first is a standby's.
+func (s *Selector) awaitsRestart(first *Candidate, clock time.Duration) bool {
+	active := s.FindSession(s.Newest.Session)
+	return s.IsVersion8 && s.NewestPictures.HasEndList && active != nil && active.Last.Kind != upload.KindEnd &&
+		first.PublisherID != s.Newest.PublisherID && clock < first.SaveClock+maxMediaWait
+}
+
+// rejoinInput returns offset, which selectInput has given to next, unless that continues an input which resolveRewinds has taken for ended.
+// The rewound session on air was then its delayed standby, and both get that one's offset.
+func (s *Selector) rejoinInput(next *Candidate, offset time.Duration) time.Duration {
+	newest := &s.NewestPictures
+	continued := Candidate{TimestampOffset: offset, MinEnd: next.applyOffset(offset), Duration: next.Duration}
+	if offset != s.RewoundOffset || newest.TimestampOffset == 0 || next.isBacklog() || s.hasTimestamps(&continued, 0) ||
+		next.measureDeviation(next.applyOffset(newest.TimestampOffset)).Abs() > maxEncoderSkew {
+		return offset
+	}
+	return newest.TimestampOffset
 }
 
 func (c *Candidate) shiftTimes(shift time.Duration) {

@@ -197,6 +197,7 @@ func (s *Selector) appendCandidate(candidate Candidate, clock time.Duration) Dec
 		BeginsEncoder: isChange && (candidate.ContinuedSession == 0 || candidate.Kind != upload.KindGap) && (hasSkip || candidate.beginsSession()),
 	}
 	if s.IsVersion7 {
+		s.recordHole(&candidate)
 		if s.extendSpans(&candidate, hasSkip); candidate.hasPictures() {
 			s.verifyInputs(&candidate)
 		}

@@ -35,6 +35,8 @@ type Selector struct {
 	Drift time.Duration
 	// InputStart is the start of the first appended pictures with the TimestampOffset of NewestPictures, and InputDrift their Drift.
 	InputStart, InputDrift time.Duration
+	// RewoundOffset, unless 0, is the TimestampOffset whose timestamps that input has begun again.
+	RewoundOffset time.Duration
 	// InputFollowsJump means that those pictures were not the first of their session.
 	InputFollowsJump bool
 	// IsVersion7 and IsVersion8 are set by EnableVersion.
@@ -42,6 +44,8 @@ type Selector struct {
 	// Spans describes the appended pictures, oldest first. IsSpanOpen means that no gap or end has followed the last.
 	Spans      []Span
 	IsSpanOpen bool
+	// Holes has the entries of Spans that lack a rendition or track, oldest first.
+	Holes []Hole
 	// Reserve holds the covered candidates that await a proof.
 	Reserve []Candidate
 }
@@ -50,7 +54,7 @@ type Selector struct {
 func (s *Selector) Clone() Selector {
 	clone := *s
 	clone.Sessions, clone.Skips = slices.Clone(s.Sessions), slices.Clone(s.Skips)
-	clone.Spans, clone.Reserve = slices.Clone(s.Spans), slices.Clone(s.Reserve)
+	clone.Spans, clone.Holes, clone.Reserve = slices.Clone(s.Spans), slices.Clone(s.Holes), slices.Clone(s.Reserve)
 	for index, session := range s.Sessions {
 		clone.Sessions[index] = new(*session)
 		clone.Sessions[index].Held = slices.Clone(session.Held)
@@ -159,6 +163,8 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 	candidate.Pause, candidate.LiveTracks = candidate.findPause(last), candidate.Tracks
 	if s.IsVersion8 {
 		session.recordAudioLag(&candidate)
+	} else {
+		candidate.MissingMask = 0
 	}
 	s.recordRewind(session, &candidate)
 	session.narrowIntervals(&candidate, s.IsVersion7)
@@ -194,7 +200,7 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 		session = &EncoderSession{}
 		s.Sessions = append(s.Sessions, session)
 	}
-	entry.SaveClock = clock
+	entry.SaveClock, entry.MissingMask = clock, 0
 	s.alignCandidate(&entry, &session.Last, clock)
 	session.Last, session.IsIdle = entry, false
 	s.appendCandidate(entry, clock)
@@ -227,7 +233,7 @@ func (s *Selector) ExpectsUpload() bool {
 
 // DropHeld makes all held media missed, and all reserved media copies. With keepsEnds, a session's final end stays held.
 func (s *Selector) DropHeld(keepsEnds bool) []Decision {
-	s.Spans, s.IsSpanOpen = nil, false
+	s.Spans, s.Holes, s.IsSpanOpen = nil, nil, false
 	decisions := s.resolveReserve(nil, 0)
 	for _, session := range s.Sessions {
 		for len(session.Held) > 1 || len(session.Held) == 1 && (!keepsEnds || session.Held[0].Kind != upload.KindEnd) {
@@ -245,6 +251,7 @@ func (s *Selector) UpdateContent(merged Candidate) {
 		held = findCandidate(s.FindSession(merged.Session).Held, merged.CandidateKey)
 	}
 	held.Kind, held.Length, held.HasEncoderSegment, held.Tracks = merged.Kind, merged.Length, merged.HasEncoderSegment, merged.Tracks
+	held.MissingMask &= merged.MissingMask
 }
 
 // IsReserved reports whether the candidate key is covered, and awaits a proof.

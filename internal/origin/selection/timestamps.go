@@ -25,7 +25,7 @@ func (s *Selector) alignCandidate(next, last *Candidate, clock time.Duration) {
 	end := last.MinEnd
 	switch {
 	case next.HasTimestamp && s.IsVersion7:
-		next.TimestampOffset = s.selectInput(next, last, clock)
+		next.TimestampOffset = s.rejoinInput(next, s.selectInput(next, last, clock))
 		end = next.applyOffset(next.TimestampOffset)
 	case next.HasTimestamp:
 		next.TimestampOffset = s.selectTimestampOffset(next, last)

@@ -19,6 +19,7 @@ func (s *State) saveLateSegments(late *upload.Entry, command *Command, change *C
 	for _, channel := range []*Channel{s.Channels[late.Channel], s.Channels[late.Channel+media.MissedSuffix]} {
 		if saved := channel.findPlacedEntry(key); saved != nil {
 			if channel.fillGaps(saved, late, change) {
+				selected.FillHole(newCandidate(late, 0))
 				return
 			}
 			isKept = true

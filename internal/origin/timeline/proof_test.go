@@ -422,3 +422,22 @@ func TestLockedEncoderWithTheLeastDelayContinuesAChannelWithoutAnActiveOne(t *te
 	l.advanceTo(l.now + 10*second)
 	l.requireLabels("match", "a1")
 }
+
+func TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby(t *testing.T) {
+	for expected, restartIndex := range map[string]int{
+		"a1 a2 a3 | " + formatRun("b", 4, 15) + " | " + formatRun("c", 16, 30): 8,
+		// The end is due first, so the standby counts as a new input.
+		"a1 a2 a3 | " + formatRun("b", 1, 15) + " | " + formatRun("c", 16, 30): 14,
+	} {
+		l := newTestLog(t)
+		primary := l.scheduleRun("a", 1, 3, 0, lockTo(0))
+		primary[2].entry.Candidate.HasEndList = true
+		if restartIndex > 9 {
+			primary = append(primary, scheduledUpload{18 * second, l.newCandidate("a4", makeEnd)})
+		}
+		l.uploadRuns(primary, l.scheduleRun("b", 1, 15, 12*second, lockTo(0)), l.scheduleRun("c", restartIndex, 30, 0, lockTo(0), usePublisher('a')))
+		l.advanceTo(l.now + 10*second)
+		l.requireLabels("match", expected)
+		l.requireLabels(missedName, "")
+	}
+}
