@@ -221,6 +221,10 @@ func (h *Handler) rankEdges(r *manifestRequest) []wire.Candidate {
 	if r.isListed(r.server.ID) || len(candidates) <= hlsformat.PathwayCount {
 		full = append(full, r.server)
 	}
+	// Shaka Player loads its initialization section again if the set of pathways changes, and tries them in the alphabetical order of their URLs.
+	if r.route.HasOneRetry && !r.route.IsDASH && r.newest != nil && r.newest.Container == media.ContainerFMP4 {
+		failed = nil
+	}
 	return slices.Concat([]wire.Candidate{r.route.Primary}, working, full, failed)
 }
 

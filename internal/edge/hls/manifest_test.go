@@ -235,6 +235,24 @@ func TestPlayerWithOneRetrySendsItToTheReserve(t *testing.T) {
 	}
 }
 
+// Shaka Player requests an initialization section from the ranked pathways in alphabetical order.
+func TestPlayerWithOneRetryIsNotOfferedAFailedEdge(t *testing.T) {
+	const reserveID = wire.EdgeID(7)
+	pathwayQuery := "&_HLS_pathway=" + hlsformat.FormatPathwayID(primaryID)
+	for firstQuery, expectsFailedEdge := range map[string]bool{"": false, pathwayQuery: true} {
+		synctest.Test(t, func(t *testing.T) {
+			reserve := startEdgeWithID(t, newTestSource(2, media.ContainerFMP4), ampleCapacity, reserveID)
+			ticket := hlsformat.SealTicket(reserve.cipher, &auth.Ticket{Channel: testChannel, Candidates: []wire.EdgeID{primaryID, backupID, reserveID}}, time.Now().Add(time.Hour))
+			query := getReloadQuery(reserve.getManifest(ticket, firstQuery)) + pathwayQuery
+			reserve.failedEdge.Store(uint64(primaryID))
+			priority := reserve.getManifest(ticket, query).Priority
+			if slices.Contains(priority, hlsformat.FormatPathwayID(primaryID)) != expectsFailedEdge || !slices.Contains(priority, hlsformat.FormatPathwayID(reserveID)) {
+				t.Errorf("first query %q: priority %v, expected the reserve, and the failed edge: %t", firstQuery, priority, expectsFailedEdge)
+			}
+		})
+	}
+}
+
 func TestPlayerThatIgnoresClonesReachesItsReserve(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const reserveID = wire.EdgeID(7)

@@ -36,7 +36,8 @@
 //
 // A replay has the renditions and tracks of the stream in which it starts, and its playlists end with that stream for good. A
 // stock player needs a new join for the next stream; Spillway's own players continue by themselves. A stream also ends where fMP4
-// changes to another container. A start inside a gap moves to the media after it. Shaka Player never ends if the earlier of audio
+// changes to another container, and between synthetic and real media.
+// A start inside a gap moves to the media after it. Shaka Player never ends if the earlier of audio
 // and video is also the longer, so for a script player the audio's last EXTINF then evens out their durations.
 //
 //   - replay.m3u8?replay=OFFSET&live_end=TIME: The stream at the media time TIME minus OFFSET, and any later ones that began
@@ -99,6 +100,9 @@
 //
 // BANDWIDTH is the bitrate of the largest of the last 16 segments divided by 1.1, and lies between 1 and 1.25 times the nominal
 // bitrate.
+//
+// With HEVC in MPEG-TS, a script player gets EXT-X-CONTENT-STEERING twice, although HLS allows it once: Shaka Player needs a tag
+// with PATHWAY-ID, and video.js a last one without it.
 //
 // Each pathway has its own EXT-X-MEDIA groups and its own URL for each variant, as Media3 requires. A single audio track in fMP4
 // is not declared, because Shaka Player then fails.

@@ -225,13 +225,13 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 	if m.firstManifestHost != "" {
 		manifestURL = route.formatManifestURL(m.firstManifestHost, firstManifestFileName)
 	}
-	pathwayAttribute := `,PATHWAY-ID="` + firstPathwayID + `"`
-	// With the attribute, video.js excludes the other pathways before it checks their codecs, and a move enables all their
-	// variants. Without it, the script players start on the pathway that is listed first.
+	steeringTag := `#EXT-X-CONTENT-STEERING:SERVER-URI="` + manifestURL + `"`
+	playlist.HeadTags += steeringTag + `,PATHWAY-ID="` + firstPathwayID + "\"\n"
+	// With PATHWAY-ID, video.js excludes the other pathways before it checks their codecs, and a move enables all their variants.
+	// It reads the last tag, and without the attribute starts on the pathway that is listed first. Shaka Player ignores such a tag.
 	if m.player == PlayerScript && m.HasHEVCInMPEGTS() {
-		pathwayAttribute = ""
+		playlist.HeadTags += steeringTag + "\n"
 	}
-	playlist.HeadTags += `#EXT-X-CONTENT-STEERING:SERVER-URI="` + manifestURL + `"` + pathwayAttribute + "\n"
 	for _, edge := range m.Edges {
 		addPathway(playlist, FormatPathwayID(edge.ID), func(directory string) string { return route.formatPlaylistURL(edge.HTTPSHost, directory) })
 	}

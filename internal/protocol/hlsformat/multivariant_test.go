@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,19 @@ func TestPlayerThatOpensEveryVariantGetsOnePathway(t *testing.T) {
 		playlist.SetPlayer(ClassifyPlayer(http.Header{"User-Agent": {userAgent}}))
 		if variantCount := strings.Count(string(playlist.Render()), "#EXT-X-STREAM-INF"); variantCount != 1 {
 			t.Errorf("%s gets %d variants of one rendition, expected 1", userAgent, variantCount)
+		}
+	}
+}
+
+// Shaka Player 5.3 follows the first tag with PATHWAY-ID, and none without it. video.js follows the last tag.
+func TestEveryScriptPlayerHasContentSteering(t *testing.T) {
+	for codecs, expectsLastPathwayID := range map[string]bool{"avc1.42c01e": true, "hvc1.1.6.L93": false} {
+		renditions := []media.Rendition{{Bitrate: 1e6, Codecs: "avc1.42c01e"}, {Bitrate: 2e6, Codecs: codecs}}
+		playlist := Multivariant{Ticket: "T", Edges: pathwayEdges, Renditions: renditions, Recent: []*media.Entry{{Container: media.ContainerMPEGTS, Renditions: renditions}}}
+		playlist.SetPlayer(PlayerScript)
+		tags := regexp.MustCompile(`(?m)^#EXT-X-CONTENT-STEERING:SERVER-URI=.*`).FindAllString(string(playlist.Render()), -1)
+		if !strings.Contains(tags[0], "PATHWAY-ID") || strings.Contains(tags[len(tags)-1], "PATHWAY-ID") != expectsLastPathwayID || expectsLastPathwayID && len(tags) > 1 {
+			t.Errorf("%s: got the tags %q, expected PATHWAY-ID in the first, and a second without it only for HEVC", codecs, tags)
 		}
 	}
 }
