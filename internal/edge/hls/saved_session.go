@@ -165,6 +165,7 @@ func (s *session) mergeSaved(saved *savedSession) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.mayHaveSubstitute = true // The former process can have sent one after it has saved the session.
 	if saved.requestedSequence >= s.requestedSequence {
 		s.isReplay.Store(saved.isReplay)
 		s.isPinned, s.canSubstitute = saved.isPinned, saved.canSubstitute

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -119,4 +120,22 @@ func TestSavedListingKeepsTheFormatOfVersion1(t *testing.T) {
 	if !slices.Equal(encoder.data, expected) || decoder.hasFailed || absent != nil || *decoded != *saved {
 		t.Errorf("encoded %x and decoded %v, expected %x and %v", encoder.data, decoded, expected, saved)
 	}
+}
+
+func TestRestoredDASHViewerGetsTheInitSectionOfItsRendition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encoder := newDASHEncoder(3)
+		former, next := startDASHEdge(t, encoder, 600_000), startDASHEdge(t, encoder, ampleCapacity)
+		next.cipher = former.cipher
+		ticket := former.issueTicket()
+		parsed, _ := former.getMPD(ticket, former.formatMPDName(dashformat.Live, 0, 0))
+		segments := parsed.listSegments("2")
+		if body := former.getText(ticket, segments[1].uri); !strings.HasPrefix(body, formatInitSection(1, 1)) {
+			t.Fatalf("the full edge has sent %.20q, expected a substitute with its initialization section", body)
+		}
+		next.RestoreSession(httptest.NewRequest(http.MethodGet, "/", nil), former.saveSession(ticket))
+		if body := next.getText(ticket, segments[2].uri); !strings.HasPrefix(body, formatInitSection(2, 1)) {
+			t.Errorf("the next process has sent %.20q, expected the initialization section of rendition 2", body)
+		}
+	})
 }

@@ -126,7 +126,7 @@ type session struct {
 	servedIndex     int
 	// canSubstitute is set if the viewer's latest playlist may list other renditions.
 	canSubstitute bool
-	// mayHaveSubstitute is set by chooseDASHRendition.
+	// mayHaveSubstitute is set if a DASH player can hold the initialization section of another rendition. See chooseDASHRendition.
 	mayHaveSubstitute bool
 	// isPinned is set for a player that tries no other variant after a refusal.
 	isPinned bool
