@@ -99,7 +99,7 @@ type Entry struct {
 	Program
 }
 
-// ContainerChange is the end of a stream without an entry with IsEnd: no player can follow from fMP4 to another container.
+// ContainerChange is the end of a stream without an entry with IsEnd: no player can follow from fMP4 to another container, or between synthetic and real media.
 type ContainerChange struct {
 	// End and Discontinuity are those of the last entry before the change.
 	End           time.Duration `json:"end"`

@@ -9,7 +9,7 @@ import (
 )
 
 // SelectStream returns the stream of the entry at index, as far as timeline has it. A stream ends with an
-// entry that has IsEnd, or where fMP4 changes to another container, which no player can follow.
+// entry that has IsEnd, or at a change of container that no player can follow.
 func SelectStream(timeline []*media.Entry, index int) Presentation {
 	return SelectStreams(timeline, index, index)
 }
@@ -21,7 +21,7 @@ func SelectStreams(timeline []*media.Entry, firstIndex, lastIndex int) Presentat
 	for startIndex > 0 && !beginsStream(timeline, startIndex) {
 		startIndex = findPeriodStart(timeline, startIndex-1)
 	}
-	for ; endIndex < len(timeline) && !dropsInitSection(timeline, endIndex); endIndex = findPeriodEnd(timeline, endIndex) {
+	for ; endIndex < len(timeline) && !hasContainerChange(timeline, endIndex); endIndex = findPeriodEnd(timeline, endIndex) {
 		if last := timeline[endIndex-1]; last.IsEnd && (endIndex > lastIndex || hasSeparateAudio(last) != hasSeparateAudio(timeline[endIndex])) {
 			break
 		}
@@ -32,10 +32,10 @@ func SelectStreams(timeline []*media.Entry, firstIndex, lastIndex int) Presentat
 // SelectChannel returns all streams around the entry at index that one playlist can list.
 func SelectChannel(timeline []*media.Entry, index int) Presentation {
 	startIndex, endIndex := findPeriodStart(timeline, index), findPeriodEnd(timeline, index)
-	for startIndex > 0 && !dropsInitSection(timeline, startIndex) {
+	for startIndex > 0 && !hasContainerChange(timeline, startIndex) {
 		startIndex = findPeriodStart(timeline, startIndex-1)
 	}
-	for endIndex < len(timeline) && !dropsInitSection(timeline, endIndex) {
+	for endIndex < len(timeline) && !hasContainerChange(timeline, endIndex) {
 		endIndex = findPeriodEnd(timeline, endIndex)
 	}
 	return selectEntries(timeline, startIndex, endIndex)
@@ -49,7 +49,7 @@ func FindPeriod(timeline []*media.Entry, number uint64) int {
 // FindContainerChange returns the ContainerChange of the last entry of timeline. The others must have theirs.
 func FindContainerChange(timeline []*media.Entry) media.ContainerChange {
 	lastIndex := len(timeline) - 1
-	if index := findPeriodStart(timeline, lastIndex); index > 0 && dropsInitSection(timeline, index) {
+	if index := findPeriodStart(timeline, lastIndex); index > 0 && hasContainerChange(timeline, index) {
 		return media.ContainerChange{End: timeline[index].Start, Discontinuity: timeline[index-1].Discontinuity}
 	}
 	return timeline[max(0, lastIndex-1)].ContainerChange
@@ -84,24 +84,25 @@ func listInnerEnds(timeline []*media.Entry) (ends []*media.Entry) {
 
 // beginsStream reports whether the entry at index, which is not 0, is the first of a stream.
 func beginsStream(timeline []*media.Entry, index int) bool {
-	return timeline[index-1].IsEnd || dropsInitSection(timeline, index)
+	return timeline[index-1].IsEnd || hasContainerChange(timeline, index)
 }
 
-// dropsInitSection reports whether the entry at index begins a period whose video or audio follows fMP4 in another
-// container. No tag ends the scope of an EXT-X-MAP, so no playlist can list both.
-func dropsInitSection(timeline []*media.Entry, index int) bool {
+// hasContainerChange reports whether the entry at index begins a period that no playlist can list after the previous one. Its video or
+// audio then follows fMP4 in another container, and no tag ends the scope of an EXT-X-MAP. Or only one of them is synthetic, which no player decodes.
+func hasContainerChange(timeline []*media.Entry, index int) bool {
 	if timeline[index-1].Discontinuity == timeline[index].Discontinuity {
 		return false
 	}
 	period := timeline[index:findPeriodEnd(timeline, index)]
-	isDropped := func(searched []*media.Entry, getContainer containerGetter) bool {
-		if container, hasMedia := findContainer(slices.All(searched), getContainer); !hasMedia || container == media.ContainerFMP4 {
+	isChanged := func(searched []*media.Entry, getContainer containerGetter) bool {
+		container, hasMedia := findContainer(slices.All(searched), getContainer)
+		if !hasMedia {
 			return false
 		}
-		previous, _ := findContainer(slices.Backward(timeline[:index]), getContainer)
-		return previous == media.ContainerFMP4
+		previous, hadMedia := findContainer(slices.Backward(timeline[:index]), getContainer)
+		return hadMedia && previous != container && (previous == media.ContainerFMP4 || previous == media.ContainerSynthetic || container == media.ContainerSynthetic)
 	}
-	return isDropped(period, getVideoContainer) || isDropped(period[:min(len(period), 1+maxFollowingCount)], getAudioContainer)
+	return isChanged(period, getVideoContainer) || isChanged(period[:min(len(period), 1+maxFollowingCount)], getAudioContainer)
 }
 
 // containerGetter returns the container of the video or of the audio in an entry. That of a gap means nothing.
