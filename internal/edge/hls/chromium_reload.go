@@ -30,14 +30,23 @@ func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hl
 	r.loadMaxPlayhead()
 	hasLapsed := r.session.replayClock.hasLapsed[index].Swap(false)
 	entries, listedIndex := h.findLastListed(ctx, r, listedSequences[index])
-	if listedIndex >= 0 && (isRewind || !hasLapsed || precedesBacklog(entries[listedIndex:])) {
-		stream := presentation.SelectStream(entries, listedIndex)
+	addedCount := 0
+	switch {
+	case listedIndex >= 0 && (isRewind || !hasLapsed || precedesBacklog(entries[listedIndex:])):
 		listed := entries[listedIndex]
-		if count := countAddedEntries(feed.ClipEntries(stream.Entries, listed.Sequence+1, len(entries)), playlist.Track, cmp.Or(r.session.getRequestedSequence(), listed.Sequence)); listed.Sequence+uint64(count) < newest.Sequence {
-			stream.ClipEnd(listed.Start, 1+count)
-			stream.ClipStart(entries[max(listedIndex-feed.WindowLength/2, 0)].Start)
-			playlist.Presentation, isLimited = stream, true
-		}
+		unlisted := feed.ClipEntries(presentation.SelectStream(entries, listedIndex).Entries, listed.Sequence+1, len(entries))
+		addedCount = countAddedEntries(unlisted, playlist.Track, cmp.Or(r.session.getRequestedSequence(), listed.Sequence))
+	case index == 1 && listedSequences[0] > listedSequences[1]:
+		// The audio starts, or returns to the live point, after the video has. The player aligns the first files that it takes of both.
+		listedIndex = slices.IndexFunc(entries, func(entry *media.Entry) bool { return entry.Sequence == listedSequences[0] })
+	default:
+		listedIndex = -1
+	}
+	if listedIndex >= 0 && entries[listedIndex].Sequence+uint64(addedCount) < newest.Sequence {
+		stream := presentation.SelectStream(entries, listedIndex)
+		stream.ClipEnd(entries[listedIndex].Start, 1+addedCount)
+		stream.ClipStart(entries[max(listedIndex-feed.WindowLength/2, 0)].Start)
+		playlist.Presentation, isLimited = stream, true
 	}
 	// A later session continues after the entry that both tracks were listed.
 	if listedSequences[index] = playlist.GetLastEntry().Sequence; !hasSeparateAudio {

@@ -182,3 +182,37 @@ func TestChromiumWithSeparateAudioSkipsNothingAfterADelayOrAMove(t *testing.T) {
 		})
 	}
 }
+
+// The player takes the last three files of each playlist, and plays them from the same time.
+func TestChromiumStartsBothTracksAtTheSameEntry(t *testing.T) {
+	for _, fileName := range []string{"live.m3u8", "dvr-5.m3u8"} {
+		for _, hasPaused := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
+				ticket := edge.issueTicket()
+				getLastSequence := func(trackIndex int) uint64 {
+					synctest.Wait()
+					return findLastSequence(edge.getText(ticket, strings.Replace(names[trackIndex], "live.m3u8", fileName, 1), chromiumFields...))
+				}
+				if hasPaused {
+					getLastSequence(0)
+					getLastSequence(1)
+					edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+				}
+				for range 8 {
+					time.Sleep(2 * time.Second)
+					appendWithAudio()
+				}
+				videoSequence := getLastSequence(0)
+				time.Sleep(2 * time.Second)
+				appendWithAudio()
+				if audioSequence := getLastSequence(1); audioSequence != videoSequence {
+					t.Errorf("%s, after a pause: %t: the audio ends with entry %d, expected %d as the video", fileName, hasPaused, audioSequence, videoSequence)
+				}
+				if nextSequence := getLastSequence(1); nextSequence <= videoSequence {
+					t.Errorf("%s, after a pause: %t: the next reload of the audio ends with entry %d, expected a new one", fileName, hasPaused, nextSequence)
+				}
+			})
+		}
+	}
+}
