@@ -141,6 +141,16 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 	}
 	// A name has whole milliseconds, which must not reach into the previous entry.
 	replayStart := placed.GetReplayStart() + time.Millisecond
+	if newest.IsEnd && placed.ClipEnd == 0 { // An MPD needs a segment, which neither the end of a stream nor a gap before it is.
+		for _, entry := range slices.Backward(placed.Recent) {
+			if entry.Sequence < newest.Sequence && entry.IsEnd {
+				break
+			} else if presentation.HasPicture(entry) {
+				replayStart = min(replayStart, entry.Start+time.Millisecond)
+				break
+			}
+		}
+	}
 	switch hasEnded := newest.IsEnd || placed.Recent == nil; {
 	case placed.ReplayOffset > 0 && (hasEnded || placed.ClipEnd > 0):
 		selection.Kind, selection.Start, selection.End = dashformat.Clip, replayStart, max(cmp.Or(placed.ClipEnd, placed.LiveEnd), replayStart+time.Millisecond)

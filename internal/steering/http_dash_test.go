@@ -91,6 +91,27 @@ func TestDASHJoinRewindsAStreamThatHasEnded(t *testing.T) {
 	}
 }
 
+func TestDASHReplayOfAnEndedStreamHasItsLastSegment(t *testing.T) {
+	source := feedtest.NewSource()
+	entry := media.Entry{Channel: "final", Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerFMP4}
+	for index := range int64(5) {
+		entry.Renditions = []media.Rendition{{Bitrate: 400e3, FirstTimestamp: 2 * index, TimeScale: 1}}
+		source.Append(entry, []byte("low"))
+	}
+	entry.Renditions = []media.Rendition{{Bitrate: 400e3}}
+	source.Append(entry, nil)
+	entry.Renditions, entry.Duration, entry.IsEnd = []media.Rendition{{Bitrate: 400e3}}, time.Millisecond, true
+	source.Append(entry, nil)
+	f := startHLSFixtureWithSource(t, 1, source)
+	for query, expected := range map[string]time.Duration{"?replay=1ms": 8 * time.Second, "?replay=1s": 8 * time.Second, "?replay=6001ms": 6 * time.Second} {
+		response, body := f.sendDASHJoin(query)
+		actual, err := dashformat.ParseName(path.Base(response.Header.Get("Location")))
+		if err != nil || actual.Kind != dashformat.Clip || actual.Start != expected+time.Millisecond {
+			t.Errorf("%s: got %+v and %q, expected a clip from %v", query, actual, body, expected)
+		}
+	}
+}
+
 func TestReloadOfAPinnedDASHPlayerIsNoNewJoin(t *testing.T) {
 	f := startDASHFixture(t, 3, media.ContainerFMP4, "")
 	for _, agent := range []string{"Lavf/59.27.100", "VLC/3.0.21"} {

@@ -25,9 +25,6 @@ const libavformatLeadCount = 6
 // minEndLead is how long before the end of an MPD a segment must start for every player to request it.
 const minEndLead = 100 * time.Millisecond
 
-// periodEndMargin covers the last pictures, which B-frames delay. dash.js seeks back by its delay if its playhead passes the end of a dynamic MPD.
-const periodEndMargin = 250 * time.Millisecond
-
 // maxInitDescriptionCount bounds an initDescriptionTable.
 const maxInitDescriptionCount = 4096
 
@@ -233,16 +230,12 @@ func (h *Handler) renderMPD(ctx context.Context, r *mediaRequest, listed present
 		}
 		listed = presentation.SelectRewindable(history, rewindDuration)
 	}
-	var endMargin time.Duration
 	if selection.Kind == dashformat.Live || selection.Kind == dashformat.Rewind {
 		h.scanLiveEvents(ctx, r)
 	}
-	if selection.Kind == dashformat.Live {
-		endMargin = periodEndMargin
-	}
 	h.store.renders.Inc()
 	source := mpd.Source{
-		Presentation: listed, IsStatic: selection.Kind == dashformat.Clip, RenditionCount: selection.RenditionCount, PeriodEndMargin: endMargin,
+		Presentation: listed, IsStatic: selection.Kind == dashformat.Clip, RenditionCount: selection.RenditionCount,
 		DateRangeEntries:   h.options.Timeline.GetWindow().ListDateRangeEntries(r.getNewestEntry().Channel),
 		InbandEventStreams: h.store.eventStreams.listStreams(r.getNewestEntry().Channel),
 		DescribeInit: func(segment *presentation.Segment) (remux.InitDescription, error) {

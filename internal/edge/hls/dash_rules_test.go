@@ -242,3 +242,35 @@ func TestPulledMPDOfAJoinInAnOutageHasTheUsualDelay(t *testing.T) {
 		})
 	})
 }
+
+func TestPulledMPDWithAReplayWindowOmitsAnOutageFromItsDelay(t *testing.T) {
+	for _, selection := range []dashformat.Selection{{Kind: dashformat.Replay, Start: time.Millisecond}, {Kind: dashformat.Rewind, Start: time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithCDN(t, newDASHEncoder(8).source)
+			time.Sleep(30 * time.Second)
+			newest := edge.options.Timeline.ListRecent(testChannel)[7]
+			selection.SetClock(time.Now(), newest, 30*time.Second, newest.GetEnd()-10*time.Second)
+			parsed := parseMPD(edge.sendPull(testChannel + "/" + selection.FormatName()).Body.String())
+			lead := time.Since(testutil.RequireValue(time.Parse(time.RFC3339, parsed.StartTime))) - newest.GetEnd()
+			if delay := parseXMLDuration(parsed.Delay); delay != 10*time.Second || lead.Abs() > 100*time.Millisecond {
+				t.Errorf("%s: the delay is %v and the clock is %v after the last segment, expected 10 s and 0", selection.Kind, delay, lead)
+			}
+		})
+	}
+}
+
+func TestAvailabilityStartTimeOfAScriptPlayerNeverChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startDASHEdge(t, newDASHEncoder(8), ampleCapacity)
+		ticket, name := edge.issueTicket(), edge.formatMPDName(dashformat.Live, 0, 0)
+		initial, _ := edge.getMPD(ticket, name)
+		time.Sleep(30 * time.Second)
+		later, _ := edge.getMPD(ticket, name)
+		testutil.ExpectFailure(t, "availability-start-time-changes", "has changed availabilityStartTime", func() error {
+			if later.StartTime != initial.StartTime {
+				return fmt.Errorf("an outage has changed availabilityStartTime from %s to %s", initial.StartTime, later.StartTime)
+			}
+			return nil
+		})
+	})
+}

@@ -378,7 +378,7 @@ func TestRewindMPDStaysEndedWhenTheChannelStartsAgain(t *testing.T) {
 		encoder.restartAt(0)
 		encoder.appendEntries(20)
 		later, text := edge.getMPD(edge.issueTicket(), selection.FormatName())
-		if expectContains(t, text, `start="PT0S" duration="PT42S">`); !slices.Equal(later.listSegments(""), ended.listSegments("")) {
+		if expectContains(t, text, `start="PT0S" duration="PT42.25S">`); !slices.Equal(later.listSegments(""), ended.listSegments("")) {
 			t.Errorf("expected the segments of the ended stream in\n%s", text)
 		}
 	})

@@ -32,8 +32,6 @@ type Source struct {
 	presentation.Presentation
 	// IsStatic makes the presentation time begin at 0 with the first entry.
 	IsStatic bool
-	// PeriodEndMargin lengthens the last period of an ended stream, unless IsStatic.
-	PeriodEndMargin time.Duration
 	// RenditionCount, unless 0, omits the higher renditions, except the lowest of each video codec.
 	RenditionCount int
 	// DateRangeEntries is optional, and holds the channel's entries with an EXT-X-DATERANGE in ascending order.
@@ -75,6 +73,9 @@ type period struct {
 // endMargin exceeds the rounding of the times in a SegmentTimeline.
 const endMargin = time.Millisecond
 
+// periodEndMargin covers the last pictures, which B-frames delay. dash.js seeks back by its delay if its playhead passes the end of a dynamic MPD.
+const periodEndMargin = 250 * time.Millisecond
+
 // Render returns the Period elements of s.
 func (s *Source) Render() (text []byte, summary Summary, err error) {
 	periods, timeOffset := s.listPeriods(), time.Duration(0)
@@ -103,7 +104,7 @@ func (s *Source) Render() (text []byte, summary Summary, err error) {
 			summary.End = p.listedEnd - endMargin
 		}
 		if summary.HasEnded && index == len(periods)-1 && !s.IsStatic && summary.End > p.start {
-			element.Duration, summary.HasPeriodDuration = FormatDuration(summary.End-p.start+s.PeriodEndMargin), true
+			element.Duration, summary.HasPeriodDuration = FormatDuration(summary.End-p.start+periodEndMargin), true
 		}
 		encoded, _ := xml.Marshal(element) // No field has a type that can fail.
 		text = append(append(text, encoded...), '\n')

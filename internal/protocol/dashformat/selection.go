@@ -76,11 +76,18 @@ func FormatBaseURL(hostPort, ticket string) string {
 	return "https://" + hostPort + hlsformat.PathPrefix + ticket + "/"
 }
 
-// SetClock makes a player that joins at now start at position. newest is the channel's newest entry, which has age.
+// SetClock makes a player that joins at now start at position. s has its Kind and Start. newest is the channel's newest entry, which has age.
 // dash.js counts the delay from its clock, and Shaka Player from the last segment, so the clock is set to that segment's end.
 func (s *Selection) SetClock(now time.Time, newest *media.Entry, age, position time.Duration) {
-	// A backlog can follow a late stream, and must be available when it arrives.
+	// A backlog can follow a late stream, and the clock must then lie within the MPD. The delay includes that
+	// lateness, which makes Shaka Player start too early, so it is only the part that the MPD would no longer list.
 	lateness := max(0, age-newest.TargetDuration)
+	switch s.Kind {
+	case Replay:
+		lateness = 0
+	case Rewind:
+		lateness = max(0, lateness-max(0, s.Start-media.MaxLiveLagSegments*newest.TargetDuration))
+	}
 	s.StartUnixMillis = now.Add(-lateness).Add(-newest.GetEnd()).Truncate(clockPrecision).UnixMilli()
 	s.Delay = (newest.GetEnd() - position + lateness).Round(clockPrecision)
 }
