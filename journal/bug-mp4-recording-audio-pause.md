@@ -7,4 +7,4 @@
 - **Cost:** 4 KiB per such file. ADTS in MP4 is not standard; it was tested only with libavcodec. A pipe still fails, with an error, for surround Opus or an undeclared codec, whose configuration exists only in the header that has been sent.
 - **Why that is a limit:** Before an encoder's first audio, two streams can be equal although their Opus mappings or undeclared codecs will differ. The header precedes the first picture, and players ignore a second one,
   so one of them gets a wrong header. The alternatives are to withhold the video for an unbounded time, to drop the audio, or to transcode.
-- **Test:** `TestRecordingThatBeginsInAnAudioPauseGainsTheAudio`.
+- **Test:** `TestRecordingThatBeginsInAnAudioPauseGainsTheAudio`. `TestPipeThatBeginsInAPauseOfSurroundOpus` is expected to fail.

@@ -18,4 +18,4 @@ two encoders can upload the same until one omits a keyframe, so both get the sam
 
 An operator avoids the change with a `--segment-duration` that covers the encoder's longest segment.
 
-**Test.** `TestTargetDurationRisesOnlyForASegmentThatExceedsIt`.
+**Test.** `TestTargetDurationNeverChanges`, which is expected to fail.

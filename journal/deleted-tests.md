@@ -37,7 +37,7 @@ The verdicts are that model's reading, not a person's, and no mutation confirmed
 | `TestEndIsKeptAfterTheOwnerSilenceTimeout` | Likewise, only an operator's end is kept: `TestOperatorsEndIsKeptThroughAnOutage`. |
 | `TestBacklogWithAShortSegmentFillsReservedGaps` | A backlog that a standby has covered is [kept as missed media](bug-disconnected-publisher-cannot-fill-gaps.md), and no longer enters the channel's replay: `TestBacklogWithShortSegmentsIsSavedWhole`. |
 
-## An expected failure became a tested limit (9)
+## An expected failure became a tested limit (7)
 
 The behaviour that these asked for does not exist. Each successor asserts the limit, for which a journal entry gives the reason.
 
@@ -47,10 +47,8 @@ The behaviour that these asked for does not exist. Each successor asserts the li
 | `TestRestartAfterASpoolDiskRefusedEveryWrite` | `TestSpoolDiskThatRefusesEveryWriteReportsEachSegment` |
 | `TestEightTokensWithoutSubjectLeaveRoomForAnotherViewer` | `TestItTakesEightTokensWithoutSubjectToFillAnEdge` |
 | `TestSessionEndsSoonAfterItsTokenExpires` | `TestSessionEndsFourHoursAfterItsTokenUnlessRevoked` |
-| `TestPipeThatBeginsInAPauseOfSurroundOpus` | `TestPipeThatBeginsInAPauseOfSurroundOpusReportsAnError` |
 | `TestPublishingResumesWhenOneOfTwoCrashedReplicasReturns` | `TestOneOfTwoCrashedReplicasWaitsForAnOperator` |
 | `TestRestoreWithoutAnyWitnessReusesNoSequenceNumber` | `TestRestoreKeepsLostSequenceNumbersOnlyWithAWitness` |
-| `TestTargetDurationNeverChanges` | `TestTargetDurationRisesOnlyForASegmentThatExceedsIt` |
 
 ## Beyond those names
 

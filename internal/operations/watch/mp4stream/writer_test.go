@@ -70,10 +70,8 @@ func TestRecordingThatBeginsInAnAudioPauseGainsTheAudio(t *testing.T) {
 }
 
 // The header is sent before the channel count is known, and none fits both (journal/bug-mp4-recording-audio-pause.md).
-func TestPipeThatBeginsInAPauseOfSurroundOpusReportsAnError(t *testing.T) {
+func TestPipeThatBeginsInAPauseOfSurroundOpus(t *testing.T) {
 	for _, audioOptions := range []string{"libopus -ac 6", "libopus -ac 8"} {
-		if err := recordAfterPause(t, io.Discard, "opus", audioOptions); err == nil || !strings.Contains(err.Error(), "codecs have changed") {
-			t.Errorf("%s: got the error %v, expected one about changed codecs", audioOptions, err)
-		}
+		testutil.ExpectFailure(t, "piped-mp4-cannot-gain-audio", `codecs have changed`, func() error { return recordAfterPause(t, io.Discard, "opus", audioOptions) })
 	}
 }
