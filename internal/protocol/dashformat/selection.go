@@ -83,6 +83,7 @@ func (s *Selection) SetClock(now time.Time, newest *media.Entry, age, position t
 	// lateness, which makes Shaka Player start too early, so it is only the part that the MPD would no longer list.
 	lateness := max(0, age-newest.TargetDuration)
 	switch s.Kind {
+	case Live, Clip:
 	case Replay:
 		lateness = 0
 	case Rewind:
