@@ -248,12 +248,14 @@ export class ViewerSource extends EventTarget {
     const time = Math.min(next.start + offsetSeconds, edge, video.duration);
     const hasPassedSkip = shown && playhead.sequence - getSequence(shown) > next.sn - shown.sn;
     const [behindSeconds, slackSeconds] = [time - currentTime, Math.max(0, playhead.slackSeconds - MIN_SLACK_SECONDS)];
-    const needsJump = behindSeconds > (hasPassedSkip ? 0 : slackSeconds) + (this.#hasJumped || isStarting ? 0 : MIN_SLACK_SECONDS);
+    // A seek to the end of the playlist shows no frame until the next segment arrives, which a frozen playhead waits for.
+    const landingTime = playhead.speed === 0 && !hasPassedSkip ? Math.min(time, edge - MIN_BUFFER_SECONDS) : time;
+    const needsJump = landingTime - currentTime > (hasPassedSkip ? 0 : slackSeconds) + (this.#hasJumped || isStarting ? 0 : MIN_SLACK_SECONDS);
     this.#hasJumped = false;
     // A slow device takes long to seek, and would trail again at once, so the jump leads by up to 1 s.
     const leadSeconds = Math.max(0, Math.min(2 * (behindSeconds - MIN_SLACK_SECONDS), 1, getBufferedSeconds(video, time) - MIN_BUFFER_SECONDS));
     // A picture that trails a slow playhead already has the buffer that the viewer is gaining.
-    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? time + leadSeconds : undefined };
+    return { time, slackSeconds, speed: behindSeconds > MIN_SLACK_SECONDS ? 1 : playhead.speed, jumpTime: needsJump ? landingTime + leadSeconds : undefined };
   }
 
   /**

@@ -27,6 +27,9 @@ for (const [name, sequences, playhead, expectedJumpTime, played = [{}]] of [
   ["a playhead beyond the slack", [66, 67], { sequence: 67, offsetSeconds: 1, hasJumped: false }, 3],
   ["a jump over skipped segments", [66, 71], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
   ["a jump to a segment that has not arrived", [66], { sequence: 71, offsetSeconds: 0, hasJumped: true }, 2],
+  ["a playhead that has frozen at the end up to its last frames", [66, 67], { sequence: 67, offsetSeconds: 2, hasJumped: false }, 3.5],
+  ["a playhead that waits for the next segment up to the last frames", [66, 67], { sequence: 68, offsetSeconds: 0, hasJumped: false }, 3.5],
+  ["a playhead that has frozen at the end without a seek back", [66], { sequence: 67, offsetSeconds: 0, hasJumped: true, slackSeconds: 0 }, undefined],
   ["a playhead just beyond the slack by its speed", [66, 67], { sequence: 67, offsetSeconds: 0.5, hasJumped: false }, undefined],
   ["that playhead by a seek before the first frame", [66, 67], { sequence: 67, offsetSeconds: 0.5, hasJumped: false }, 2.5, []],
 ]) {
