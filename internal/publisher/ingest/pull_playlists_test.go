@@ -80,6 +80,8 @@ func TestPullAirsEachSegmentOnceThroughUnusualPlaylists(t *testing.T) {
 			servers: []modelServer{{faults: failBetween(21*second, modelEndTime)}, {encoder: 1}}, listings: []serverListing{{0, []int{0}}, {21 * second, []int{1}}},
 			editFile: removeText("ish", 21*second, modelEndTime),
 		},
+		"only server is replaced while it works": {servers: twoEncoders, listings: []serverListing{{0, []int{0}}, {21 * second, []int{1}}}},
+		"audio is renamed":                       {servers: []modelServer{{}, {}}, listings: []serverListing{{0, []int{0}}, {21 * second, []int{1}}}, maxSessionCount: 1},
 		"primary returns after the backup has ended": {
 			servers: []modelServer{{faults: failBetween(13*second, 39*second)}, {encoder: 1, faults: []serverFault{{faultEnds, "", 29 * second, modelEndTime}}}},
 		},

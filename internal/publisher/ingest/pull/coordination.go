@@ -32,6 +32,9 @@ type trackStatus struct {
 	fetched        position
 	fetchedContext context.Context
 	isHeld         bool
+	// isAddition means audio or subtitles that a running stream has gained. addedBoundary is nil, or the first video since.
+	isAddition    bool
+	addedBoundary *boundary
 }
 
 // isUndecided reports whether the track has stalled, and has seen no playlist since pollTime.

@@ -224,10 +224,12 @@ func (l *locator) classifyUnknown(isNameDisproved bool) location {
 }
 
 // findStartIndex returns the index from which the playlist of a restarted origin is passed on, which is the media after the last record. Another host's can have run all along.
-func (l *locator) findStartIndex() int {
+func (l *locator) findStartIndex(seen *observation) int {
 	duration := l.now.Sub(l.LiveTime)
 	if l.host == l.Host {
 		duration += startSegmentCount * l.playlist.targetDuration // An encoder can begin with a burst.
+	} else if seen.advanceCount > 0 && seen.hasAdvancedTo(l.playlist) {
+		duration = seen.listTime.Sub(l.LiveTime)
 	}
 	index := len(l.playlist.segments) - 1
 	for duration -= l.playlist.segments[index].duration; index > 0 && duration > l.playlist.segments[index-1].duration/2; index-- {

@@ -59,8 +59,6 @@ type origin struct {
 	retiredDirectories []string
 	// restartTime is when a track has first noticed the origin's last restart.
 	restartTime time.Time
-	// restartBoundary is nil, or where a video track has last begun a generation.
-	restartBoundary *boundary
 	selection
 }
 
@@ -128,10 +126,15 @@ func (o *origin) setTracks(ctx context.Context, playlist *multivariantPlaylist, 
 		return addresses[directory] == nil
 	})
 	o.setServers(addresses)
+	hasVideo := o.hasTrack((*track).hasPassedVideo)
 	for directory := range addresses {
 		if o.tracks[directory] == nil {
 			added := o.newTrack(ctx, directory, playlist.types[directory])
 			o.tracks[directory] = added
+			if added.isAddition = hasVideo && (added.isAudio || added.isText) && !added.hasRecords(); added.isAddition && !o.isRedundant() {
+				// The URLs that the other tracks have kept can be those of another encoder.
+				o.renewSelectionContext(ctx)
+			}
 			followers.Go(func() {
 				if added.followPlaylist(added.lifetime); ctx.Err() == nil {
 					o.retireTrack(directory)

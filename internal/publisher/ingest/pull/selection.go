@@ -212,6 +212,11 @@ func (o *origin) applyMove(ctx context.Context, m *move) {
 	for _, t := range o.tracks {
 		t.graceTime = now.Add(m.measureLag())
 	}
+	o.renewSelectionContext(ctx)
+}
+
+// renewSelectionContext makes all tracks take their newest URLs. The caller holds the origin's mutex.
+func (o *origin) renewSelectionContext(ctx context.Context) {
 	o.endSelection()
 	o.selectionContext, o.endSelection = context.WithCancel(ctx)
 }

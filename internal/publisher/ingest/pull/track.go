@@ -204,7 +204,7 @@ func (t *track) findNextSegment(ctx context.Context, playlist *mediaPlaylist, po
 	if isRestart, err := t.decideRestart(ctx, l, found, next.isVerified); err != nil {
 		return nil, err
 	} else if isRestart {
-		next.index, next.isRestart = l.findStartIndex(), true
+		next.index, next.isRestart = l.findStartIndex(&t.seen), true
 		next.number = playlist.segments[next.index].sequence
 		return next, nil
 	} else if found.verdict != verdictContinues {
@@ -323,8 +323,10 @@ func (t *track) commitRecord(next *cursor, passed position, isFetched bool) (isC
 	if t.updateGeneration(next.isRestart); next.isRestart && t.hasTimedContent(passed.content) {
 		t.Records = nil // The encoder repeats its bytes, which would all look stale.
 	}
-	if next.isRestart && !t.isAudio && !t.isText {
-		t.origin.restartBoundary = &boundary{Reference: passed}
+	for _, other := range t.origin.tracks {
+		if other.isAddition && other.addedBoundary == nil && !t.isAudio && !t.isText {
+			other.addedBoundary = &boundary{Reference: passed}
+		}
 	}
 	if next.isRestart && !isFetched {
 		t.ProgressTime = time.Now() // decideRestart must not follow the same restart again.

@@ -123,14 +123,16 @@ func (t *track) canBegin(ctx context.Context, playlist *mediaPlaylist) (bool, er
 	return err == nil && (isFitting || !isKnown && hasAdvanced), err
 }
 
-// awaitsVideo reports whether t is audio or subtitles that the multivariant playlist has added, and no video has reached ingest since.
-// Only that shows whether its encoder is a new one. The caller holds the origin's mutex.
+// awaitsVideo reports whether t is an added track, and no video has reached ingest since. Only that shows whether its encoder is a new one.
+// The caller holds the origin's mutex.
 func (t *track) awaitsVideo() bool {
-	isVideo := func(other *track) bool { return !other.isAudio && !other.isText && other.passed.hasRecords() }
-	return !t.hasRecords() && (t.isAudio || t.isText) && t.origin.hasTrack(isVideo) && !t.origin.hasTrack(func(other *track) bool {
-		return isVideo(other) && !other.passed.ProgressTime.Before(t.graceTime) && other.ingestedGeneration == t.origin.generation
-	})
+	return t.isAddition && !t.hasRecords() && t.origin.hasTrack((*track).hasPassedVideo) && (t.addedBoundary == nil || !t.origin.hasTrack(func(other *track) bool {
+		return other.hasPassedVideo() && other.ingestedGeneration == t.origin.generation
+	}))
 }
+
+// hasPassedVideo requires the origin's mutex.
+func (t *track) hasPassedVideo() bool { return !t.isAudio && !t.isText && t.passed.hasRecords() }
 
 func (t *track) readNewestPosition(ctx context.Context, playlist *mediaPlaylist) (position, error) {
 	return readNewestPosition(playlist, t.seen.listTime, func(index int) (content, error) { return t.contents.readContent(ctx, t.origin, playlist, index) })
@@ -165,21 +167,16 @@ func (t *track) findBeginning(ctx context.Context, next *cursor) (*cursor, error
 	return next, nil
 }
 
-// alignFirstIndex returns the segment with which another track has just begun or restarted, or else index. Each has waited for canBegin from another time on.
+// alignFirstIndex returns the segment with which another track has just begun, or that at addedBoundary, or else index. Each has waited for canBegin from another time on.
 func (t *track) alignFirstIndex(ctx context.Context, playlist *mediaPlaylist, index int) int {
 	o, isRedundant := t.origin, false
-	var restart *boundary
-	t.updateStatus(func() {
-		if isRedundant = o.isRedundant(); time.Since(o.restartTime) < reportedStallCount*t.targetDuration {
-			restart = o.restartBoundary
-		}
-	})
-	if !isRedundant && restart == nil {
+	var added *boundary
+	if t.updateStatus(func() { isRedundant, added = o.isRedundant(), t.addedBoundary }); !isRedundant && added == nil {
 		return index
 	}
 	newest, _ := t.readNewestPosition(ctx, playlist) // Without its content, dates and numbers decide.
 	if !isRedundant {
-		return min(restart.findIndex(playlist, newest), len(playlist.segments)-1)
+		return added.findIndex(playlist, newest)
 	}
 	t.updateStatus(func() {
 		if o.start == nil || time.Since(o.start.Reference.ListTime) > reportedStallCount*t.targetDuration {
