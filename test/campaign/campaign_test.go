@@ -42,8 +42,9 @@ var (
 	seed                = flag.Uint64("seed", 1, "seed of the faults and the audience")
 	faultCount          = flag.Int("faults", 0, "run the long form, with at least this many faults")
 	soakDuration        = flag.Duration("soak", 0, "run the long form for this long, and check that resource use levels off")
-	roundGroup          = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, machine, publisher or external")
+	roundGroup          = flag.String("rounds", "", "with -faults or -soak, run only one group of rounds: outage, cpu, foreign, rebalancing, server, machine, operator, publisher or external")
 	outputDirectory     = flag.String("output", "", "keep the logs and record.json in this new directory")
+	sourceDirectory     = flag.String("source", "../..", "source tree from which the nodes are built")
 	previousDirectory   = flag.String("upgrade-from", "", "source tree of an earlier version, from which the run first upgrades by the steps of CHANGELOG.md; needs -browser")
 	playerDirectory     = flag.String("browser", "", "add three Chromium pages with the player that npm has built in this repository root, given as an absolute path")
 	hasServiceAddresses = flag.Bool("service-addresses", false, "give each edge and steering node a service address and a supervisor")
@@ -125,7 +126,7 @@ func rerunInNamespaces(t *testing.T) {
 		requireSuccess(t, os.Mkdir(directory, 0o700))
 	}
 	options := newSandboxOptions(directory)
-	buildExecutable(t, "../..", options.Executable, isLongForm())
+	buildExecutable(t, *sourceDirectory, options.Executable, isLongForm())
 	if options.PreviousExecutable != "" {
 		buildExecutable(t, *previousDirectory, options.PreviousExecutable, false)
 	}
@@ -192,8 +193,8 @@ func listRequiredChecks() []string {
 	if *recordPath == "" { // A record of TestObserve has no video.
 		names = append(names, check.Ingest)
 	}
-	if *hasServiceAddresses && (*roundGroup == "machine" || *roundGroup == "" && *faultCount >= fullFaultCount) {
-		names = append(names, check.OneHolder, check.Takeover)
+	if *hasServiceAddresses && (*roundGroup == "machine" || *roundGroup == "operator" || *roundGroup == "" && *faultCount >= fullFaultCount) {
+		names = append(names, check.OneHolder, check.Takeover, check.Vacancy)
 	}
 	if *roundGroup != "" {
 		return names

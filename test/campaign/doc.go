@@ -24,6 +24,11 @@
 //   - The encoders: A clean stop that ends their channels, and a restart.
 //   - The viewers' NAT: Another public address for every UDP socket.
 //
+// With service addresses, the rounds of the group "operator" also strike one edge and one steering node at a time:
+//
+//   - The operator: A drain, spillway restart, an edge's removal and addition, a refused reload and a reverted one.
+//   - A machine: A lost carrier, a link flap, a recreated interface, deleted addresses, flushed rules and a restarted supervisor.
+//
 // The long form fails on any violation, and if a check had no case. The short form shares its cores, so it is skipped if it
 // misses only time bounds on a measurably busy machine. CI therefore also runs it alone, with -idle-machine.
 package campaign

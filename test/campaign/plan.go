@@ -99,9 +99,9 @@ type planner struct {
 	pendingShapes, repeatedShapes []roundShape
 }
 
-func newPlanner(seed uint64, isLongForm bool, roundGroup string) (p *planner, err error) {
+func newPlanner(seed uint64, isLongForm, hasServiceAddresses bool, roundGroup string) (p *planner, err error) {
 	p = &planner{random: newRandom(seed), isLongForm: isLongForm, unusedFaults: map[record.Role][]record.FaultKind{}}
-	p.pendingShapes, p.repeatedShapes, err = listRoundShapes(seed, roundGroup)
+	p.pendingShapes, p.repeatedShapes, err = listRoundShapes(seed, roundGroup, hasServiceAddresses)
 	return p, err
 }
 
@@ -140,7 +140,9 @@ func (p *planner) drawFaults(shape roundShape) (faults []plannedFault) {
 		case shape.surge != noSurge:
 			fault.delay = drawDuration(p.random, surgeDuration/2, surgeDuration)
 		}
-		if fault.kind == "" {
+		if len(template.kinds) > 0 {
+			fault.kind = template.kinds[p.random.IntN(len(template.kinds))]
+		} else if fault.kind == "" {
 			fault.kind = p.drawKind(fault.role, faults)
 		}
 		fault.delay += shape.delay

@@ -11,7 +11,7 @@ import (
 
 func drawRounds(seed uint64, faultCount int) []round {
 	var rounds []round
-	for plan := testutil.RequireValue(newPlanner(seed, true, "")); faultCount > 0; {
+	for plan := testutil.RequireValue(newPlanner(seed, true, false, "")); faultCount > 0; {
 		next := plan.drawRound()
 		rounds, faultCount = append(rounds, next), faultCount-len(next.faults)-len(next.sequel)
 	}
@@ -48,5 +48,29 @@ func TestPlanCoversEveryFaultWithinTheFaultModel(t *testing.T) {
 				t.Errorf("seed %d: role %s has faults %v, expected %v", seed, role, usedKinds[role], kinds)
 			}
 		}
+	}
+}
+
+func TestOperatorRoundsNeedServiceAddressesAndLeaveTheShortFormAlone(t *testing.T) {
+	if _, err := newPlanner(1, true, false, operatorGroup); err == nil {
+		t.Error("expected an error without service addresses")
+	}
+	plain, extended := testutil.RequireValue(newPlanner(1, false, false, "")), testutil.RequireValue(newPlanner(1, false, true, ""))
+	for range shortRounds {
+		if !reflect.DeepEqual(plain.drawRound(), extended.drawRound()) {
+			t.Error("service addresses change the rounds of the short form")
+		}
+	}
+}
+
+func TestFullPlanWithServiceAddressesHasEveryStepOfTheOperator(t *testing.T) {
+	missing := []record.FaultKind{record.FaultDrain, record.FaultDrainedRuleFlush, record.FaultRemoval, record.FaultRefusedReload, record.FaultRevertedReload}
+	for plan, faultCount := testutil.RequireValue(newPlanner(1, true, true, "")), 0; faultCount < 200; {
+		next := plan.drawRound()
+		faultCount += len(next.faults) + len(next.sequel)
+		missing = slices.DeleteFunc(missing, func(kind record.FaultKind) bool { return kind == next.faults[0].kind })
+	}
+	if len(missing) > 0 {
+		t.Errorf("200 faults lack %v", missing)
 	}
 }

@@ -59,7 +59,7 @@ type runner struct {
 // the campaign could not continue; the record then covers the time before it.
 func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	run = &record.Record{SegmentDuration: segmentDuration, EgressSamples: map[string][]record.EgressSample{}, EdgeRegions: map[string]string{}}
-	plan, err := newPlanner(options.Seed, options.IsLongForm, options.RoundGroup)
+	plan, err := newPlanner(options.Seed, options.IsLongForm, options.HasServiceAddresses, options.RoundGroup)
 	if err != nil {
 		return run, err
 	}

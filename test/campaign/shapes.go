@@ -9,10 +9,14 @@ import (
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
+const operatorGroup = "operator"
+
 // faultShape is one fault of a roundShape. An empty role or kind is drawn at random.
 type faultShape struct {
 	role record.Role
 	kind record.FaultKind
+	// kinds, if set, limits the draw of an empty kind.
+	kinds []record.FaultKind
 	// isSimultaneous makes the fault begin together with the other such faults of its round, after all the rest have begun.
 	isSimultaneous bool
 	// followsOutage makes the fault begin within maxBacklogDelay after the first end among the simultaneous faults, which precede it in its roundShape.
@@ -71,6 +75,17 @@ var (
 	edgeKillDuringReturn           = roundShape{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultKill}}, delay: rebalancingDelay, extension: outageExtension}
 	steeringFaultDuringRebalancing = roundShape{faults: []faultShape{steeringFault}, delay: rebalancingDelay}
 
+	machineChanges = []record.FaultKind{
+		record.FaultCarrierLoss, record.FaultLinkFlap, record.FaultInterfaceRecreation, record.FaultAddressDeletion, record.FaultRuleFlush,
+		record.FaultSupervisorRestart, record.FaultTerminate, record.FaultRestart,
+	}
+	machineStops          = []record.FaultKind{record.FaultCarrierLoss, record.FaultInterfaceRecreation, record.FaultPowerLoss}
+	edgeMachineChange     = faultShape{role: record.RoleEdge, kinds: machineChanges}
+	steeringMachineChange = faultShape{role: record.RoleSteering, kinds: machineChanges}
+	changedMachines       = roundShape{faults: []faultShape{edgeMachineChange, steeringMachineChange}}
+	// stoppedMachines needs two takeovers, and so shows whether an earlier step has left the voters intact.
+	stoppedMachines = roundShape{faults: []faultShape{{role: record.RoleEdge, kinds: machineStops}, {role: record.RoleSteering, kinds: machineStops}}}
+
 	// shortRounds are the whole short form.
 	shortRounds = []roundShape{
 		{faults: []faultShape{edgeFault, originFault, shieldFault}, surge: fittingSurge},
@@ -114,6 +129,17 @@ var (
 		{faults: []faultShape{edgeFault, steeringFault}, surge: fittingSurge},
 		{faults: []faultShape{edgeFault, edgeFault, edgeFault, steeringFault, steeringFault}},
 	}
+	// operatorRounds need service addresses. With at most one edge and one steering node at a time, no check excuses a viewer.
+	// A step that changes the file is alone, because a node that restarted would read it.
+	operatorRounds = []roundShape{
+		{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultRefusedReload}}, sequel: &stoppedMachines},
+		{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultDrainedRuleFlush}, steeringMachineChange}, extension: outageExtension},
+		{faults: changedMachines.faults, surge: fittingSurge, sequel: &changedMachines},
+		{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultRevertedReload}}, sequel: &stoppedMachines},
+		{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultRemoval}}, extension: overloadExtension, sequel: &changedMachines},
+		{faults: []faultShape{{role: record.RoleEdge, kind: record.FaultDrain}, steeringMachineChange}, surge: fittingSurge, sequel: &changedMachines},
+		{faults: changedMachines.faults, sequel: &changedMachines},
+	}
 	publisherRounds = []roundShape{{faults: []faultShape{publisherFault, publisherFault, originFault, edgeFault}}}
 	foreignRounds   = []roundShape{
 		// No running replica vouches for the current log.
@@ -147,16 +173,26 @@ var (
 
 	roundGroups = map[string][]roundShape{
 		"outage": outageRounds, "cpu": cpuRounds, "foreign": foreignRounds, "rebalancing": rebalancingRounds, "server": serverRounds, "publisher": publisherRounds,
-		"external": externalRounds, "machine": machineRounds,
+		"external": externalRounds, "machine": machineRounds, operatorGroup: operatorRounds,
 	}
 )
 
 // listRoundShapes returns the first cycle of a plan, and the one that it then repeats.
 // A run has time for one outage of minutes, and three consecutive seeds have one of the origin, a region and the publishers.
-func listRoundShapes(seed uint64, group string) (first, repeated []roundShape, err error) {
+// The seed also selects the first of operatorRounds, because a deployment that does not recover from one ends the run.
+func listRoundShapes(seed uint64, group string, hasServiceAddresses bool) (first, repeated []roundShape, err error) {
+	if group == operatorGroup {
+		if !hasServiceAddresses {
+			return nil, nil, fmt.Errorf("the group of rounds %q needs service addresses", group)
+		}
+		return operatorRounds[seed%uint64(len(operatorRounds)):], operatorRounds, nil
+	}
 	if group == "" {
 		repeated = slices.Concat(shortRounds, foreignRounds, externalRounds, mixedRounds, cpuRounds, rebalancingRounds,
 			slices.Repeat(serverRounds, 2), slices.Repeat(publisherRounds, 3))
+		if hasServiceAddresses {
+			repeated = append(repeated, operatorRounds...)
+		}
 		return append(slices.Clone(repeated), outageRounds[seed%uint64(len(outageRounds))]), repeated, nil
 	}
 	if roundGroups[group] == nil {

@@ -40,6 +40,7 @@ const (
 	Upgrade     = "upgrade"
 	OneHolder   = "one_holder"
 	Takeover    = "takeover"
+	Vacancy     = "vacancy"
 
 	Revocation     = "revocation"
 	RevocationList = "revocation_list"
@@ -144,6 +145,7 @@ func CheckRecord(run *record.Record) *Result {
 	c.checkUpgrade()
 	c.checkHolders()
 	c.checkTakeovers()
+	c.checkVacancies()
 	c.checkRevocationLists()
 	c.checkSessionLines()
 	c.checkFillerTimes()

@@ -20,6 +20,7 @@ const (
 var stopsServing = []record.FaultKind{
 	record.FaultKill, record.FaultTerminate, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate,
 	record.FaultDropInbound, record.FaultDropOutbound, record.FaultCutDownstream, record.FaultCutBackbone,
+	record.FaultCarrierLoss, record.FaultInterfaceRecreation, record.FaultSupervisorRestart, record.FaultRemoval,
 }
 
 // checkFailover evaluates the segment that follows the last one from a dead edge.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ const maxTakeoverTime = 2 * time.Second
 // stopsMachine lists the faults after which another machine must take a node's service address.
 var stopsMachine = []record.FaultKind{
 	record.FaultKill, record.FaultTerminate, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate, record.FaultDropInbound, record.FaultDropOutbound,
+	record.FaultCarrierLoss, record.FaultInterfaceRecreation,
 }
 
 // checkHolders requires that no two machines answer one ARP request, under any fault. Each change of the holder is a case.
@@ -50,6 +52,48 @@ func (c *checker) checkTakeovers() {
 			c.addTimeViolation(Takeover, period, takeoverTime-period.End, "no machine took the address of %s in time after %s", fault.Node, fault.Kind)
 		}
 	}
+}
+
+// checkVacancies requires that no address is without a holder for maxTakeoverTime, while at most one edge and one steering node are faulty.
+// Each interruption of the replies is a case, and so is the end of the run.
+func (c *checker) checkVacancies() {
+	var endTime time.Duration
+	lastReplyTimes := map[string]time.Duration{}
+	for _, holding := range c.run.Holdings {
+		if lastReplyTime, wasHeld := lastReplyTimes[holding.Owner]; wasHeld {
+			c.checkVacancy(holding.Owner, record.Interval{Start: lastReplyTime, End: holding.Start})
+		}
+		lastReplyTimes[holding.Owner], endTime = max(lastReplyTimes[holding.Owner], holding.End), max(endTime, holding.End)
+	}
+	for _, owner := range slices.Sorted(maps.Keys(lastReplyTimes)) {
+		c.checkVacancy(owner, record.Interval{Start: lastReplyTimes[owner], End: endTime})
+	}
+}
+
+func (c *checker) checkVacancy(owner string, period record.Interval) {
+	faults := c.listFaults(period)
+	if hasRepeatedRole(faults) || c.run.EdgeRegions[owner] == "" && hasTwoStopsInARegion(faults) || slices.ContainsFunc(faults, func(fault record.Fault) bool {
+		return fault.IsRegional || fault.Role != record.RoleEdge && fault.Role != record.RoleSteering
+	}) {
+		return
+	}
+	c.CaseCounts[Vacancy]++
+	if excess := period.End - period.Start - maxTakeoverTime; excess > 0 {
+		c.addTimeViolation(Vacancy, period, excess, "no machine held the address of %s since %.2fs, under faults %v", owner, period.Start.Seconds(), faults)
+	}
+}
+
+// hasTwoStopsInARegion reports whether the address of a steering node may lack a quorum. It has three voters, and that of an edge has five.
+func hasTwoStopsInARegion(faults []record.Fault) bool {
+	stopCounts := map[string]int{}
+	for _, fault := range faults {
+		if slices.Contains(stopsMachine, fault.Kind) || fault.Kind.EndsProcess() {
+			if stopCounts[fault.Region]++; stopCounts[fault.Region] > 1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // strandsPinnedPlayer reports whether fault leaves session, which keeps its URLs, without service: its address is lost with its

@@ -25,7 +25,7 @@ const (
 )
 
 // deaths lists the faults after which neither steering nor viewers hear from an edge.
-var deaths = []record.FaultKind{record.FaultKill, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate}
+var deaths = []record.FaultKind{record.FaultKill, record.FaultPause, record.FaultPowerLoss, record.FaultIsolate, record.FaultCarrierLoss, record.FaultInterfaceRecreation}
 
 func isRebalancing(event record.Event) bool {
 	return event.Type == record.EventEdge && event.Detail == record.MoveRebalance

@@ -65,6 +65,38 @@ const (
 	FaultOtherReplica FaultKind = "other_replica_disk"
 )
 
+// The changes of a machine with a service address.
+const (
+	// FaultCarrierLoss disables the machine's port on the switch.
+	FaultCarrierLoss FaultKind = "carrier_loss"
+	// FaultLinkFlap sets the machine's interface down, and up again at once.
+	FaultLinkFlap FaultKind = "link_flap"
+	// FaultInterfaceRecreation deletes the machine's interface, and creates one with the same name and addresses.
+	FaultInterfaceRecreation FaultKind = "interface_recreation"
+	// FaultAddressDeletion deletes every service address that the machine has.
+	FaultAddressDeletion FaultKind = "address_deletion"
+	// FaultRuleFlush runs `nft flush ruleset`.
+	FaultRuleFlush FaultKind = "rule_flush"
+	// FaultSupervisorRestart kills the supervisor and its node, and starts it again at once.
+	FaultSupervisorRestart FaultKind = "supervisor_restart"
+)
+
+// The operator's steps. A command with another result than the documented one is a Failure.
+const (
+	// FaultRestart runs `spillway restart`.
+	FaultRestart FaultKind = "restart"
+	// FaultDrain runs `spillway drain`, and cancels the drain.
+	FaultDrain FaultKind = "drain"
+	// FaultDrainedRuleFlush is FaultRuleFlush during FaultDrain, while the rules fence the machine.
+	FaultDrainedRuleFlush FaultKind = "drained_rule_flush"
+	// FaultRemoval removes an edge from the deployment, with or without a drain, and adds it again.
+	FaultRemoval FaultKind = "removal"
+	// FaultRefusedReload renames the regions in the file, which every edge and steering node must refuse.
+	FaultRefusedReload FaultKind = "refused_reload"
+	// FaultRevertedReload gives an edge wrong ports for all other nodes, which `spillway reload` must revert.
+	FaultRevertedReload FaultKind = "reverted_reload"
+)
+
 // HasForeignLog reports whether the replica must archive the data directory that the fault gives it.
 func (k FaultKind) HasForeignLog() bool { return k == FaultOtherDeployment || k == FaultOtherTimeline }
 
@@ -75,7 +107,7 @@ func (k FaultKind) LosesData() bool {
 
 // EndsProcess reports whether the fault restarts the process.
 func (k FaultKind) EndsProcess() bool {
-	return k == FaultKill || k == FaultTerminate || k == FaultPowerLoss || k.LosesData()
+	return k == FaultKill || k == FaultTerminate || k == FaultPowerLoss || k == FaultSupervisorRestart || k.LosesData()
 }
 
 // Fault is an injected fault. Its interval ends when every node is ready again.

@@ -30,6 +30,8 @@ var (
 // undoFunc ends a fault.
 type undoFunc func() error
 
+func undoNothing() error { return nil }
+
 // InjectFault applies kind to the node, and ends it after duration. It records the start,
 // and returns the fault without its end. random draws the fault's details.
 func (n *Node) InjectFault(kind record.FaultKind, duration time.Duration, random *rand.Rand) (record.Fault, error) {
@@ -85,6 +87,10 @@ func (n *Node) beginFault(kind record.FaultKind, endTime time.Time, random *rand
 		return n.overloadProcessor(random)
 	case record.FaultClockSkew:
 		return func() error { return n.setClockOffset(0) }, n.setClockOffset(clockOffsets[random.IntN(len(clockOffsets))])
+	case record.FaultCarrierLoss, record.FaultLinkFlap, record.FaultInterfaceRecreation, record.FaultAddressDeletion, record.FaultRuleFlush, record.FaultSupervisorRestart:
+		return n.beginMachineChange(kind)
+	case record.FaultRestart, record.FaultDrain, record.FaultDrainedRuleFlush, record.FaultRemoval, record.FaultRefusedReload, record.FaultRevertedReload:
+		return n.beginOperatorStep(kind, random)
 	default:
 		return n.beginDiskFault(kind, endTime, random)
 	}
@@ -121,7 +127,7 @@ func (n *Node) beginDiskFault(kind record.FaultKind, endTime time.Time, random *
 	case record.FaultHungDisk:
 		return n.disk.freeze()
 	case record.FaultSlowDisk:
-		return func() error { return nil }, n.disk.throttleUntil(endTime)
+		return undoNothing, n.disk.throttleUntil(endTime)
 	default:
 		return nil, fmt.Errorf("unknown fault kind %q", kind)
 	}

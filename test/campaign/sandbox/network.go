@@ -29,6 +29,8 @@ const (
 	lossyViewerPercent = 5
 	lossyUserTable     = 3
 	namespaceDirectory = "/run/netns"
+
+	enableInterfaceCommands = "link set eth0 up\nroute add default via " + ViewerAddress
 )
 
 // filterCount numbers the nftables tables, so that overlapping filters are removed independently.
@@ -64,6 +66,16 @@ func enableARPReplies(newCommand commandFactory) error {
 
 // MeasureEgress returns the number of bytes that the router has received from the node, with their headers.
 func (n *Node) MeasureEgress() (int64, error) {
+	n.egress.Lock()
+	defer n.egress.Unlock()
+	if n.egress.isInterfaceDeleted {
+		return n.egress.earlierByteCount, nil
+	}
+	byteCount, err := n.readEgressCounter()
+	return n.egress.earlierByteCount + byteCount, err
+}
+
+func (n *Node) readEgressCounter() (int64, error) {
 	counters, err := os.ReadFile("/proc/net/dev")
 	if err != nil {
 		return 0, err
@@ -90,23 +102,22 @@ func (n *Node) newCommand(program string, arguments ...string) *exec.Cmd {
 }
 
 func (n *Node) connectToRouter() error {
+	return runSteps(
+		func() error { return runBatch(exec.Command, "netns add "+n.Name) },
+		func() error { return enableARPReplies(n.newCommand) },
+		n.createInterface)
+}
+
+func (n *Node) createInterface() error {
 	hardwareAddress := fmt.Sprintf(hardwareAddressFormat, slices.Index(n.sandbox.nodes, n))
 	err := runBatch(exec.Command, append([]string{
-		"netns add " + n.Name,
 		fmt.Sprintf("link add %[1]s type veth peer name eth0 address %[2]s netns %[1]s", n.Name, hardwareAddress),
 		"link set " + n.Name + " up",
 	}, n.listRouterCommands()...)...)
 	if err != nil {
 		return err
 	}
-	if err := enableARPReplies(n.newCommand); err != nil {
-		return err
-	}
-	return runBatch(n.newCommand,
-		"link set lo up",
-		fmt.Sprintf("address add %s peer %s dev eth0", n.Host, ViewerAddress),
-		"link set eth0 up",
-		"route add default via "+ViewerAddress)
+	return runBatch(n.newCommand, "link set lo up", fmt.Sprintf("address add %s peer %s dev eth0", n.Host, ViewerAddress), enableInterfaceCommands)
 }
 
 func runBatch(newCommand commandFactory, lines ...string) error {

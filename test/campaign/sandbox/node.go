@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,6 +37,14 @@ type Node struct {
 	// listArguments returns the command line of the next start.
 	listArguments  func() []string
 	emptyDiskCount int
+	// restartCount is the number of `spillway restart` commands for the node.
+	restartCount int
+	// egress continues the count of MeasureEgress across the deletion of an interface.
+	egress struct {
+		sync.Mutex
+		earlierByteCount   int64
+		isInterfaceDeleted bool
+	}
 	// running is nil while a fault has stopped the process.
 	running atomic.Pointer[process.Process]
 }

@@ -36,6 +36,7 @@ const (
 	nodePort   = "7000"
 	viewerPort = "8000"
 	ingestPort = "8080"
+	unusedPort = "7001"
 	// ingestToken is not a secret, because nothing outside the sandbox can reach the publisher.
 	ingestToken = "campaign-ingest-token"
 )

@@ -43,7 +43,7 @@ func (n *Node) listRouterCommands() []string {
 		return []string{fmt.Sprintf("address add %s peer %s dev %s", ViewerAddress, n.Host, n.Name)}
 	}
 	device := " dev " + lan.InterfaceName
-	return []string{"link set " + n.Name + " master " + lan.InterfaceName, "route add " + n.Host + device, "route add " + n.serviceHost + device}
+	return []string{"link set " + n.Name + " master " + lan.InterfaceName, "route replace " + n.Host + device, "route replace " + n.serviceHost + device}
 }
 
 func (n *Node) listServiceAddresses() []netip.Addr {
@@ -68,14 +68,20 @@ func (n *Node) ListProcessIDs() []int {
 	return processIDs
 }
 
-// recordSupervisedExits records the exits that a supervisor has hidden. No fault strikes a node without its supervisor.
+// recordSupervisedExits records the exits that a supervisor has hidden. Only `spillway restart` ends a node without its supervisor.
 func (n *Node) recordSupervisedExits() error {
 	if n.serviceHost == "" {
 		return nil
 	}
 	log, err := os.ReadFile(n.getPath(".log"))
+	restartCount := n.restartCount
 	for line := range bytes.Lines(log) {
-		if bytes.Contains(line, []byte("node exited")) {
+		if !bytes.Contains(line, []byte("node exited")) {
+			continue
+		}
+		if restartCount > 0 && bytes.Contains(line, []byte(`"error":null`)) {
+			restartCount--
+		} else {
 			n.sandbox.recorder.AddFailure("%s exited by itself: %s", n.Name, bytes.TrimSpace(line))
 		}
 	}
