@@ -71,3 +71,20 @@ func TestPlayerOfThePreviousProcessIsNoJoin(t *testing.T) {
 		})
 	}
 }
+
+func TestPlayerThatReturnsAfterAHandoverIsNoJoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(3, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		time.Sleep(time.Second)
+		edge.Handler.CompleteHandover()
+		time.Sleep(time.Second)
+		for _, ticket := range []string{ticket, edge.issueTicket()} {
+			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)
+		}
+		if sum := qoe.SumGroups(edge.audience.ListCumulative(edge.GetTime())); sum.FailoverCount != 1 {
+			t.Errorf("the summary is %+v, expected one move, of the ticket from before the handover", sum)
+		}
+	})
+}

@@ -88,6 +88,8 @@ type session struct {
 	envelope atomic.Pointer[sessionEnvelope]
 	// player is replaced when an idle session is admitted, and so never during a request.
 	player *audience.StockPlayer
+	// mayHaveJoined is set if a handover has removed the sessions since the ticket was issued.
+	mayHaveJoined bool
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex

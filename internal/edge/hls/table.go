@@ -32,6 +32,8 @@ type sessionTable struct {
 	refusalTimes map[wire.SessionID]refusalPeriod
 	// admissions has an element after a session was added or refused.
 	admissions chan struct{}
+	// clearTime is that of the latest closeAllSessions.
+	clearTime time.Time
 }
 
 // findSession returns the admitted session of key, or nil, and marks it as active.
@@ -78,6 +80,7 @@ func (t *sessionTable) admitSession(key sessionKey, created *session, newest *me
 	s := t.sessions[key]
 	if s == nil {
 		s = created
+		s.mayHaveJoined = s.ticket.IssuedAt.Before(t.clearTime)
 		s.replayClock.raiseMaxPlayhead(t.pausedReplays.getMaxPlayhead(key))
 	} else if s.recordRequest(now) {
 		return s
@@ -134,6 +137,7 @@ func (t *sessionTable) closeAllSessions() {
 		s.mutex.Unlock()
 	}
 	clear(t.sessions)
+	t.clearTime = time.Now()
 }
 
 func (t *sessionTable) isEmpty() bool {
