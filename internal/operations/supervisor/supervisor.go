@@ -187,7 +187,7 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 			s.Logger.Info("stopped node", "node", child.node.Name, "error", err)
 			return
 		}
-		delay = computeRestartDelay(delay, time.Since(startTime))
+		delay = computeRestartDelay(delay, time.Since(startTime), err)
 		s.Logger.Warn("node exited; restarting it", "node", child.node.Name, "error", err, "delay", delay)
 		if delay > maxQueueDuration {
 			child.link.closeListeners()
@@ -199,10 +199,13 @@ func (s *Supervisor) restartUntilCancelled(ctx context.Context, child *child) {
 	}
 }
 
-// computeRestartDelay doubles previousDelay while a node keeps exiting soon after its start.
-func computeRestartDelay(previousDelay, runDuration time.Duration) time.Duration {
+// computeRestartDelay doubles previousDelay while a node keeps exiting soon after its start. A node exits without exitErr only on request.
+func computeRestartDelay(previousDelay, runDuration time.Duration, exitErr error) time.Duration {
 	if runDuration >= stableRunDuration {
 		return 0
+	}
+	if exitErr == nil {
+		return minRestartDelay
 	}
 	return min(max(2*previousDelay, minRestartDelay), maxRestartDelay)
 }

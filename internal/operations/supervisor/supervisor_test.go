@@ -104,11 +104,14 @@ func TestSupervisorFollowsTheNodeListAndStopsEdgesFirst(t *testing.T) {
 func TestRestartDelayDoublesInACrashLoopAndResetsAfterAStableRun(t *testing.T) {
 	var delay time.Duration
 	for _, expected := range []int64{100, 200, 400, 800, 1600, 3200, 5000, 5000} {
-		if delay = computeRestartDelay(delay, time.Second); delay.Milliseconds() != expected {
+		if delay = computeRestartDelay(delay, time.Second, errHung); delay.Milliseconds() != expected {
 			t.Fatalf("expected %d ms, got %v", expected, delay)
 		}
 	}
-	if delay = computeRestartDelay(delay, stableRunDuration); delay != 0 {
+	if next := computeRestartDelay(delay, time.Second, nil); next != minRestartDelay {
+		t.Errorf("expected %v after a requested exit, got %v", minRestartDelay, next)
+	}
+	if delay = computeRestartDelay(delay, stableRunDuration, errHung); delay != 0 {
 		t.Errorf("expected no delay, got %v", delay)
 	}
 }
