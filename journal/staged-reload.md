@@ -33,6 +33,6 @@ and harm is the loss of half of the joins that this share predicts to succeed. T
 
 ## Limits
 
-- A fault that needs over 3 s to show, such as replaced ticket keys, passes.
+- A fault that needs over 3 s to show, such as replaced ticket keys, passes (`reload-misses-late-harm`). No length of the trial closes that: an edge counts a denied HLS player for four more target durations, and a wrong token key shows only at the next renewal. Counting denied tickets as harm would cover one setting, and would revert the documented revocation of all tickets.
 - A failure with another cause during a stage reverts a good change. That costs one more command.
 - Limits are judged against the present audience. An empty fleet accepts any.

@@ -2,12 +2,15 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/bolero-sports/spillway/internal/edge"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/internal/transport/httpcall"
 )
 
 func TestReloadRefusesACapacityThatEvictsTheViewers(t *testing.T) {
@@ -58,4 +61,34 @@ func TestReloadRevertsNodesThatLoseTheStream(t *testing.T) {
 		t.Errorf("expected the original configuration on all nodes, got:\n%s", output)
 	}
 	viewer.waitForSegment()
+}
+
+func TestReloadRevertsKeysThatDenyEveryPlayer(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	d := startDeployment(t)
+	directory := d.joinPinnedPlayers(1)[0]
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.newViewerTLSConfig()}}
+	defer httpClient.CloseIdleConnections()
+	fetchPlaylist := func() error {
+		playlistURL := "https://" + d.config.Regions[0].Edges[0].ViewerAddress + directory + "live.m3u8"
+		_, err := httpcall.FetchBody(httpClient, testutil.RequireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, playlistURL, nil)), 1<<20)
+		return err
+	}
+	testutil.WaitUntil(t, "edge-1 serves the player", func() bool { return fetchPlaylist() == nil })
+	for _, step := range []string{"add", "promote", "retire"} {
+		d.requireCommand("secrets", "rotate", "ticket", step)
+	}
+	d.replaceInConfig("log_level: debug", "log_level: info") // With few viewers, only a changed file is watched.
+	testutil.ExpectFailure(t, "reload-misses-late-harm", `the player's next request fails: .*40[13]`, func() error {
+		if output, exitCode := d.runCommand("reload", "edge-1"); strings.Contains(output, "no longer") {
+			t.Skipf("a busy machine has delayed the edge's feed: %s", output)
+		} else if exitCode != exitSuccess {
+			return nil
+		}
+		if err := fetchPlaylist(); err != nil {
+			return fmt.Errorf("the reload has succeeded, and the player's next request fails: %w", err)
+		}
+		return nil
+	})
 }

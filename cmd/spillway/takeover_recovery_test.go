@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
@@ -134,6 +135,25 @@ func TestAddressOfADeadMachineHasAHolderAfterAllOthersRestart(t *testing.T) {
 	testutil.WaitUntil(t, "a machine acquires the address again", func() bool {
 		return strings.Count(d.readFile("takeover.log"), "acquire "+address.String()) > acquisitionCount
 	})
+}
+
+func TestAddressLeavesAMachineThatHasLostItsViewers(t *testing.T) {
+	d := startLinkDeployment(t, 3, 10)
+	viewer := d.startViewers(2, "edge-1")[1] // It has IPv4.
+	faultTime := time.Now()
+	testutil.RequireSuccess(t, d.machines[1].CallInside(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: testutil.RequireValue(netlink.ParseIPNet("100.64.0.0/16")), Type: syscall.RTN_BLACKHOLE})
+	}))
+	time.Sleep(5 * time.Second)
+	var err error
+	if viewer.mutex.Lock(); viewer.requestTime.Before(faultTime.Add(time.Second)) {
+		err = errors.New("the viewer has had no response for 4 s")
+	}
+	viewer.mutex.Unlock()
+	if err == nil && d.isStarved.Load() {
+		t.Skip("the machine was busy enough to cause a takeover")
+	}
+	testutil.ExpectFailure(t, "edge-without-viewers-keeps-address", `no response`, func() error { return err })
 }
 
 func TestDrainKeepsItsAddressIfTheSuccessorsAreFull(t *testing.T) {

@@ -101,6 +101,13 @@ func StartAgent(configuration *Configuration, entry config.Node, node Node, logg
 			a.findMember(ctx, address)
 		}
 	}
+	// Nor does anyone for a removed address whose servers have all restarted. After a longer time, a foreign host may have it.
+	for address, retentionTime := range store.saved.Load().RetentionTimes {
+		if time.Since(retentionTime).Abs() < holderMemory+requestLifetime {
+			a.findMember(ctx, address)
+			a.RecordViewers([]netip.Addr{address})
+		}
+	}
 	a.receivers.Go(func() {
 		a.transport.receiveDatagrams(func(datagramType byte, payload []byte, source netip.AddrPort) {
 			a.handleDatagram(ctx, datagramType, payload, source)

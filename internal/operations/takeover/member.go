@@ -98,7 +98,7 @@ func newMember(agent *Agent, address netip.Addr, alarm *timerfd.Alarm) *member {
 	if m.hasStaleSockets = slices.Contains(agent.staleAddresses, address); m.hasStaleSockets {
 		m.backoffEnd.Store(int64(staleDelay))
 	}
-	// Only another machine's datagram starts the member of a removed address.
+	// The member of a removed address starts only if another machine, or this one before its restart, has just kept that address.
 	m.owner.node, m.owner.holderEnd = agent.store.getOwner(address), time.Since(agent.startTime)+holderMemory
 	initial := &order{}
 	if m.isOwn {
@@ -141,7 +141,11 @@ func (m *member) findOwner() config.Node {
 		m.owner.node = config.Node{}
 	}
 	owner := m.owner.node
-	m.store.setOwner(m.address, owner)
+	var retentionTime time.Time
+	if owner.Name != "" && current.owners[m.address].Name == "" {
+		retentionTime = time.Now()
+	}
+	m.store.setOwner(m.address, owner, retentionTime)
 	if current != m.appliedPlan || !m.canServe(owner) {
 		// The operator may have repaired takeover.command.
 		m.appliedPlan, m.route.returnTime, m.certificateFault = current, 0, ""

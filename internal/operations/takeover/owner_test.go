@@ -1,8 +1,10 @@
 package takeover
 
 import (
+	"errors"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,8 +48,38 @@ func TestStoreKeepsTheOwnerOfAnAddress(t *testing.T) {
 		if actual := store.getOwner(address); actual != step.expected {
 			t.Errorf("got %+v, expected %+v", actual, step.expected)
 		}
-		store.setOwner(address, step.next)
+		store.setOwner(address, step.next, time.Time{})
 		testutil.RequireSuccess(t, store.writeFile(&plan{}))
 		testutil.RequireSuccess(t, store.directory.Close())
+	}
+}
+
+type stoppedNode struct{ Node }
+
+func TestRestartedAgentResumesOnlyARecentlyKeptRemovedAddress(t *testing.T) {
+	address := netip.MustParseAddr("192.0.2.104")
+	entry := config.Node{Name: "edge-1", Role: pki.RoleEdge, ListenAddress: "127.0.0.1:0"}
+	owner := config.Node{Name: "edge-4", Role: pki.RoleEdge, ViewerListenAddress: "192.0.2.104:443", ServiceAddresses: config.ServiceAddresses{IPv4: address}}
+	for name, test := range map[string]struct {
+		retentionTime time.Time
+		isResumed     bool
+	}{
+		"kept just now":               {time.Now(), true},
+		"kept an hour ago":            {time.Now().Add(-time.Hour), false},
+		"kept before a clock's step":  {time.Now().Add(time.Hour), false},
+		"removed during the downtime": {time.Time{}, false},
+	} {
+		deployment, logger := config.NewDefault(), slog.New(slog.DiscardHandler)
+		deployment.Takeover.StateDirectory = t.TempDir()
+		store := testutil.RequireValue(openStateStore(filepath.Join(deployment.Takeover.StateDirectory, entry.Name), logger))
+		store.setOwner(address, owner, test.retentionTime)
+		testutil.RequireSuccess(t, errors.Join(store.writeFile(&plan{}), store.directory.Close()))
+		agent := testutil.RequireValue(StartAgent(&Configuration{deployment: deployment}, entry, stoppedNode{}, logger))
+		// The first claim of a restarted successor follows after 10 s.
+		m := agent.getMember(address)
+		if isResumed := m != nil && m.owner.isUsed(2*holderMemory); isResumed != test.isResumed {
+			t.Errorf("%s: isResumed is %t", name, isResumed)
+		}
+		agent.Close()
 	}
 }

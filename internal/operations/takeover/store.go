@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/operations/takeover/lease"
@@ -28,6 +29,8 @@ type stateFile struct {
 	VoterAddresses map[lease.ID]string
 	// Owners lets it serve an address that its configuration no longer has.
 	Owners map[netip.Addr]config.Node `json:",omitempty"`
+	// RetentionTimes has the latest time at which the agent has kept each of those addresses, to a multiple of holderMemory.
+	RetentionTimes map[netip.Addr]time.Time `json:",omitempty"`
 }
 
 // stateStore saves the durable state of one agent's participants in the background, so that a slow disk delays no renewal.
@@ -37,9 +40,10 @@ type stateStore struct {
 	saved     atomic.Pointer[stateFile]
 	hasChange chan struct{}
 
-	mutex  sync.Mutex
-	latest map[netip.Addr]lease.DurableState
-	owners map[netip.Addr]config.Node
+	mutex          sync.Mutex
+	latest         map[netip.Addr]lease.DurableState
+	owners         map[netip.Addr]config.Node
+	retentionTimes map[netip.Addr]time.Time
 }
 
 // openStateStore treats a corrupt file as an empty disk. The caller must close the store's directory.
@@ -59,7 +63,7 @@ func openStateStore(path string, logger *slog.Logger) (*stateStore, error) {
 	}
 	s := &stateStore{directory: directory, logger: logger, hasChange: make(chan struct{}, 1), latest: map[netip.Addr]lease.DurableState{}}
 	maps.Copy(s.latest, file.States)
-	s.owners = maps.Collect(maps.All(file.Owners))
+	s.owners, s.retentionTimes = maps.Collect(maps.All(file.Owners)), maps.Collect(maps.All(file.RetentionTimes))
 	s.saved.Store(file)
 	return s, nil
 }
@@ -88,16 +92,19 @@ func (s *stateStore) getOwner(address netip.Addr) config.Node {
 	return s.owners[address]
 }
 
-// setOwner deletes the record if owner is zero.
-func (s *stateStore) setOwner(address netip.Addr, owner config.Node) {
-	owner.Index, owner.Capacity, owner.MaxViewers = 0, 0, 0
+// setOwner deletes the record if owner is zero. retentionTime is zero unless the agent keeps an address that its configuration lacks.
+func (s *stateStore) setOwner(address netip.Addr, owner config.Node, retentionTime time.Time) {
+	owner.Index, owner.Capacity, owner.MaxViewers, retentionTime = 0, 0, 0, retentionTime.Truncate(holderMemory)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.owners[address] == owner {
+	if s.owners[address] == owner && s.retentionTimes[address].Equal(retentionTime) {
 		return
 	}
 	if s.owners[address] = owner; owner.Name == "" {
 		delete(s.owners, address)
+	}
+	if s.retentionTimes[address] = retentionTime; retentionTime.IsZero() {
+		delete(s.retentionTimes, address)
 	}
 	s.signalChange()
 }
@@ -134,7 +141,8 @@ func (s *stateStore) writeFile(current *plan) error {
 	maps.DeleteFunc(s.owners, func(address netip.Addr, _ config.Node) bool {
 		return len(s.owners) > maxAddressCount && current.owners[address].Name == ""
 	})
-	file := &stateFile{States: maps.Clone(s.latest), Owners: maps.Clone(s.owners), VoterAddresses: map[lease.ID]string{}}
+	maps.DeleteFunc(s.retentionTimes, func(address netip.Addr, _ time.Time) bool { return s.owners[address].Name == "" })
+	file := &stateFile{States: maps.Clone(s.latest), Owners: maps.Clone(s.owners), RetentionTimes: maps.Clone(s.retentionTimes), VoterAddresses: map[lease.ID]string{}}
 	s.mutex.Unlock()
 	for _, state := range file.States {
 		for _, id := range state.Membership.ListMembers() {

@@ -99,6 +99,9 @@ func (b *Binding) addTable() (err error) {
 
 // RestoreAddresses configures the address on the interfaces as the latest State requires.
 func (b *Binding) RestoreAddresses() error {
+	if b.address.Addr().Is4() {
+		b.link.ignoreARPForHostScope()
+	}
 	return errors.Join(setAddress(loopbackIndex, b.address.Addr(), true), setAddress(b.link.Index, b.address.Addr(), b.state.IsHolder))
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -16,17 +15,7 @@ import (
 )
 
 func TestInspectorFindsEachChangeOfABinding(t *testing.T) {
-	router, err := lan.NewNamespace()
-	if err == nil {
-		defer router.Close()
-		err = router.CallInside(CheckKernel)
-	}
-	if err != nil {
-		testutil.SkipOutsideCI(t, err.Error())
-	}
-	network := testutil.RequireValue(lan.NewNetwork(router, lan.InterfaceName, netip.MustParsePrefix("198.18.0.99/24")))
-	defer network.Close()
-	machine := testutil.RequireValue(network.AddMachine(netip.MustParsePrefix("198.18.0.1/24")))
+	_, machine := createMachine(t)
 	for _, state := range []State{{}, {IsHolder: true, Expiry: time.Now().Add(time.Hour), Replicas: []HardwareAddress{{2, 1}}}} {
 		testutil.RequireSuccess(t, machine.CallInside(func() error { return checkRepairs(state) }))
 	}
@@ -34,7 +23,7 @@ func TestInspectorFindsEachChangeOfABinding(t *testing.T) {
 
 func checkRepairs(state State) (err error) {
 	readInterfaces := func() *Interfaces { return testutil.RequireValue(ReadInterfaces(lan.InterfaceName)) }
-	address, inspector := netip.MustParseAddrPort("198.18.0.101:443"), testutil.RequireValue(OpenInspector())
+	address, inspector := testAddress, testutil.RequireValue(OpenInspector())
 	defer inspector.Close()
 	binding := testutil.RequireValue(NewBinding(readInterfaces().Link, "edge-1", address, true))
 	defer binding.Close()

@@ -81,6 +81,9 @@ func (l *Link) HasCarrier(socket syscall.RawConn) (hasCarrier bool) {
 func setAddress(linkIndex int, address netip.Addr, isPresent bool) (err error) {
 	device := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: linkIndex}}
 	entry := &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice()), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE, ValidLft: math.MaxInt32}
+	if linkIndex == loopbackIndex {
+		entry.Scope = unix.RT_SCOPE_HOST // See ignoreARPForHostScope.
+	}
 	if isPresent {
 		err = netlink.AddrReplace(device, entry)
 	} else if err = netlink.AddrDel(device, entry); errors.Is(err, unix.EADDRNOTAVAIL) || errors.Is(err, unix.ENODEV) {
@@ -90,6 +93,18 @@ func setAddress(linkIndex int, address netip.Addr, isPresent bool) (err error) {
 		return fmt.Errorf("configure %s on interface %d: %w", address, linkIndex, err)
 	}
 	return nil
+}
+
+// ignoreARPForHostScope makes the link answer no ARP request for an address that is only on the loopback interface. Only the holder then
+// answers, even while another program has flushed the rules. Any arp_ignore other than 0 has that effect already, and so stays.
+func (l *Link) ignoreARPForHostScope() {
+	const pathFormat, ignoresHostScope = "/proc/sys/net/ipv4/conf/%s/arp_ignore", "3"
+	for _, name := range []string{"all", l.Name} {
+		if value, _ := os.ReadFile(fmt.Sprintf(pathFormat, name)); string(value) != "0\n" {
+			return
+		}
+	}
+	_ = os.WriteFile(fmt.Sprintf(pathFormat, l.Name), []byte(ignoresHostScope), 0) // In a container it can be read-only, and the rules still fence the address.
 }
 
 // Announce tells the link's other machines that address is on this one.
