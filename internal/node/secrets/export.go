@@ -41,6 +41,10 @@ func (d Directory) Export(destination Directory, roles []pki.Role, edgeNames ...
 	for _, role := range roles {
 		fileNames = append(fileNames, d.listRoleFiles(role)...)
 	}
+	// A missing parent, such as /etc/prometheus, must stay accessible to the user who gets destination.
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(string(destination))), 0o755); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(string(destination), 0o700); err != nil {
 		return err
 	}

@@ -88,6 +88,16 @@ func TestExportCopiesOnlyTheFilesOfARole(t *testing.T) {
 	}
 }
 
+func TestExportRestrictsOnlyItsDestination(t *testing.T) {
+	root := t.TempDir()
+	testutil.RequireSuccess(t, createDirectory(t).Export(Directory(root+"/prometheus/spillway/"), []pki.Role{pki.RoleMonitor}))
+	testutil.RequireSuccess(t, os.Mkdir(root+"/ordinary", 0o755))
+	getMode := func(name string) os.FileMode { return testutil.RequireValue(os.Stat(root + name)).Mode().Perm() }
+	if parent, destination := getMode("/prometheus"), getMode("/prometheus/spillway"); parent != getMode("/ordinary") || destination != 0o700 {
+		t.Errorf("the parent has the mode %v and the destination %v, expected %v and 0700", parent, destination, getMode("/ordinary"))
+	}
+}
+
 func TestExportCopiesTheKeysOfEachCDN(t *testing.T) {
 	directory, destination, key := createDirectory(t), Directory(t.TempDir()), strings.Repeat("k", minCDNKeyLength)
 	for cdnName, fileName := range map[string]string{"": "cdn-pull.key", "alpha": "cdn-alpha-pull.key"} {
