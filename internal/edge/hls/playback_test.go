@@ -78,7 +78,7 @@ func TestPlayerThatReturnsAfterAHandoverIsNoJoin(t *testing.T) {
 		ticket := edge.issueTicket()
 		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
 		time.Sleep(time.Second)
-		edge.Handler.CompleteHandover()
+		edge.CompleteHandover()
 		time.Sleep(time.Second)
 		for _, ticket := range []string{ticket, edge.issueTicket()} {
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK)

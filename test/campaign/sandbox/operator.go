@@ -103,11 +103,14 @@ func (n *Node) removeEdge() (undoFunc, error) {
 	if err != nil {
 		return nil, err
 	}
-	reloadDeployment := func() error {
-		n.sandbox.expectSuccess("reload")
-		return nil
+	reloadAfter := func(steps ...func() error) error {
+		err := runSteps(steps...)
+		if err == nil {
+			n.sandbox.expectSuccess("reload")
+		}
+		return err
 	}
-	return func() error { return runSteps(restore, n.reloadSupervisor, n.waitUntilListening, reloadDeployment) }, runSteps(n.reloadSupervisor, reloadDeployment)
+	return func() error { return reloadAfter(restore, n.reloadSupervisor, n.waitUntilListening) }, reloadAfter(n.reloadSupervisor)
 }
 
 func (n *Node) reloadSupervisor() error {
