@@ -41,18 +41,28 @@ func (h *Handler) inquireVerdict(opened *openedTicket, now time.Time) bool {
 	return h.options.Ledger.HasVerdict(opened.Subject, opened.Session)
 }
 
-// serveOutsider redirects a script player that has left this edge's network, and refuses any other request.
+// serveOutsider redirects a stock script player that has moved out of this edge's network, and refuses any other request.
 // Its held steering manifest went to the previous address, and video.js changes its pathway only when it gets one.
+// The browser player, which bypasses the browser's cache, would not notice a redirect, and joins again after the refusal.
 func (h *Handler) serveOutsider(writer http.ResponseWriter, request *http.Request) {
 	file, _, isValid := parseRequestFile(request)
-	if opened, err := h.authorizeTicket(request.PathValue("ticket"), viewerhttp.GetRemoteAddress(request).Addr(), time.Now()); isValid && err == nil && viewerhttp.IsFromScript(request) {
+	address, isStockScript := viewerhttp.GetRemoteAddress(request).Addr(), viewerhttp.IsFromScript(request) && request.Header.Get("Cache-Control") != "no-cache"
+	if opened, err := h.authorizeTicket(request.PathValue("ticket"), address, time.Now()); isValid && err == nil && isStockScript {
 		_, isRedirected := h.redirects.findRedirect(opened.Session)
+		s := h.sessions.getSession(newSessionKey(&opened.Ticket))
 		r := &mediaRequest{Request: request, writer: writer, ticket: opened, file: file, player: hlsformat.GetPlayer(&opened.Ticket, request.Header)}
-		if (isRedirected || h.sessions.getSession(newSessionKey(&opened.Ticket)) != nil) && h.redirectRequest(r) {
+		if (isRedirected || s != nil && s.getAddress() != address) && h.redirectRequest(r) {
 			return
 		}
 	}
 	h.writeError(writer, request, errOutsider)
+}
+
+// getAddress returns the address of the latest request that s has admitted.
+func (s *session) getAddress() netip.Addr {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addressRecord.address
 }
 
 // openRequestTicket is authorizeTicket for a request that the mux has routed. The caller may modify the result.

@@ -3,6 +3,7 @@ package hls
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"testing"
@@ -135,7 +136,10 @@ func TestOnlyAViewerThatHasLeftARestrictedNetworkIsRedirected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge, restrictedID := startEdgeWithID(t, newTestSource(2, media.ContainerMPEGTS), 10e6, wire.ComputeEdgeID("site")), wire.ComputeEdgeID("site")
 		ticket := edge.issueTicket()
-		edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK)
+		inside, stationary := httptest.NewRequest(http.MethodGet, hlsformat.PathPrefix+ticket+"/0/live.m3u8", nil), edge.issueTicket()
+		inside.RemoteAddr = "10.5.0.5:1234"
+		edge.ServeHTTP(httptest.NewRecorder(), inside)
+		edge.expectStatus(stationary, "0/live.m3u8", http.StatusOK)
 		region := config.Region{Name: "site", IsRestricted: true, ClientPrefixes: []netip.Prefix{netip.MustParsePrefix("10.5.0.0/16")}, Edges: make([]config.EdgeNode, 1)}
 		region.Edges[0].Name = "site"
 		edge.clients = testutil.RequireValue(clientmap.Load(&config.Config{Regions: []config.Region{region}}, nil))
@@ -147,6 +151,8 @@ func TestOnlyAViewerThatHasLeftARestrictedNetworkIsRedirected(t *testing.T) {
 				t.Errorf("GET %s: expected a redirect to the listed edge, got %q", target, location)
 			}
 			edge.expectStatus(edge.issueTicket(), target, http.StatusForbidden)
+			edge.expectStatus(stationary, target, http.StatusForbidden)
+			edge.expectStatus(ticket, target, http.StatusForbidden, "Cache-Control", "no-cache")
 		}
 		edge.expectStatus(ticket, hlsformat.SteeringFileName, http.StatusForbidden)
 	})
