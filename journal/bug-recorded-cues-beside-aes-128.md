@@ -11,4 +11,4 @@
 - **Rejected:** to store the clock offset at the publisher. It computes that offset from the video's timestamps, and has no key either. The sum of a session's durations equals the cues' clock
   only if that starts at 0 and the publisher has seen the first segment, and nothing shows whether it does.
 - **TTML** is shifted as at the publisher. A first version rewrote only the clock times of paragraphs, and copied a document in frames or ticks. Now the outermost `begin` absorbs the shift, in any unit. Only a malformed document is copied.
-- **Tests.** `TestSubtitlesContinueAcrossDiscontinuitiesOfEncryptedVideo`, `TestFMP4SubtitlesContinueAcrossRestartsOfEncryptedVideo`, `TestSubtitlesBesideEncryptedVideoContinueTheFirstEncodersTimes` and `TestRecordedTTMLIsDelayed`.
+- **Tests.** `TestSubtitlesContinueAcrossDiscontinuitiesOfEncryptedVideo`, `TestFMP4SubtitlesContinueAcrossRestartsOfEncryptedVideo` and `TestRecordedTTMLIsDelayed`. `TestSubtitlesBesideEncryptedVideoHaveTheTimesOfTheRecording` is expected to fail.

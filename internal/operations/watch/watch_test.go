@@ -285,7 +285,7 @@ func TestSubtitlesHaveTheTimesOfTheRecording(t *testing.T) {
 }
 
 // Ciphertext that begins at 59 s looks like one that begins at 60 s, so only the encoder's times are exact (journal/bug-recorded-cues-beside-aes-128.md).
-func TestSubtitlesBesideEncryptedVideoContinueTheFirstEncodersTimes(t *testing.T) {
+func TestSubtitlesBesideEncryptedVideoHaveTheTimesOfTheRecording(t *testing.T) {
 	var output strings.Builder
 	recorder := newRecorder(&Settings{Subtitles: &output})
 	for index, timing := range []string{"00:01:00.500 --> 00:01:01.000", "00:00:00.500 --> 00:00:01.000"} {
@@ -293,9 +293,17 @@ func TestSubtitlesBesideEncryptedVideoContinueTheFirstEncodersTimes(t *testing.T
 		segment.Tracks = []client.Track{{Kind: client.TrackSubtitles, Container: client.ContainerWebVTT, Data: []byte("WEBVTT\n\n" + timing + "\ngoal")}}
 		testutil.RequireSuccess(t, recorder.writeSegment(&segment))
 	}
-	if expected := "WEBVTT\n\n00:01:00.500 --> 00:01:01.000\ngoal\n\n00:01:02.500 --> 00:01:03.000\ngoal\n\n"; output.String() != expected {
-		t.Errorf("got %q, expected %q", &output, expected)
-	}
+	const cues = "WEBVTT\n\n00:%[1]s:00.500 --> 00:%[1]s:01.000\ngoal\n\n00:%[1]s:02.500 --> 00:%[1]s:03.000\ngoal\n\n"
+	testutil.ExpectFailure(t, "recorded-cues-count-from-encoder-with-aes-128", "^the cues count from the first encoder's start$", func() error {
+		switch output.String() {
+		case fmt.Sprintf(cues, "00"):
+			return nil
+		case fmt.Sprintf(cues, "01"):
+			return errors.New("the cues count from the first encoder's start")
+		default:
+			return fmt.Errorf("got %q, expected two cues 2 s apart", &output)
+		}
+	})
 }
 
 func TestTagsOfAPartlyDeliveredSegmentArePrintedOnce(t *testing.T) {

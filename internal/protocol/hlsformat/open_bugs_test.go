@@ -42,3 +42,24 @@ func TestPlaylistOfChromiumDoesNotBeginWithAGap(t *testing.T) {
 		t.Errorf("the playlist begins with\n%s\nexpected the segment after the gap", firstTags)
 	}
 }
+
+func TestMultivariantPlaylistFollowsTheRulesOfHLS(t *testing.T) {
+	// The segments have 2 Mbit/s.
+	renditions := []media.Rendition{{Bitrate: 1e6, Codecs: "hvc1.1.6.L93", Length: 500_000}}
+	entry := &media.Entry{Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS, Renditions: renditions}
+	playlist := Multivariant{Ticket: "T", Edges: pathwayEdges, Renditions: renditions, Recent: []*media.Entry{entry, entry, entry}}
+	playlist.SetPlayer(PlayerScript)
+	text := string(playlist.Render())
+	testutil.ExpectFailure(t, "bandwidth-is-below-peak", `BANDWIDTH is below`, func() error {
+		if strings.Contains(text, ":BANDWIDTH=1250000,") {
+			return errors.New("BANDWIDTH is below the peak bitrate")
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, "steering-tag-is-repeated", `appears twice`, func() error {
+		if strings.Count(text, "#EXT-X-CONTENT-STEERING") == 2 {
+			return errors.New("EXT-X-CONTENT-STEERING appears twice")
+		}
+		return nil
+	})
+}
