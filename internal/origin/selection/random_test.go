@@ -276,7 +276,7 @@ func (b *broadcast) checkDiscarded() error {
 // checkLoss permits missing content only if the outcome reports it, and it was not saved in time.
 func (b *broadcast) checkLoss(entries []*record) error {
 	for index, next := range b.records {
-		if next.Kind != upload.KindMedia || measureMissing(next.content, entries) <= tolerance+b.maxSkew || next.decision.NeedsCopy && b.hasEqualEnding(next, entries) {
+		if next.Kind != upload.KindMedia || measureMissing(next.content, entries) <= tolerance+b.maxSkew {
 			continue
 		}
 		unpassed := next.content
@@ -304,23 +304,6 @@ func (b *broadcast) checkLoss(entries []*record) error {
 		}
 	}
 	return nil
-}
-
-// hasEqualEnding reports whether dropped is among the last two segments before a silence, of which the last is as short as a nearby entry.
-// Encoders that reach the end of one input with a skew upload the same candidates, so no rule can tell the two cases apart, and dropped is a copy.
-func (b *broadcast) hasEqualEnding(dropped *record, entries []*record) bool {
-	index := slices.Index(b.records, dropped)
-	for offset, last := range b.records[index : index+2] {
-		if last.Kind != upload.KindMedia || last.Duration == targetDuration {
-			continue
-		}
-		if successor := b.records[index+offset+1]; successor.Kind == upload.KindIdle || successor.isDelayed {
-			return slices.ContainsFunc(entries, func(entry *record) bool {
-				return entry.Session != last.Session && (entry.Duration-last.Duration).Abs() <= frameTolerance && (entry.MinEnd-last.MinEnd).Abs() < targetDuration
-			})
-		}
-	}
-	return false
 }
 
 // findSkipTime returns the time of the decision that has first left a part of content without media.
