@@ -33,12 +33,29 @@
 ## Cost
 
 A steady unlocked standby holds 30 s of its media on each replica instead of about 2 s. A takeover, a pause or an end keeps up to 60 s of it for the retention. A locked standby that has run for one segment costs nothing more.
-Two unlocked encoders with segments of 1 MB, on real processes on one machine, left these segment files on a replica (one run each). The effect on a save's p99 was not measured.
+Two unlocked encoders with segments of 1 MB, on real processes on one machine, left these segment files on a replica (one run each).
 
 | Time | Release 0.6.0 | Now |
 |---|---|---|
 | After 78 s without a fault | 45 MB | 60 MB, and no copy |
 | After 139 s, with one takeover | 71 MB | 104 MB, with 28 copies |
+
+With [the copies of a stream's start](bug-frames-before-first-picture.md), two unlocked encoders of 17 Mbit/s left 318 MB after 79 s, and 400 MB after 129 s with one takeover. Release 0.6.0 left 189 and 271 MB (one run each).
+
+`BenchmarkEncoderUpload -segments 20` ran alternately with release 0.6.0, on 3 cores of a busy machine with a shared disk. Each cell has three runs of about 200 saves, whose p99 is the second or third slowest.
+
+| Encoders per channel | p50 of 0.6.0, ms | p50, ms | p99 of 0.6.0, ms | p99, ms |
+|---|---|---|---|---|
+| 1 | 40, 35, 32 | 38, 39, 33 | 69, 54, 50 | 87, 70, 46 |
+| 2 | 37, 34, 31 | 37, 37, 30 | 62, 57, 57 | 68, 70, 41 |
+
+The p99 was higher in four of the six pairs and lower in two, so these runs show no difference beyond the noise.
+
+## What the oracles still allow
+
+No oracle permits a discarded frame. The exemption for equal endings is gone, and 10,000 seeds of `TestRandomBroadcasts` pass without it.
+`TestRandomEncoders` still widens the skew around a first file that is late after a publisher's downtime, for the order and the alarm.
+Without that, seeds 1850, 3776 and 3958 of the first 10,000 fail: the publisher [cannot see that delay](bug-takeover-misjudges-encoder-delay.md), and the skipped frames are copies.
 
 ## Replicas of different versions
 

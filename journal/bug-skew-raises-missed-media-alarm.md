@@ -5,4 +5,5 @@
 - **Cause.** By arrival times, the channel has skipped 0.9 s.
 - **Why no rule can fix it.** A standby without delay that cuts its segments 0.9 s later uploads the same candidates at the same times, and then the channel does lack 0.9 s.
   [Only the pictures differ](bug-takeover-misjudges-encoder-delay.md). Any tolerance that silences the first run hides the loss in the second, which is worse than a false alarm.
+- **Failed attempt.** A tolerance of 1 s instead of 100 ms silences this alarm. In 121 of 1,000 seeds of `TestRandomBroadcasts`, the channel then lacked media without one.
 - **Test.** `TestSkewOfATakeoverRaisesNoAlarm` is an expected failure.

@@ -13,4 +13,11 @@
 - **Settled** by [candidates](candidate-uploads.md), which replaced all of the above. An encoder's end has the time of its last frame, so a stopped standby's becomes obsolete like its segments, however long the outage. An operator's end is a session of its own, and no gaps replace it.
 - **What no origin can do.** If the encoder with the latest media ends while another publisher is unreachable, that one may be dead or may hold more. The origin has the same input in both runs, so any timeout ends one stream early, and no timeout leaves the other open for ever. It waits 1 minute. Media that returns later is still saved.
   Likewise, an end in a disconnected spool looks like a backlog without one. When the next stream begins, the origin must append it, and cannot insert an end before it later. A discontinuity separates the two.
+- **Failed attempts** for these two:
+
+  | Attempt | Result |
+  |---|---|
+  | An end waits for an unreachable publisher without a timeout | It fixes `long-outage-ends-running-stream`. A stream whose other publisher never returns then never ends, which is every stream after a failover to another machine. |
+  | A standby's earlier end stays held while the publisher on air is unreachable, and precedes the next stream | It fixes `disconnected-end-merges-streams`. A standby that restarts during that outage then ends a running stream (`TestRestartedStandbyContinuesTheStreamInPlaceOfItsEnd`), which stops every viewer. |
+
 - **Test.** `internal/publisher/standby_end_test.go`.

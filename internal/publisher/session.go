@@ -89,19 +89,17 @@ func (s *encoderSession) assignTimes(next *record) {
 	s.hasSubmitted = true
 }
 
-// backdateGap gives a gap for a time before loadTime the SubmitTime of its cadence, from which assignIndex recognizes saved time.
-func (r *record) backdateGap(loadTime time.Time) {
-	if dueTime := r.SourceTime.Add(r.Lag); dueTime.Before(loadTime) && !r.Entry.IsEnd && !r.Entry.HasEncoderSegment() {
-		r.SubmitTime, r.HoldDuration = dueTime, r.HoldDuration+r.SubmitTime.Sub(dueTime)
-	}
-}
-
 // assignIndex sets the position of the session's next record, after lostCount gaps. loadTime is when this process has opened the channel.
 func (s *encoderSession) assignIndex(next *record, lostCount uint64, loadTime time.Time) {
+	dueTime := next.SubmitTime
+	if cadenceTime := next.SourceTime.Add(next.Lag); cadenceTime.Before(loadTime) && !next.Entry.IsEnd && !next.Entry.HasEncoderSegment() {
+		// The source cannot date every gap for the time before this process.
+		dueTime = cadenceTime
+	}
 	// The monotonic clock keeps a step of the wall clock out of the indexes.
-	indexTime := loadTime.Add(next.SubmitTime.Sub(loadTime))
+	indexTime := loadTime.Add(dueTime.Sub(loadTime))
 	// With an older copy of the spool, the source submits again what is saved. A lower index makes that a repeated upload.
-	if next.SubmitTime.Before(loadTime) {
+	if dueTime.Before(loadTime) {
 		indexTime = indexTime.Add(-next.Entry.Duration / 2)
 	}
 	next.Index, next.Ordinal = max(s.Index+lostCount+1, uint64(max(indexTime.UnixMicro(), minClockIndex))), s.lastOrdinal+lostCount+1

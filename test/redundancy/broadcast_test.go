@@ -347,6 +347,7 @@ func TestRareBroadcasts(t *testing.T) {
 		"backlog resumes later than its cadence says":       479,
 		"backlog begins another session after an end":       4117,
 		"first segment after downtime may be old":           9145,
+		"gaps of a downtime have uneven durations":          9286,
 		"outage follows a short segment":                    5656,
 	} {
 		runSeed(t, name, seed)

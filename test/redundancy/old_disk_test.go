@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // drawOldDiskBroadcast returns one encoder, whose publisher returns from its downtime with an older copy of its spool.
@@ -46,4 +48,11 @@ func TestRandomRestartsFromAnOldDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartFromADiskFromBeforeTheFirstEntryAndASplice(t *testing.T) {
+	t.Parallel()
+	b := drawOldDiskBroadcast(1121)
+	synctest.Test(t, b.simulate)
+	testutil.ExpectFailure(t, "old-disk-adds-gap-after-splice", "^repetition: .* last 2s longer", b.checkMediaTime)
 }

@@ -84,7 +84,7 @@ func (s *Selector) IsRepeat(clock time.Duration, candidate Candidate) bool {
 	}
 	session := s.FindSession(candidate.Session)
 	last, end := &session.Last, candidate.MinEnd
-	if isSpooledLater := clock-candidate.SpoolDelay > last.SaveClock+leaseMargin; isSpooledLater {
+	if isSpooledLater := clock-candidate.SpoolDelay > last.SaveClock+leaseMargin; isSpooledLater && (!s.IsVersion8 || candidate.HasEncoderSegment || candidate.Kind == upload.KindEnd) {
 		end = candidate.MaxEnd
 	}
 	// An upload that has waited in a socket buffer understates its ages.
