@@ -111,7 +111,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	file := &path.file
 	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
 	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
-	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.lacksRoomForAdopted(request, &ticket.Ticket))
+	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.isLeftWithoutFeed(r, now) || h.lacksRoomForAdopted(request, &ticket.Ticket))
 	if shouldMove {
 		if h.redirectRequest(r) {
 			return nil

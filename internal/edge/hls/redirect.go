@@ -28,6 +28,8 @@ const (
 	replaySegmentParameter = "in_replay"
 	// segmentSearchInterval after a search has timed out, no segment that this edge can serve waits for another.
 	segmentSearchInterval = 5 * time.Second
+	// manifestMoveDuration after an edge begins to leave, every player with Content Steering has had a manifest that moves it.
+	manifestMoveDuration = manifestHoldDuration + manifestTTL
 )
 
 // redirectTable keeps each viewer's new edge, because most players ask their first edge again for every reload.
@@ -36,6 +38,8 @@ type redirectTable struct {
 	redirects map[wire.SessionID]redirect
 	// timeoutTime is when a search for an edge last took redirectTimeout, or nil.
 	timeoutTime atomic.Pointer[time.Time]
+	// leaveTime is when a request first found the edge leaving, or nil while it is not.
+	leaveTime atomic.Pointer[time.Time]
 }
 
 type redirect struct {
@@ -106,6 +110,22 @@ func (t *redirectTable) listSessions() map[wire.SessionID]redirect {
 	defer t.mutex.Unlock()
 	t.deleteExpired()
 	return maps.Clone(t.redirects)
+}
+
+// isLeftWithoutFeed reports whether r is from a built-in player that no manifest has moved from this leaving edge, whose stream is late.
+// Without Content Steering it would wait for as long as the edge is cut off. Before an exit it needs the refusal of needsExitNotice instead.
+func (h *Handler) isLeftWithoutFeed(r *mediaRequest, now time.Time) bool {
+	leaveTime := h.redirects.leaveTime.Load()
+	switch isLeaving := h.options.Edge.ShouldViewersMove(); {
+	case !isLeaving && leaveTime != nil:
+		h.redirects.leaveTime.Store(nil)
+	case isLeaving && leaveTime == nil:
+		h.redirects.leaveTime.Store(new(now))
+	case isLeaving:
+		return r.player == hlsformat.PlayerUnknown && now.Sub(*leaveTime) >= manifestMoveDuration && h.exitDrain.Load() == nil &&
+			(h.isChannelLate(r.ticket.Channel) || h.redirects.hasRedirectFor(r.ticket.Session, r.Request))
+	}
+	return false
 }
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.

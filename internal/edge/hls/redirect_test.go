@@ -51,6 +51,37 @@ func TestLeavingEdgeRedirectsSegmentsExceptThoseOfChromium(t *testing.T) {
 	})
 }
 
+func TestLeavingEdgeWithALateStreamRedirectsBuiltInPlayersThatNoManifestHasMoved(t *testing.T) {
+	builtInFields := []string{"Origin", ""}
+	for name, test := range map[string]struct {
+		fields           []string
+		isLate, willExit bool
+		expectedStatus   int
+	}{
+		"built-in player": {builtInFields, true, false, http.StatusMovedPermanently}, "browser": {nil, true, false, http.StatusOK},
+		"current stream": {builtInFields, false, false, http.StatusOK}, "exit": {builtInFields, true, true, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				edge := startEdgeWithPeer(t, ampleCapacity)
+				ticket := edge.issueTicket()
+				edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, test.fields...)
+				if test.isLate {
+					time.Sleep(time.Second)
+				}
+				if edge.isDraining.Store(true); test.willExit {
+					edge.AnnounceExit(time.Now().Add(time.Minute))
+				}
+				edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, test.fields...)
+				time.Sleep(manifestMoveDuration - time.Millisecond)
+				edge.expectStatus(ticket, "0/live.m3u8", http.StatusOK, test.fields...)
+				time.Sleep(time.Millisecond)
+				edge.expectStatus(ticket, "0/live.m3u8", test.expectedStatus, test.fields...)
+			})
+		})
+	}
+}
+
 func TestLeavingEdgeRedirectsNoMorePlayersThanFit(t *testing.T) {
 	for _, peerCapacity := range []float64{ampleCapacity, 5e6} {
 		synctest.Test(t, func(t *testing.T) {
