@@ -75,7 +75,7 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	path, now, joinTime := &s.path, time.Now(), s.ticket.IssuedAt
 	plan := downloadPlan{newest: newest, expectedRate: plannedRateFraction * path.goodput.getRate(), roundTrip: path.minRTT, previousIndex: s.segmentIndex}
 	switch {
-	case !path.goodput.isMeasured() && (now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
+	case !path.goodput.isMeasured() && (s.isJoin || now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
 		plan.expectedRate, plan.lowestRate = path.goodput.assumedRate, path.goodput.assumedRate
 	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load() && path.minRTT >= minStepUpRTT:
 		// Only the lag limit applies, because the link may be far faster.

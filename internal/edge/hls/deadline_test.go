@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -92,11 +93,83 @@ func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *test
 		synctest.Test(t, func(t *testing.T) {
 			v := joinBroadcast(t, 80*time.Millisecond)
 			v.options.IsAdopted = func(*http.Request) bool { return isAdopted }
+			v.sessions.listSessions()[0].isJoin = false
 			time.Sleep(maxJoinTicketAge)
 			v.saveEntry()
 			if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") == isAdopted {
 				t.Errorf("isAdopted is %t, expected a lower rendition only then in\n%s", isAdopted, text)
 			}
+		})
+	}
+}
+
+func TestUnmeasuredLongPathIsLimitedAfterASlowConnectionToTheFirstEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := joinBroadcast(t, 80*time.Millisecond)
+		time.Sleep(maxJoinTicketAge)
+		v.saveEntry()
+		if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") {
+			t.Errorf("expected a lower rendition at the end of\n%s", text)
+		}
+	})
+}
+
+func TestRestoredSessionWithSubstitutesIsLimitedUntilItsPathIsMeasured(t *testing.T) {
+	for lastSegment, isLimited := range map[string]bool{"2/4.ts": true, "3/4.ts": false} {
+		synctest.Test(t, func(t *testing.T) {
+			former := joinBroadcast(t, 80*time.Millisecond)
+			former.playEntry4(15e6, 0.04)
+			former.getText(former.ticket, lastSegment)
+			next := &broadcastViewer{testEdge: startEdgeWithID(t, former.source, ampleCapacity, backupID), source: former.source, ticket: former.ticket}
+			next.cipher = former.cipher
+			for range 3 {
+				time.Sleep(feedtest.SegmentDuration)
+				former.saveEntry()
+				former.getText(former.ticket, "3/live.m3u8")
+			}
+			next.RestoreSession(httptest.NewRequest(http.MethodGet, "/", nil), former.saveSession(former.ticket))
+			next.observePath(1, viewerhttp.PathMeasurement{})
+			next.saveEntry()
+			if text := next.getText(next.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n8.ts\n") == isLimited {
+				t.Errorf("after %s: isLimited is %t, got\n%s", lastSegment, isLimited, text)
+			}
+			next.observePath(4, viewerhttp.PathMeasurement{AcknowledgedLength: 100_000})
+			next.saveEntry()
+			if text := next.getText(next.ticket, "3/live.m3u8"); !strings.HasSuffix(text, "\n9.ts\n") {
+				t.Errorf("after %s: expected no limit on a measured, clean path, got\n%s", lastSegment, text)
+			}
+		})
+	}
+}
+
+func TestRadioLinkWithLittleLossStaysLimitedThroughTwoCleanSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := joinBroadcast(t, 80*time.Millisecond)
+		for id := range wire.SessionID(20) {
+			v.options.RadioLinks.RecordRate(id, 3e6)
+		}
+		v.playEntry4(15e6, 0.015)
+		v.observePath(10, viewerhttp.PathMeasurement{AcknowledgedLength: 125_000, DeliveryRate: 20e6, BacklogDuration: time.Second / 20})
+		time.Sleep(time.Second)
+		v.saveEntry()
+		if text := v.getText(v.ticket, "3/live.m3u8"); !strings.HasSuffix(text, "\n../2/5.ts\n") {
+			t.Errorf("expected rendition 2 at the end of\n%s", text)
+		}
+	})
+}
+
+func TestRadioLinksStepUpWaitsForTheNextEntryButAStepDownDoesNot(t *testing.T) {
+	for target, isHeld := range map[string]bool{"3/live.m3u8": true, "1/live.m3u8": false} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 80*time.Millisecond)
+			v.playEntry4(15e6, 0.04)
+			v.getText(v.ticket, "2/live.m3u8")
+			v.observePath(1, viewerhttp.PathMeasurement{}) // A response of the fixture resets the round trip.
+			time.AfterFunc(time.Second, v.saveEntry)
+			if text := v.getText(v.ticket, target); strings.HasSuffix(text, "5.ts\n") != isHeld {
+				t.Errorf("%s: isHeld is %t, got\n%s", target, isHeld, text)
+			}
+			time.Sleep(2 * time.Second)
 		})
 	}
 }

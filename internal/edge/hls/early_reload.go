@@ -36,12 +36,17 @@ func (h *Handler) holdEarlyReload(ctx context.Context, r *mediaRequest) {
 	_, _ = h.getEntry(ctx, r, newest.Sequence+1) // After a timeout, the playlist is sent without that entry.
 }
 
-// canHoldReload reports whether the player reloads the playlist of track, has requested all that it listed, and has the buffer to wait for the entry after newest.
+// canHoldReload reports whether the player reloads the playlist of track or steps up to it, has requested all that was listed, and has the buffer to wait for the entry after newest.
 func (s *session) canHoldReload(track presentation.Track, newest *media.Entry) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.latestPlaylists[0] != (playlistVersion{track, s.requestedSequence}) || !s.canSubstitute || s.isPinned || !s.path.isRadioLink() {
+	latest := s.latestPlaylists[0]
+	if latest.newestSequence != s.requestedSequence || !s.canSubstitute || s.isPinned || !s.path.isRadioLink() {
 		return false
+	}
+	// A step up sets the phase of the later reloads. One that steps down may have abandoned newest, and need it again.
+	if track != latest.track {
+		return track.TrackID == "" && track.RenditionIndex > latest.track.RenditionIndex && s.requestedSequence == newest.Sequence
 	}
 	// The first hold delays newest, which then gets a rendition that still arrives in time.
 	return s.requestedSequence == newest.Sequence || s.requestedSequence+1 == newest.Sequence && s.planDownloads(newest).playTime >= newest.TargetDuration*7/5

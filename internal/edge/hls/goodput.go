@@ -23,6 +23,8 @@ type goodputFilter struct {
 	// burstRate is the highest delivery rate since the latest of those, in bit/s.
 	burstRate   float64
 	totalLength int
+	// restoredLength is the part of totalLength that another process has measured, and that does not count for isMeasured.
+	restoredLength int
 	// assumedRate is hlsformat.GetSlowLinkRate. It also bounds what slow viewers can take from the others' renditions.
 	assumedRate float64
 }
@@ -39,7 +41,7 @@ func (f *goodputFilter) addMeasurement(measurement *viewerhttp.PathMeasurement) 
 }
 
 func (f *goodputFilter) isMeasured() bool {
-	return 8*float64(f.totalLength) > minMeasuredSeconds*f.assumedRate
+	return 8*float64(f.totalLength-f.restoredLength) > minMeasuredSeconds*f.assumedRate
 }
 
 // getRate returns bit/s, and at least 1.

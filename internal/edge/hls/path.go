@@ -21,8 +21,9 @@ const (
 	minPacingFraction = 0.5
 	// minQualityPacketCount is the fewest packets in one sample of a network's loss.
 	minQualityPacketCount = 32
-	// Random loss of 1% spares minCleanPacketCount consecutive packets with a probability of 0.2%.
-	minCleanPacketCount = 600
+	// A path's loss has ended after minCleanPacketCount consecutive packets without one, among which minExpectedLossCount were expected.
+	// Random loss has such a run once in 160,000 losses, and a radio link has several losses in each segment.
+	minCleanPacketCount, minExpectedLossCount = 600, 12
 	// HeaderLoss needs minLossPacketCount packets, and the weight of each falls by lossDecay with every later sample.
 	minLossPacketCount, lossDecay = 100, 0.8
 )
@@ -145,7 +146,8 @@ func (p *PathEstimator) getLoss() (loss float64, isKnown bool) {
 // hasLoss reports whether the goodput is known, and at least half of congestion.RadioLoss is lost at random or in a queue.
 // A slow start overflows a short queue once, with so many packets that an average would remember it for half a minute.
 func (p *PathEstimator) hasLoss() bool {
-	return p.goodput.isMeasured() && p.cleanPacketCount < minCleanPacketCount && p.silence.lostLength > congestion.RadioLoss/2*p.silence.acknowledgedLength
+	loss := p.silence.lostLength / max(p.silence.acknowledgedLength, 1)
+	return p.goodput.isMeasured() && loss > congestion.RadioLoss/2 && p.cleanPacketCount < max(minCleanPacketCount, minExpectedLossCount/loss)
 }
 
 func (p *PathEstimator) isRadioLink() bool {

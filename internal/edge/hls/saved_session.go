@@ -173,6 +173,11 @@ func (s *session) mergeSaved(saved *savedSession) {
 	}
 	if filter := &s.path.goodput; saved.deliveredLength > filter.totalLength {
 		filter.bitCount, filter.seconds, filter.totalLength = float64(saved.goodput)*goodputMemory.Seconds(), goodputMemory.Seconds(), saved.deliveredLength
+		// The copy lacks the path's loss, which may be why the player has had substitutes below its variant.
+		if saved.segmentIndex < saved.playlistIndex {
+			filter.restoredLength = saved.deliveredLength
+			s.hasFailedOver.Store(true)
+		}
 	}
 	for index, version := range saved.latestPlaylists {
 		if version.newestSequence > s.latestPlaylists[index].newestSequence {
