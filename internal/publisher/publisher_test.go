@@ -69,7 +69,7 @@ func TestSyntheticSourceOutlastsDiskError(t *testing.T) {
 		}
 		time.AfterFunc(time.Minute, func() { _ = os.Mkdir(temporaryPath, 0o700) })
 		stream := &synthetic.Stream{Channel: "match", Bitrates: []int64{8000}, SegmentDuration: time.Second, MinSizeFactor: 1, MaxSizeFactor: 1}
-		if err := (planRun{p, semaphore.NewWeighted(1)}).submitSequence(t.Context(), stream, 1, time.Now()); err != nil || p.recordCount != 1 {
+		if err := (planRun{p, semaphore.NewWeighted(1)}).submitSequence(t.Context(), &synthetic.Schedule{Stream: *stream}, 1, time.Now()); err != nil || p.recordCount != 1 {
 			t.Errorf("expected 1 spooled record, got %d and %v", p.recordCount, err)
 		}
 	})

@@ -2,8 +2,10 @@ package publisher
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,17 +103,27 @@ func (r planRun) runSchedule(ctx context.Context, schedule *synthetic.Schedule, 
 	defer r.releaseChannel(queue)
 	for {
 		queue.isAheadOfOrigin.Store(false)
-		status, err := queue.fetchChannelStatus(ctx)
+		lastSequence, err := r.findLastSequence(ctx, queue, schedule)
 		if err != nil {
 			return err
 		}
-		if err := r.submitRange(ctx, queue, schedule, getRange(schedule, status.LastSequence+1)); err != nil {
+		if err := r.submitRange(ctx, queue, schedule, getRange(schedule, lastSequence+1)); err != nil {
 			return err
 		}
 		if err := r.changed.WaitUntil(ctx, &r.mutex, func() bool { return len(queue.records) == 0 }); err != nil || !queue.isAheadOfOrigin.Load() {
 			return err
 		}
 	}
+}
+
+// findLastSequence returns the number of the last segment that the schedule's session has spooled, or else that the origin has saved.
+func (r planRun) findLastSequence(ctx context.Context, queue *channelQueue, schedule *synthetic.Schedule) (lastSequence uint64, err error) {
+	if _, state := r.GetLastSubmission(schedule.Channel, schedule.Session); schedule.Session != 0 && state != nil {
+		err = json.Unmarshal(state, &lastSequence)
+		return lastSequence, err
+	}
+	status, err := queue.fetchChannelStatus(ctx)
+	return status.LastSequence, err
 }
 
 func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule *synthetic.Schedule, pending sequenceRange) error {
@@ -133,7 +145,7 @@ func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule 
 			pending.skipSaved(schedule, saved)
 			continue
 		}
-		if err := r.submitSequence(ctx, &schedule.Stream, pending.first, dueTime); err != nil {
+		if err := r.submitSequence(ctx, schedule, pending.first, dueTime); err != nil {
 			return err
 		}
 		pending.first++
@@ -141,11 +153,12 @@ func (r planRun) submitRange(ctx context.Context, queue *channelQueue, schedule 
 	return nil
 }
 
-func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, sequence uint64, dueTime time.Time) error {
+func (r planRun) submitSequence(ctx context.Context, schedule *synthetic.Schedule, sequence uint64, dueTime time.Time) error {
 	if err := r.generators.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.generators.Release(1)
+	stream := &schedule.Stream
 	submission := &Submission{Channel: stream.Channel, Duration: stream.SegmentDuration, TargetDuration: stream.SegmentDuration}
 	// The time of the save would be the same for a whole backlog, within which a viewer could then not seek or resume.
 	submission.ProgramTime = dueTime.Add(-stream.SegmentDuration).UTC()
@@ -163,6 +176,12 @@ func (r planRun) submitSequence(ctx context.Context, stream *synthetic.Stream, s
 	}
 	for index := range len(submission.Renditions) + len(submission.Tracks) {
 		submission.Segments = append(submission.Segments, stream.GenerateSegment(index, sequence))
+	}
+	if schedule.Session != 0 {
+		submission.Session, submission.ResumesSource, submission.SourceState = schedule.Session, true, strconv.AppendUint(nil, sequence, 10)
+		// A failed submission has become a gap, so a retry would shift all later numbers.
+		_, err := r.Submit(ctx, submission)
+		return err
 	}
 	// Processes with one seed produce the same bytes, so they are one publisher to the origin.
 	stored, err := submission.newRecord(stream.Seed)

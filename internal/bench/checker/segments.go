@@ -66,7 +66,8 @@ func indexUploads(run *history.Run) map[segmentKey]*publishedEntry {
 			entry.acknowledgedAt = upload.Time
 		}
 		for rendition, digest := range upload.Digests {
-			if digest == (history.Digest{}) {
+			// The number of a candidate's upload is only the expected one.
+			if _, isAcknowledged := entry.acknowledged[rendition]; digest == (history.Digest{}) || isAcknowledged && !upload.IsAcknowledged {
 				continue
 			}
 			entry.uploaded[rendition] = digest

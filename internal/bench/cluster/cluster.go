@@ -175,7 +175,7 @@ func (c *Cluster) writeFiles() (err error) {
 	if c.AdminClient, err = node.NewClient(c.Config, pki.RoleAdmin, nil); err != nil {
 		return err
 	}
-	plan, err := json.Marshal(c.scenario.BuildPlan())
+	plan, err := json.Marshal(c.buildPublisherPlan())
 	return cmp.Or(err, os.WriteFile(c.getPlanPath(), plan, 0o644), c.writeConfigs())
 }
 

@@ -5,10 +5,29 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/bolero-sports/spillway/internal/bench/scenario"
+	"github.com/bolero-sports/spillway/internal/media/synthetic"
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
+
+// buildPublisherPlan gives each channel a session, so that its uploads take an encoder's path.
+// An earlier version would refuse that key, and a publisher that loses its spool would continue with other numbers than its segments' bytes have.
+func (c *Cluster) buildPublisherPlan() *synthetic.Plan {
+	const session = 1
+	plan := c.scenario.BuildPlan()
+	losesSpool := slices.ContainsFunc(c.scenario.Faults, func(fault scenario.Fault) bool {
+		return (fault.Disk == scenario.DiskWipe || fault.Disk == scenario.DiskSnapshot) && (fault.Role == "" || fault.Role == scenario.RolePublisher)
+	})
+	if !c.options.MayBeEarlierVersion && !losesSpool {
+		for index := range plan.Schedules {
+			plan.Schedules[index].Session = session
+		}
+	}
+	return plan
+}
 
 func (m *member) listPublishArguments() []string {
 	return []string{"publish", "--plan", m.cluster.getPlanPath(), "--spool", m.cluster.getDataDirectory(m.index), "--events", "-"}

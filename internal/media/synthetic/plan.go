@@ -21,6 +21,9 @@ type Schedule struct {
 	History time.Duration `json:"history,omitempty"`
 	// Phase is the delay from the live start to the first segment after the history.
 	Phase time.Duration `json:"phase,omitempty"`
+	// Session, unless 0, makes the segments candidates of that encoder session, which the origin numbers.
+	// Their bytes then match their sequence numbers only while no other spool publishes the channel.
+	Session uint64 `json:"session,omitempty"`
 }
 
 // ParsePlan decodes and validates the JSON form of a Plan. An unknown key is an error.
