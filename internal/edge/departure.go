@@ -85,6 +85,10 @@ func (s *server) updateDeparture(now time.Time) {
 	s.shared.IsLeaving.CompareAndSwap(true, isLeaving)
 	s.updateHandover(now, decision.ShouldEvict)
 	s.shared.IsLeaving.Store(isLeaving)
+	// This is no departure.Cause, because only a ready edge takes its address back.
+	if isFenced := s.env.CheckServiceAddress() != nil; s.shared.IsFenced.Swap(isFenced) != isFenced {
+		postCall(s.workers, (*delivery.Engine).BroadcastStatus)
+	}
 	if decision.HasChanged && !confirmedTime.IsZero() {
 		s.env.Logger.Info("availability changed", "leaving", isLeaving, "cause", decision.Cause)
 		postCall(s.workers, (*delivery.Engine).BroadcastStatus)

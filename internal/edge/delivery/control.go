@@ -37,7 +37,7 @@ func (e *Engine) buildStatus(now time.Duration, s *session) wire.Status {
 	status := wire.Status{
 		Overloaded:     e.isOverloaded(now) || e.waitsBehindBacklog(now, s),
 		NewestSequence: newest.Sequence, Ended: newest.IsEnd, NewestEnd: newest.GetEnd(), NewestAge: max(now-newest.DueTime, 0),
-		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load(),
+		SendTime: wire.NewTimestamp(now), TargetDuration: newest.TargetDuration, Move: e.shared.IsLeaving.Load() || e.shared.IsFenced.Load(),
 		// The upper bound makes an idle viewer probe before its session expires.
 		NextSend: min(s.predictStartTime(recent)-now, s.segmentDuration+silenceTimeout/2),
 	}

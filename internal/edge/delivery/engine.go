@@ -145,7 +145,7 @@ func (e *Engine) GetTickInterval(now time.Duration) time.Duration {
 	return longTick
 }
 
-// BroadcastStatus tells every viewer of a change in Shared.IsLeaving without waiting for its next transfer.
+// BroadcastStatus tells every viewer of a change in Shared.IsLeaving or IsFenced without waiting for its next transfer.
 func (e *Engine) BroadcastStatus(now time.Duration) {
 	for _, s := range e.sessions {
 		e.sendStatus(now, s)

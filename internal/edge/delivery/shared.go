@@ -37,6 +37,8 @@ type Shared struct {
 	Settings atomic.Pointer[config.EdgeSettings]
 	// IsLeaving makes engines refuse new viewers and ask the attached ones to move.
 	IsLeaving atomic.Bool
+	// IsFenced asks them to move too. The edge then lacks its service address, and a successor may be dropping their datagrams.
+	IsFenced atomic.Bool
 	// IsTimelineStale is set while the edge misses the origin's heartbeats.
 	IsTimelineStale atomic.Bool
 	// IsBehind is set while work queues for the CPU.
