@@ -32,3 +32,5 @@ The rule runs only for resets.
 
 A kill between a connection's acceptance and its first response still resets it, which `takeover-resets-unanswered-handshake` shows.
 The trial of a fault in mid-segment could meet that case by chance, so it now holds new connections for the last 0.3 s before its fault.
+
+That Go test failed in 3 of 20 runs on busy cores, each time for its first connection: SIGSTOP had been sent, but a thread of the edge still accepted it. It now waits until every thread has stopped, and passed 20 of 20 beside those runs.

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
@@ -28,12 +31,27 @@ func sendFirstRequest(connection *tls.Conn) error {
 	return response.Body.Close()
 }
 
+// waitUntilStopped follows SIGSTOP. On busy cores, a thread can still accept a connection after the signal was sent.
+func (d *linkDeployment) waitUntilStopped(nodeNames ...string) {
+	for _, nodeName := range nodeNames {
+		processIDs := d.listProcessIDs(nodeName)
+		testutil.WaitUntil(d.t, "every thread of "+nodeName+" has stopped", func() bool {
+			threads, _ := procfs.AllThreads(processIDs[len(processIDs)-1]) // A process that has exited accepts nothing either.
+			return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+				status, err := thread.Stat()
+				return err == nil && status.State != "T" && status.State != "Z"
+			})
+		})
+	}
+}
+
 // The kernel resets the backlog of a listener that closes. A kill takes some milliseconds, in which connections enter that backlog.
 func TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine(t *testing.T) {
 	const connectionCount = 4
 	d := startLinkDeployment(t, 3, 100)
 	d.startViewers(2, "edge-1")
 	machineFaults["pause"](d, 1)
+	d.waitUntilStopped("edge-1")
 	errs := make([]error, 2*connectionCount)
 	var group sync.WaitGroup
 	isKilled := make(chan struct{})
@@ -72,7 +90,9 @@ func TestTakeoverContinuesConnectionsBeforeTheirHandshake(t *testing.T) {
 				connections = append(connections, openConnection(index, "edge-1"), openConnection(index, "steering-1"))
 			}
 
-			machineFaults[name](d, 1)
+			if machineFaults[name](d, 1); name == "pause" {
+				d.waitUntilStopped("edge-1", "steering-1")
+			}
 			// The kernel of a paused machine acknowledges each ClientHello. Behind a dead link, no replica gets a copy of it.
 			errs := make([]error, len(connections))
 			var group sync.WaitGroup
