@@ -63,3 +63,18 @@ func TestMultivariantPlaylistFollowsTheRulesOfHLS(t *testing.T) {
 		return nil
 	})
 }
+
+// Shaka Player puts each segment at its date, unless a discontinuity precedes it, and ends at the sum of the durations.
+func TestShakaPlayerReachesTheEndOfAReplayWithAnOutage(t *testing.T) {
+	entries := listEntriesWithAudio()
+	entries[2].ProgramTime = entries[2].ProgramTime.Add(12 * time.Second)
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Kind: ReplayPlaylist, Options: Options{Profile: ProfileScript}}
+	playlist.MarkEnded()
+	text := string(playlist.Render())
+	testutil.ExpectFailure(t, "shaka-cuts-ended-replay-after-outage", `step by 12s`, func() error {
+		if strings.Contains(text, "T00:00:16.000Z\n#EXT-X-CUE-IN\n#EXTINF:2.000,\n8.m4s\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:30.000Z") {
+			return errors.New("the dates step by 12s without a discontinuity")
+		}
+		return nil
+	})
+}
