@@ -43,6 +43,20 @@ Each row adds to the one before, and ran `replay_demand_stalls_replays_and_lower
 
 **The health check overstates the round trip**, because the first includes a handshake. In a trace, 250 kB in 24 ms took the limit to 32, which only that allowance explains.
 
+## Results
+
+Each script passed five of five runs. In one of those of `replay_demand_stalls_replays_and_lowers_live`, the live viewer was still lowered for 3 of 16 segments.
+In those of `replay_load_on_origin_freezes_live`, the longest save took 0.6 to 1.2 s, and the live viewer got up to two `StreamLate` notices without a stall.
+
+Links with room are unaffected, in one or two runs of each version on five shared cores:
+
+| `spillway bench` | Before | After |
+|---|---|---|
+| `replay-window.yaml --scale media=0.05`: start p99; bitrate ratio | 133 ms; 1.000 | 128 ms; 1.000 |
+| `kickoff.yaml --scale viewers=0.05,nodes=0.5`, seeds 1 and 2: start p99 | 159, 159 ms | 164, 160 ms |
+| The same: failover p99 | 2,434, 2,540 ms | 2,730, 2,491 ms |
+| `broadcast.yaml` at that scale: start p99; failover p99 | 674 ms; 2,763 ms | 684 ms; 1,766 ms |
+
 ## Costs
 
 - On a link with room for at most two transfers, the renditions above the lowest start in only 60% of the time.
