@@ -231,3 +231,34 @@ func TestLossyRecoveryNeedsConsentAndReusesNoSequenceNumber(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondLossyRecoveryKeepsTheNewerBranch(t *testing.T) {
+	s, a, b, c := startCluster(t)
+	first := s.startPublisher(1)
+	s.runFor(time.Second)
+	b.crashProcess()
+	s.runFor(5 * time.Second)
+	first.isStopped = true
+	s.runFor(time.Second)
+	s.setIsolated(c, true)
+	a.restartWithDisk(newSimulatedDisk())
+	b.startProcess()
+	s.runFor(time.Second)
+	testutil.RequireSuccess(t, s.recoverWithout(c, true))
+	second := s.startPublisher(2)
+	s.requireProgress(5 * time.Second)
+	second.isStopped = true
+
+	// The first replica to be given up still runs on its branch, and meets only a restarted survivor.
+	a.crashProcess()
+	b.crashProcess()
+	b.startProcess()
+	s.setIsolated(c, false)
+	s.runFor(2 * time.Second)
+	testutil.RequireSuccess(t, s.recoverWithout(a, true))
+	if s.runFor(10 * time.Second); len(b.archives) > 0 || !b.process.replica.GetStatus().HasLogConflict {
+		t.Errorf("expected the survivor to keep its log and report the conflict, got %d archives", len(b.archives))
+	}
+	a.startProcess()
+	s.requireConvergence()
+}

@@ -39,7 +39,8 @@
 // each term therefore has a random ID. A log's lineage is the ID of its first command, and the indexes and IDs of its last 256
 // such entries. Two logs conflict if their lineages differ at an index that both have committed, which Raft rules out within one
 // history. A log is foreign if it conflicts with that of a replica that has recovered, or with both other logs while those agree.
-// Its replica archives it and continues as an empty one. After any other conflict, all wait. So no comparison ever deletes saved
+// While the third log is absent, the recovered one must also have another first command or a higher committed term.
+// The replica of a foreign log archives it and continues as an empty one. After any other conflict, all wait. So no comparison ever deletes saved
 // data.
 //
 // Suspension. The leader appends "suspend C" when neither A nor B hears C, and both hold every file that C may have helped to

@@ -30,8 +30,14 @@ func (r Report) conflictsWith(other Report) bool {
 // or its replica is polling and it conflicts with a recovered log that is not. reports includes subject.
 func isForeign(subject Report, reports []Report) bool {
 	return isInMinority(subject, reports) || subject.Phase == PhasePolling && slices.ContainsFunc(reports, func(other Report) bool {
-		return other.Phase != PhasePolling && subject.conflictsWith(other) && !isInMinority(other, reports)
+		return other.Phase != PhasePolling && subject.conflictsWith(other) && !isInMinority(other, reports) && (len(reports) == Count || subject.yieldsTo(other))
 	})
+}
+
+// yieldsTo reports whether r's log is foreign by the evidence of other alone, with which it conflicts.
+// A running replica that was given up has recovered too, but its branch has the lower terms.
+func (r Report) yieldsTo(other Report) bool {
+	return other.Phase != PhasePolling && (r.Lineage.LogID != other.Lineage.LogID || r.CommitTerm < other.CommitTerm)
 }
 
 // isInMinority reports whether a log contradicts both other logs while those agree.
@@ -94,8 +100,7 @@ func (r *Replica) isAnswerRequired(subject *peer, own Report) bool {
 	}
 	switch other := partner.report; {
 	case own.conflictsWith(other):
-		isOwnForeign := other.Phase != PhasePolling && (own.Lineage.LogID != other.Lineage.LogID || own.CommitTerm < other.CommitTerm)
-		return !isOwnForeign || other.SuspendedID != subject.id
+		return !own.yieldsTo(other) || other.SuspendedID != subject.id
 	case other.Phase == PhasePolling:
 		// One disk alone may be that of a replica which was given up, and has missed the readmission.
 		return own.SuspendedID != subject.id || other.SuspendedID != subject.id || own.hasBranchedFrom(other) || other.hasBranchedFrom(own)
