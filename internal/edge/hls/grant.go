@@ -137,6 +137,9 @@ func (s *session) grantSegment(entry *media.Entry, renditionIndex int, newestSeq
 	s.followRewind(entry.Sequence, newestSequence)
 	s.recordPlay()
 	s.recordSegmentRequest(time.Now())
+	if s.requestedSequence == 0 {
+		s.startReplayClock(entry)
+	}
 	s.requestedSequence = entry.Sequence
 	isFirst = s.segmentBitrate == 0
 	s.segmentIndex, s.segmentBitrate = renditionIndex, entry.Renditions[renditionIndex].Bitrate

@@ -122,7 +122,7 @@ func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route h
 		return
 	}
 	if !r.session.hasStarted(r.file.Track) {
-		r.session.replayStart.recordClippedRequest(r.file.Track, r.getNewestEntry().TargetDuration)
+		r.session.replayStart.recordClippedRequest(playlist, r.getNewestEntry().TargetDuration)
 	}
 	if !r.session.hasStarted(r.file.Track) && !r.URL.Query().Has(startedParameter) {
 		playlist.ClipEnd(position, media.MaxLiveLagSegments)

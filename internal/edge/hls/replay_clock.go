@@ -17,7 +17,7 @@ type replayClock struct {
 	mutex sync.Mutex
 	// maxPlayhead is the middle of the last entry that a playlist has listed, or 0 if that is unknown.
 	maxPlayhead time.Duration
-	// stoppedDuration is the total time that the clock has spent at maxPlayhead.
+	// stoppedDuration is the total time that the clock has spent at maxPlayhead, or before the first segment.
 	stoppedDuration time.Duration
 	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse, until limitReload has seen that.
 	hasLapsed [2]atomic.Bool
@@ -46,6 +46,12 @@ func (c *replayClock) raiseMaxPlayhead(position time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.maxPlayhead = max(c.maxPlayhead, position)
+}
+
+func (c *replayClock) raiseStoppedDuration(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stoppedDuration = max(c.stoppedDuration, duration)
 }
 
 func (c *replayClock) getMaxPlayhead() time.Duration {

@@ -27,6 +27,8 @@ type replayStart struct {
 type clippedPlaylist struct {
 	track presentation.Track
 	time  time.Time
+	// firstSequence is that of its first entry.
+	firstSequence uint64
 }
 
 // estimateJoinAge returns ticketAge, which compares two machines' wall clocks, unless history contradicts it. A join that has
@@ -73,16 +75,28 @@ func (s *session) getJoinAge() time.Duration {
 	return time.Since(s.replayStart.joinTime)
 }
 
-// recordClippedRequest records a request for the playlist of track by a player that has requested no segment. A new player loads each
+// recordClippedRequest records a request for playlist by a player that has requested no segment. A new player loads each
 // playlist once before its first segment. One that reloads has passed the listed segments, in a session that this edge does not have.
-func (s *replayStart) recordClippedRequest(track presentation.Track, targetDuration time.Duration) {
+func (s *replayStart) recordClippedRequest(playlist *hlsformat.MediaPlaylist, targetDuration time.Duration) {
+	track := playlist.Track
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	first := &s.firstClips[min(len(track.TrackID), 1)]
 	if first.time.IsZero() {
-		*first = clippedPlaylist{track, time.Now()}
+		*first = clippedPlaylist{track, time.Now(), playlist.Entries[0].Sequence}
 	}
 	s.isPastStart = s.isPastStart || track == first.track && time.Since(first.time) >= targetDuration/2
+}
+
+// startReplayClock makes the playhead count from now if entry, the first segment that s requests, is the first of its replay.
+// On a long path, that request follows the join by seconds.
+func (s *session) startReplayClock(entry *media.Entry) {
+	s.replayStart.mutex.Lock()
+	isFirstEntry := s.replayStart.firstClips[0].firstSequence == entry.Sequence
+	s.replayStart.mutex.Unlock()
+	if isFirstEntry {
+		s.replayClock.raiseStoppedDuration(s.getJoinAge())
+	}
 }
 
 // hasStarted reports whether the player has chosen its first segment of a track, if track is one, or else of a rendition.

@@ -69,6 +69,18 @@ func TestPinnedReplayContinuesInANewSessionSoonAfterItsJoin(t *testing.T) {
 	})
 }
 
+func TestReplayOfChromiumCountsFromItsFirstSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startTestEdge(t, newTestSource(40, media.ContainerMPEGTS), ampleCapacity)
+		ticket := edge.issueTicket()
+		time.Sleep(feedtest.SegmentDuration)
+		edge.expectLastFile(ticket, replayTarget, "3.ts", chromiumFields...)
+		time.Sleep(feedtest.SegmentDuration)
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK)
+		edge.expectLastFile(ticket, replayTarget, "4.ts", chromiumFields...)
+	})
+}
+
 func TestRestoredPinnedReplayKeepsItsWholeAudioPlaylist(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := feedtest.NewSource()
