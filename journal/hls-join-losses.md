@@ -46,7 +46,7 @@ each join's changed phases were paired with the other phases of all joins with a
 With the three that were kept, the p80 of 1,635 joins of each model was 750 ms instead of 783, and a join had 162 kB instead of 174.
 
 - **Wrong guess, [made earlier](hls-join-tail.md): withholding the acknowledgement gains nothing.** Traces show the client's probe after two round trips. That trial's join that never started fits a client with a congestion window of one packet,
-  which Linux has after two lost SYNs. No socket option repeats an acknowledgement, so after 1.4 round trips steering sends the first byte of its reply, which is always 22. A handshake that fails after that has a garbled alert.
+  which Linux has after two lost SYNs. No socket option repeats an acknowledgement, so after 1.4 round trips steering sends the first byte of its reply, which is always 22. A handshake that failed after that had [a garbled alert](bug-garbled-alert-after-slow-hello.md).
   The first version wrote that byte through the overload listener, which charged the wait to its gate as processor time. All figures but those of the last table are of that version.
 - An accepted socket does not inherit `SO_PRIORITY`. In a fifth of the losses the hello overtook the handshake's last packet, and was acknowledged before the accept. `TCP_QUICKACK` on the listener should cover those, but would cost an untuned host 40 ms. It was not tried.
 - **RACK finds a loss only when a packet that was sent a quarter of a round trip later has arrived.** At BBR's initial 20 to 30 Mbit/s, that packet is 40 kB further back in a slow link's queue. This is why a slower flight ends sooner.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/system/rawsocket"
 	"github.com/bolero-sports/spillway/internal/system/tcptuning"
+	"github.com/bolero-sports/spillway/internal/transport/tlsrecord"
 )
 
 const (
@@ -50,7 +51,12 @@ func (c *viewerConnection) setMaxPacingRate(byteRate int) {
 func (c *viewerConnection) writeFirstSegment(data []byte) (totalLength int, err error) {
 	w := c.duplication.firstSegment
 	if w.writtenLength == 0 && len(data) > 0 {
-		totalLength = c.endHelloWait()
+		if totalLength = c.endHelloWait(); totalLength > 0 && data[0] != byte(tlsrecord.TypeHandshake) {
+			if _, err := c.Conn.Write(helloFragmentEnd); err != nil {
+				return 0, err
+			}
+			totalLength = 0
+		}
 		data, w.writtenLength = data[totalLength:], totalLength
 	}
 	for w.stepCount < len(firstSegmentSchedule) && !w.hasEnded.Load() {

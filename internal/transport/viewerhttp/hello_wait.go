@@ -12,6 +12,10 @@ import (
 // An acknowledgement that is sent helloWaitRoundTrips after the accept arrives after the client's tail loss probe has left.
 const helloWaitRoundTrips = 1.4
 
+// helloFragmentEnd completes the record that acknowledgeHello has begun, if an alert follows: TLS 1.2, a length of 1, and the type of a ServerHello.
+// A client reads an alert between the fragments of a handshake message, but rejects an empty fragment.
+var helloFragmentEnd = []byte{3, 3, 0, 1, 2}
+
 // helloWait withholds the acknowledgement of an incomplete ClientHello, which has two packets with ML-KEM. A client repeats a lost last
 // packet after two round trips if both are unacknowledged, but over 200 ms later if only one is (RFC 8985, section 7.2).
 type helloWait struct {
