@@ -19,11 +19,14 @@ A request that admits the viewer on that connection takes them instead. We did n
 
 We then removed the fix to see the test fail, and the sum of the records was still complete. An exiting edge counted the bytes in its socket's queue as sent, here 1.9 MB, which the successor now counted too.
 The test had passed only because it summed before the second record. So an edge that exits after a handover no longer counts its unsent bytes, which its fenced kernel never sends.
-Our first rule did that at every exit. A model that read it saw that in a restart, the kernel sends most of them before the next process counts. So a restart still bills twice what remains queued for that long.
+Our first rule did that at every exit. A model that read it saw that in a restart, the kernel sends most of them before the next process counts. So a restart still billed twice what remained queued for that long.
+
+The next process now begins its count behind the bytes that it finds unsent in the socket, so each byte belongs to the process that wrote it. An offset in the checkpoint would
+also cover a crash, but changes a format. After a crash, the queued bytes are now lost with the rest of that process's last interval.
 
 The raw segments with which a supervisor fills a client's holes stay uncounted. They repeat bytes that the former edge has sent.
 
 ## Test
 
 `TestSessionRecordsCoverAResponseThatASuccessorFinishes` in `cmd/spillway` has both cases, and needs `-idle-machine`. It now waits for both records, and also rejects 10% too many bytes.
-`TestSessionRecordsCoverAResponseOnceAcrossARestart` is the expected failure for the restart.
+`TestSessionRecordsCoverAResponseOnceAcrossARestart` covers the restart on real processes, and `TestBytesThatAFormerProcessHasQueuedAreNotCountedAgain` the count.

@@ -85,5 +85,5 @@ func TestSessionRecordsCoverAResponseOnceAcrossARestart(t *testing.T) {
 			t.Fatalf("restart exited with %d: %s", exitCode, output)
 		}
 	})
-	testutil.ExpectFailure(t, "restart-bills-queued-bytes-twice", `over 110%`, func() error { return d.checkRecordedBytes(receivedLength) })
+	testutil.RequireSuccess(t, d.checkRecordedBytes(receivedLength))
 }

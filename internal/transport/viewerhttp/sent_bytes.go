@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/transport/httpsconn"
 )
@@ -47,17 +49,22 @@ func (a *account) reportUncountedBytes() {
 // sentByteState is the state of CountSentBytes. The account's mutex guards its changes.
 type sentByteState struct {
 	counter atomic.Pointer[atomic.Int64]
-	// pendingLength awaits the first counter. extraHeaderLength is what IPv6 adds to a packet.
+	// pendingLength awaits the first counter, and is negative after skipQueuedBytes. extraHeaderLength is what IPv6 adds to a packet.
 	pendingLength, extraHeaderLength int
 	// continuesResponse is constant. reportUncounted is from ReportUncountedBytes.
 	continuesResponse bool
 	reportUncounted   func(byteCount int64)
 }
 
+// skipQueuedBytes begins the count behind all that a former process has written, because reconcileClosing has counted that there.
+func (s *sentByteState) skipQueuedBytes(info *unix.TCPInfo) {
+	s.pendingLength = -int(info.Notsent_bytes) - packetHeaderLength*int(info.Notsent_bytes/max(info.Snd_mss, 1))
+}
+
 // addPackets counts packetCount packets that would have wireLength bytes in IPv4.
 func (s *sentByteState) addPackets(packetCount, wireLength int) {
 	s.pendingLength += wireLength + packetCount*s.extraHeaderLength
-	if counter := s.counter.Load(); counter != nil {
+	if counter := s.counter.Load(); counter != nil && s.pendingLength > 0 {
 		counter.Add(int64(s.pendingLength))
 		s.pendingLength = 0
 	}
