@@ -15,6 +15,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/audience"
 	"github.com/bolero-sports/spillway/internal/edge/delivery"
 	"github.com/bolero-sports/spillway/internal/edge/hls"
+	"github.com/bolero-sports/spillway/internal/edge/resumption"
 	"github.com/bolero-sports/spillway/internal/edge/tunnels"
 	"github.com/bolero-sports/spillway/internal/node"
 	"github.com/bolero-sports/spillway/internal/node/clientmap"
@@ -56,7 +57,11 @@ type httpsService struct {
 	isRestarting atomic.Bool
 	// isHandingOver is a result of departure.Handover.
 	isHandingOver atomic.Bool
-	peers         atomic.Pointer[peerNodes]
+	// These two are set if native viewers' media, or requests, have waited for a processor in the latest observation interval.
+	hasLateDatagrams, hasLateRequests atomic.Bool
+	// resumer is nil without a service address.
+	resumer atomic.Pointer[resumption.Resumer]
+	peers   atomic.Pointer[peerNodes]
 	// staleTime is when the edge last missed the origin's heartbeats, or nil.
 	staleTime      atomic.Pointer[time.Time]
 	takeovers      *takeoverWatcher
@@ -107,7 +112,8 @@ func (s *httpsService) serveViewers(ctx context.Context) error {
 	mux.Handle(overflow.PullPrefix, s.handler)
 	mux.HandleFunc(hlsformat.PathPrefix, s.servePlayback)
 	mux.Handle("GET "+tunnel.Path, tunnel.NewHandler(tunnelIdleTimeout, s.serveTunnel))
-	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, IsProxy: s.handler.HasCDNAt, GetMaxCount: s.getMaxConnectionCount})
+	s.env.ReconnectionGate.HasSpareTime = s.hasSpareTime
+	listener := overload.NewQueuedListener(s.listener, overload.QueueOptions{SelectGate: s.selectGate, SurplusGate: &s.env.SurplusGate, IsProxy: s.handler.HasCDNAt, GetMaxCount: s.getMaxSocketCount})
 	router := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// mux would only redirect a path that is not clean, and otherwise select the same handler.
 		if path := request.URL.Path; strings.HasPrefix(path, hlsformat.PathPrefix) && request.URL.RawPath == "" && !strings.Contains(path, "//") && !strings.Contains(path, "/.") {
@@ -133,16 +139,29 @@ func limitViewersByConnections(maxViewers, maxConnectionCount int, load *admissi
 	return min(maxViewers, load.ViewerCount+max(maxHLSCount-load.TransportViewerCounts[admission.TransportHLS], 0))
 }
 
-// selectGate keeps the connections of admitted viewers and of CDNs from waiting behind those of newcomers.
-func (s *httpsService) selectGate(client netip.Addr) *overload.Gate {
-	if s.handler.HasViewerAt(client) || s.handler.HasCDNAt(client) {
-		return &s.env.AdmittedGate
+// selectGate keeps the connections of playing viewers and of CDNs from waiting behind those of newcomers, which steering sends to no adopted address.
+func (s *httpsService) selectGate(client, server netip.Addr, isFirst bool) *overload.Gate {
+	switch {
+	case !s.handler.HasViewerAt(client) && !s.handler.HasCDNAt(client) && s.env.GetAddressStatus().FindAdopted(server) == nil:
+		return &s.env.ViewerGate
+	case isFirst:
+		return &s.env.ReconnectionGate
 	}
-	return &s.env.ViewerGate
+	return &s.env.AdmittedGate
+}
+
+// hasSpareTime reports whether the connected viewers are served at once. Some goroutine can be runnable throughout, above all with several processors.
+func (s *httpsService) hasSpareTime() bool {
+	return !s.hasLateDatagrams.Load() && !s.env.RequestGate.HasQueue()
 }
 
 func (s *httpsService) getMaxConnectionCount() int {
 	return min(countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
+}
+
+// getMaxSocketCount includes the connections that wait for a handshake. Behind a backlog, a player has up to 6 to each host, and dials again if one is closed.
+func (s *httpsService) getMaxSocketCount() int {
+	return min(2*countConnections(s.env.GetNode().MaxViewers), s.env.FileBudget.ViewerConnections)
 }
 
 // getPriority lets the requests of CDNs, health checks and tunnels overtake a backlog.
@@ -154,8 +173,9 @@ func (s *httpsService) getPriority(request *http.Request) overload.Priority {
 }
 
 func (s *httpsService) servePlayback(writer http.ResponseWriter, request *http.Request) {
-	if request.Context().Err() != nil {
-		panic(http.ErrAbortHandler) // The viewer has left while it waited. Returning would send status 200.
+	// A client that has only ended its own direction looks like one that has left, so that counts only behind a backlog.
+	if s.hasLateRequests.Load() && request.Context().Err() != nil {
+		panic(http.ErrAbortHandler) // Returning would send status 200.
 	}
 	s.handler.ServeHTTP(writer, request)
 }

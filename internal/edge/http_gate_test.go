@@ -1,8 +1,11 @@
 package edge
 
 import (
+	"bufio"
 	"crypto/tls"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -41,10 +44,35 @@ func TestRefusedViewerGetsRetryAfterAndKeepsItsConnection(t *testing.T) {
 
 func TestEdgeKeepsAWaitingConnectionForAsLongAsPlayersDo(t *testing.T) {
 	e := startEdge(t, `{}`)
-	for _, gate := range []*overload.Gate{&e.ViewerGate, &e.AdmittedGate, &e.SurplusGate} {
+	for _, gate := range []*overload.Gate{&e.ViewerGate, &e.ReconnectionGate, &e.AdmittedGate, &e.SurplusGate} {
 		// Media3 has the shortest timeout.
 		if gate.MaxWait < 8*time.Second || gate.Share == 0 {
 			t.Errorf("MaxWait = %s and Share = %g, expected at least 8 s and a limit", gate.MaxWait, gate.Share)
+		}
+	}
+}
+
+func TestClientThatHalfClosesAfterItsRequestGetsTheResponse(t *testing.T) {
+	e := startEdge(t, `{}`)
+	cipher, address := testutil.RequireValue(auth.NewTicketCipher(e.GetTicketKeys())), e.GetNode().ViewerAddress
+	tlsConfig := &tls.Config{RootCAs: testutil.RequireValue(e.deployment.Secrets.ReadViewerAuthorities())}
+	for index := range 20 {
+		ticket := &auth.Ticket{Session: wire.SessionID(1 + index), Channel: "final", IssuedAt: time.Now(), ExpiresAt: time.Now().Add(time.Hour), Candidates: []wire.EdgeID{wire.ComputeEdgeID("edge-1")}}
+		connection := testutil.RequireValue(tls.Dial("tcp", address, tlsConfig))
+		defer connection.Close()
+		// net/http answers HTTP/1.0.
+		testutil.RequireValue(fmt.Fprintf(connection, "GET %s%s/0/live.m3u8 HTTP/1.%d\r\nHost: %s\r\n\r\n", hlsformat.PathPrefix, hlsformat.SealTicket(cipher, ticket, ticket.ExpiresAt), index%2, address))
+		// Both calls can fail if the edge has already answered and closed.
+		if index%4 < 2 {
+			_ = connection.CloseWrite()
+		}
+		_ = connection.NetConn().(*net.TCPConn).CloseWrite()
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		if err != nil {
+			t.Fatalf("request %d: %v", index, err)
+		}
+		if body, err := io.ReadAll(response.Body); response.Body.Close() != nil || err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("request %d: got status %d, body %q and error %v", index, response.StatusCode, body, err)
 		}
 	}
 }

@@ -17,5 +17,6 @@ func (s *httpsService) startResumer(ctx context.Context) checkpoint.Store {
 	})
 	s.env.Handle(resumption.Path, resumer, pki.RoleEdge)
 	s.env.SetOrphanHandler(resumer)
+	s.resumer.Store(resumer)
 	return resumer
 }

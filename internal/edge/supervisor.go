@@ -79,7 +79,8 @@ func (s *supervisor) run(ctx context.Context) error {
 // takeSample describes the interval since the previous call. wakeDelay is how long this goroutine has waited for a processor, as those of tunnels do.
 func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool) admission.ProcessorSample {
 	now, processTime, sentBytes := time.Since(s.shared.Epoch), getProcessTime(), s.shared.Counters.SentBytes.Load()
-	requests, connections := s.env.RequestGate.TakeUsage(), s.env.AdmittedGate.TakeUsage()
+	requests, connections, reconnections := s.env.RequestGate.TakeUsage(), s.env.AdmittedGate.TakeUsage(), s.env.ReconnectionGate.TakeUsage()
+	connections.PassedCount, connections.MaxDelay = connections.PassedCount+reconnections.PassedCount, max(connections.MaxDelay, reconnections.MaxDelay)
 	// Between two turns at the gate, no goroutine need be runnable.
 	wasIdle = wasIdle && !requests.WasBusy
 	s.queueDelay = max(s.queueDelay-interval, connections.MaxDelay+requests.MaxDelay)
@@ -87,15 +88,23 @@ func (s *supervisor) takeSample(interval, wakeDelay time.Duration, wasIdle bool)
 	sample := admission.ProcessorSample{
 		Interval: interval, CoreCount: runtime.GOMAXPROCS(0), ProcessTime: processTime - s.processTime, SentBytes: float64(sentBytes - s.sentBytes),
 		FollowsPause:    now < s.shared.Clock.GetListeningEndTime(now),
-		HasBacklog:      max(requests.MaxLateness, wakeDelay) > overload.MaxQueueDelay && !wasIdle,
+		HasBacklog:      wakeDelay > overload.MaxQueueDelay && !wasIdle,
 		HasRequestQueue: requests.WasBusy && requests.MaxLateness > overload.MaxQueueDelay,
 		HTTP:            s.https.handler.TakeRequestCounts(),
 	}
-	sample.HTTP.ConnectionCount = connections.PassedCount + s.env.ViewerGate.TakeUsage().PassedCount + s.env.SurplusGate.TakeUsage().PassedCount
+	joins := s.env.ViewerGate.TakeUsage()
+	sample.HTTP.ConnectionCount = connections.PassedCount + joins.PassedCount + s.env.SurplusGate.TakeUsage().PassedCount
+	sample.ConnectionDelay = max(joins.MaxDelay, reconnections.MaxDelay)
 	s.processTime, s.sentBytes = processTime, sentBytes
 	for _, w := range s.workers {
 		busyTime, completeStepCount := min(time.Duration(w.busyTime.Swap(0)), interval), w.completeStepCount.Swap(0)
 		sample.WorkerTime, sample.HasBacklog = max(sample.WorkerTime, busyTime), sample.HasBacklog || completeStepCount == 0 && busyTime > 0
+	}
+	s.https.hasLateDatagrams.Store(sample.HasBacklog)
+	s.https.hasLateRequests.Store(requests.MaxDelay > overload.MaxQueueDelay)
+	sample.HasBacklog = sample.HasBacklog || requests.MaxLateness > overload.MaxQueueDelay && !wasIdle
+	if resumer := s.https.resumer.Load(); resumer != nil {
+		sample.HasTakeover = resumer.TakeOrphanCount() > 0
 	}
 	if sample.HasBacklog || !wasIdle {
 		sample.SaturatedTime = interval

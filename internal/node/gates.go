@@ -21,7 +21,7 @@ const (
 	// unadmittedShare of a saturated node's CPU time goes to each kind of new connection.
 	unadmittedShare = 0.1
 	// edgeHandshakeShare takes the viewers of a failed edge within about 2 s. With more, the requests of all viewers would wait.
-	// admittedHandshakeShare is lower, because a backlog makes players abandon requests and reconnect.
+	// admittedHandshakeShare is lower, because a backlog makes players abandon requests and replace those connections.
 	edgeHandshakeShare, admittedHandshakeShare = 0.4, 0.1
 	// surplusHandshakeShare is for connections that their players can do without.
 	surplusHandshakeShare = 0.05
@@ -34,8 +34,9 @@ type Gates struct {
 	// OperatorGate admits the connections of commands, monitoring and health probes, NodeGate those of other nodes, and ViewerGate those of viewers.
 	OperatorGate, NodeGate, ViewerGate overload.Gate
 	probeGate                          overload.Gate
-	// At an edge, these two replace ViewerGate for the addresses of admitted viewers, and for those that have enough connections.
-	AdmittedGate, SurplusGate overload.Gate
+	// At an edge, ReconnectionGate replaces ViewerGate for a playing viewer that has no connection left, as after a takeover,
+	// AdmittedGate for the replacement of one of its connections, and SurplusGate for any address that has enough connections.
+	ReconnectionGate, AdmittedGate, SurplusGate overload.Gate
 	// RequestGate orders the requests for media on open connections.
 	RequestGate overload.Gate
 }
@@ -50,6 +51,7 @@ func (g *Gates) configureGates(role pki.Role) {
 	if role == pki.RoleEdge {
 		g.ViewerGate.Share, g.AdmittedGate.Share, g.SurplusGate.Share = edgeHandshakeShare, admittedHandshakeShare, surplusHandshakeShare
 		g.ViewerGate.MaxWait, g.AdmittedGate.MaxWait, g.SurplusGate.MaxWait = maxViewerHandshakeWait, maxViewerHandshakeWait, maxViewerHandshakeWait
+		g.ReconnectionGate.Share, g.ReconnectionGate.MaxWait = edgeHandshakeShare, maxViewerHandshakeWait
 	}
 }
 
@@ -65,5 +67,5 @@ func (g *Gates) selectNodeGate(clientHello []byte) *overload.Gate {
 
 func (g *Gates) countRefusals() uint64 {
 	return g.OperatorGate.RefusalCount.Load() + g.probeGate.RefusalCount.Load() + g.NodeGate.RefusalCount.Load() +
-		g.ViewerGate.RefusalCount.Load() + g.AdmittedGate.RefusalCount.Load() + g.SurplusGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
+		g.ViewerGate.RefusalCount.Load() + g.ReconnectionGate.RefusalCount.Load() + g.AdmittedGate.RefusalCount.Load() + g.SurplusGate.RefusalCount.Load() + g.RequestGate.RefusalCount.Load()
 }

@@ -136,15 +136,10 @@ func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 // FindAdoptedAddress returns nil unless request has arrived at another node's service address.
 func (e *Environment) FindAdoptedAddress(request *http.Request) *loadreport.AdoptedAddress {
 	status := e.GetAddressStatus()
-	if status == nil {
+	if status == nil || len(status.Adopted) == 0 {
 		return nil
 	}
-	for index, adopted := range status.Adopted {
-		if adopted.Address == request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap() {
-			return &status.Adopted[index]
-		}
-	}
-	return nil
+	return status.FindAdopted(request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr).AddrPort().Addr().Unmap())
 }
 
 func isPlaybackPath(path string) bool {

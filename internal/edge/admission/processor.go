@@ -43,6 +43,9 @@ const (
 	minSheddingShare = 0.5
 	// The burst of a failover ends within maxBurstDuration, and its backlog within maxRecoveryDuration.
 	maxBurstDuration, maxRecoveryDuration = 6 * time.Second, 15 * time.Second
+	// An edge offers no room once new connections have waited over maxConnectionDelay for minSaturatedDuration. Between their
+	// handshakes it can look idle, and it would have to admit, and then shed, all the viewers that steering has started meanwhile.
+	maxConnectionDelay = time.Second
 	// An edge is behind if it was saturated for minSaturatedDuration of the window.
 	minSaturatedDuration = 500 * time.Millisecond
 )
@@ -61,6 +64,10 @@ type ProcessorSample struct {
 	HasRequestQueue bool
 	// FollowsPause is set while the edge listens for its viewers after a long pause.
 	FollowsPause bool
+	// HasTakeover is set if the edge and its supervisor were taking over connections of another machine. That is no work of any viewer.
+	HasTakeover bool
+	// ConnectionDelay is the longest wait of a viewer's first connections for their handshake.
+	ConnectionDelay time.Duration
 	// DueTime is the media time that all viewers have played, and DeliveredTime what they have received.
 	DueTime, DeliveredTime time.Duration
 	SentBytes              float64
@@ -100,6 +107,10 @@ type ProcessorEstimator struct {
 	maxViewers, offeredCount float64
 	// requestQueueDuration rises while requests queue, and otherwise falls.
 	requestQueueDuration time.Duration
+	// connectionQueueDuration is how long ConnectionDelay has exceeded maxConnectionDelay.
+	connectionQueueDuration time.Duration
+	// hasJoinBacklog is set while a join would wait for work that utilization may not show.
+	hasJoinBacklog bool
 }
 
 // NewProcessorEstimator returns an estimator that sets no limit at first.
@@ -107,8 +118,15 @@ func NewProcessorEstimator() *ProcessorEstimator {
 	return &ProcessorEstimator{availableCores: math.MaxFloat32, workCapacity: math.MaxFloat32, maxViewers: math.MaxFloat32}
 }
 
-// Update takes the sample of the last interval.
+// Update takes the sample of the last interval. During a takeover, the estimate from before it holds.
 func (e *ProcessorEstimator) Update(sample ProcessorSample) {
+	if e.connectionQueueDuration += sample.Interval; sample.ConnectionDelay <= maxConnectionDelay || sample.FollowsPause {
+		e.connectionQueueDuration = 0
+	}
+	e.hasJoinBacklog = e.connectionQueueDuration >= minSaturatedDuration || sample.HasTakeover && sample.SaturatedTime > 0
+	if sample.HasTakeover && len(e.window) > 0 {
+		return
+	}
 	sum, saturatedProcessTime := e.addSample(sample)
 	seconds, servedTime := max(sum.Interval, windowDuration/2).Seconds(), sum.DeliveredTime
 	isBriefShortage := e.updateDeficit(sample)
@@ -238,7 +256,7 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	// lastingCount is what fits once a burst has ended.
 	lastingCount := max(measuredCount, min(meanCount, maxMeasurementError*measuredCount))
 	offeredCount := viewerCount
-	if e.utilization <= TargetUtilization {
+	if e.utilization <= TargetUtilization && !e.hasJoinBacklog {
 		// One slow window lowers fittingCount for many seconds, in which an edge at 60% would refuse joins.
 		offeredCount += max(max(fittingCount, min(meanCount, measuredCount))-viewerCount, 0) / joinCostFactor
 	}
@@ -278,5 +296,6 @@ func (e *ProcessorEstimator) LimitLoad(load Load, capacity float64, maxViewers i
 	limits.ReservedSlotCount = min(limits.MaxViewers-limits.OfferedViewers, int((admissionSlack-1)*viewerCount))
 	limits.IsSaturated = e.utilization > TargetUtilization
 	limits.IsFull = (limits.IsSaturated || newest.SaturatedTime > 0) && (min(lastingCount, admittedCount) <= viewerCount || e.behindDuration > maxBurstDuration)
+	limits.IsSaturated = limits.IsSaturated || e.hasJoinBacklog
 	return limits
 }

@@ -18,6 +18,7 @@ type modelEdge struct {
 	// quota is the part of the core that the edge gets.
 	quota        float64
 	followsPause bool
+	hasTakeover  bool
 	limits       Limits
 }
 
@@ -45,7 +46,7 @@ func (m *modelEdge) runFor(duration time.Duration, joinCount int) {
 		dueTime, _ := m.ledger.AdvanceTime(ObservationInterval)
 		sample := ProcessorSample{
 			Interval: ObservationInterval, CoreCount: 1, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
-			FollowsPause: m.followsPause, DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
+			FollowsPause: m.followsPause, HasTakeover: m.hasTakeover, DueTime: dueTime, DeliveredTime: time.Duration(float64(dueTime) / max(utilization, 1)),
 			SentBytes: load.Granted / max(utilization, 1) / 8 * ObservationInterval.Seconds(),
 		}
 		if utilization >= 1 {
@@ -172,5 +173,27 @@ func TestBusyEdgeAdmitsNobodyUntilItHasCaughtUpAfterAPause(t *testing.T) {
 	edge.runFor(2*time.Second, 0)
 	if edge.limits.ReservedSlotCount == 0 {
 		t.Error("no slot is reserved for viewers that have played, 2 s after the backlog")
+	}
+}
+
+func TestTakeoverKeepsTheLimitsFromBeforeIt(t *testing.T) {
+	edge := newModelEdge(0.01, 1e-4)
+	edge.runFor(4*time.Second, 200)
+	edge.runFor(20*time.Second, 0)
+	expectedCount := edge.ledger.GetLoad().ViewerCount
+	// The supervisor takes over half of the core, and the connections of the other machine most of the rest.
+	edge.quota, edge.foreignLoad, edge.hasTakeover = 0.45, 0.4, true
+	for range 10 {
+		for range 200 {
+			edge.ledger.Open(Request{Floor: edge.wireRates[0], Demand: edge.wireRates[0]})
+			expectedCount++
+		}
+		if edge.runFor(ObservationInterval, 0); edge.limits.IsFull || !edge.limits.IsSaturated || edge.limits.OfferedViewers > expectedCount {
+			t.Fatalf("limits = %+v with %d viewers, expected a saturated edge that is not full and offers no room", edge.limits, expectedCount)
+		}
+	}
+	edge.quota, edge.foreignLoad, edge.hasTakeover = 1, 0, false
+	if edge.runFor(5*time.Second, 0); edge.ledger.GetLoad().ViewerCount != expectedCount {
+		t.Errorf("ViewerCount = %d after the takeover, expected %d", edge.ledger.GetLoad().ViewerCount, expectedCount)
 	}
 }

@@ -16,6 +16,7 @@ type hlsModelEdge struct {
 	// requestRate is per viewer, and connectionRate for the edge. Both are per second.
 	requestRate, connectionRate float64
 	isChannelPaused             bool
+	connectionDelay             time.Duration
 }
 
 const modelRequestCost, modelConnectionCost = 75e-6, 800e-6
@@ -58,7 +59,7 @@ func (m *hlsModelEdge) runFor(duration time.Duration) {
 			Interval: ObservationInterval, CoreCount: 1, ProcessTime: time.Duration(m.quota * min(utilization, 1) * float64(ObservationInterval)),
 			DueTime: dueTime, DeliveredTime: time.Duration(servedFraction * float64(dueTime)), SentBytes: servedFraction * load.Granted / 8 * seconds,
 			HTTP:        HTTPCounts{RequestCount: requestCount, SessionRequestCount: requestCount, ConnectionCount: int64(servedFraction * m.connectionRate * seconds)},
-			ViewerCount: load.ViewerCount, HLSViewerCount: load.ViewerCount,
+			ViewerCount: load.ViewerCount, HLSViewerCount: load.ViewerCount, ConnectionDelay: m.connectionDelay,
 		}
 		if utilization >= 1 {
 			sample.SaturatedTime, sample.HasBacklog, sample.HasRequestQueue = ObservationInterval, true, true
@@ -230,6 +231,20 @@ func TestBurstOfConnectionsShedsNobodyFromABusyEdge(t *testing.T) {
 		edge.runFor(5 * time.Second)
 		if shedCount := edge.ledger.GetLoad().DepartureCount; shedCount > 0 {
 			t.Errorf("utilization %g: %d of %d viewers were shed, expected none", utilization, shedCount, len(edge.sessions))
+		}
+	}
+}
+
+func TestStandingQueueOfConnectionsEndsTheOfferOfRoom(t *testing.T) {
+	edge := newHLSModelEdge(0.3)
+	for _, step := range []struct {
+		delay, duration time.Duration
+		hasOffer        bool
+	}{{maxConnectionDelay, time.Minute, true}, {3 * time.Second, ObservationInterval, true}, {3 * time.Second, minSaturatedDuration, false}, {0, ObservationInterval, true}} {
+		edge.connectionDelay = step.delay
+		edge.runFor(step.duration)
+		if limits := edge.limits; (limits.OfferedViewers > len(edge.sessions)) != step.hasOffer || limits.IsSaturated == step.hasOffer || limits.IsFull || limits.MaxViewers < 2*len(edge.sessions) {
+			t.Errorf("step %+v: limits = %+v with %d viewers, expected room for those that steering has started", step, limits, len(edge.sessions))
 		}
 	}
 }

@@ -25,6 +25,7 @@ const (
 
 // HandleOrphan never blocks. It answers with a Verdict, unless too many orphans wait. The supervisor then reports orphan again.
 func (r *Resumer) HandleOrphan(orphan *supervision.Orphan) {
+	r.orphanCount.Add(1)
 	select {
 	case r.orphans <- orphan:
 	default:
@@ -33,6 +34,7 @@ func (r *Resumer) HandleOrphan(orphan *supervision.Orphan) {
 
 // HandleRestoredConnection finishes the response that the sender of orphan is receiving. It closes socket.
 func (r *Resumer) HandleRestoredConnection(orphan tcprepair.Segment, socket *net.TCPConn) {
+	r.orphanCount.Add(1)
 	if saved, sentOffset := r.findCheckpoint(&orphan); saved != nil {
 		r.continuedConnections.Inc()
 		r.options.Continue(checkpoint.Continuation{Socket: socket, Checkpoint: saved, Offsets: checkpoint.Offsets{Sent: sentOffset}})
@@ -41,6 +43,9 @@ func (r *Resumer) HandleRestoredConnection(orphan tcprepair.Segment, socket *net
 	r.resetConnections.Inc()
 	_, _ = socket.SetLinger(0), socket.Close() // Nothing depends on the reset.
 }
+
+// TakeOrphanCount returns the calls of HandleOrphan and HandleRestoredConnection since its previous call.
+func (r *Resumer) TakeOrphanCount() int64 { return r.orphanCount.Swap(0) }
 
 func (r *Resumer) findCheckpoint(orphan *tcprepair.Segment) (saved *checkpoint.Checkpoint, sentOffset uint64) {
 	found, offset := r.table.findResponse(findMissingByte(orphan))

@@ -50,6 +50,7 @@ type Resumer struct {
 	errorLog rate.Sometimes
 	// lookups and repairs only limit their goroutines.
 	lookups, repairs errgroup.Group
+	orphanCount      atomic.Int64
 
 	copiedResponses, uncopiedResponses     prometheus.Counter
 	continuedConnections, resetConnections prometheus.Counter

@@ -22,6 +22,16 @@ type AddressStatus struct {
 	Adopted         []AdoptedAddress `json:"adopted,omitempty"`
 }
 
+// FindAdopted returns the element of Adopted with address, or nil. s may be nil.
+func (s *AddressStatus) FindAdopted(address netip.Addr) *AdoptedAddress {
+	for index := 0; s != nil && index < len(s.Adopted); index++ {
+		if s.Adopted[index].Address == address {
+			return &s.Adopted[index]
+		}
+	}
+	return nil
+}
+
 // ListAdoptedNodes returns one element of Adopted for each owner, if possible one that this node holds.
 func (s *AddressStatus) ListAdoptedNodes() (nodes []AdoptedAddress) {
 	for _, adopted := range s.Adopted {

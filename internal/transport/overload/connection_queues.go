@@ -10,7 +10,7 @@ const neededConnectionCount = 2
 // A player dials whenever all its connections wait for responses, and then uses whichever is free first. The handshakes
 // of such surplus connections would only lengthen the wait. A connection is needed if it is one of the first two of its address, or replaces one that has closed.
 type connectionQueues struct {
-	selectGate  func(client netip.Addr) *Gate
+	selectGate  func(client, server netip.Addr, isFirst bool) *Gate
 	surplusGate *Gate
 	isProxy     func(client netip.Addr) bool
 
@@ -26,6 +26,8 @@ type endpoints struct{ client, server netip.Addr }
 type clientConnections struct {
 	// activeCount connections have left their queue, or are needed. peakCount is its highest value.
 	activeCount, peakCount int
+	// neededCount connections have been needed in all.
+	neededCount int
 	// surplus holds the others, oldest first.
 	surplus []*queuedConn
 }
@@ -46,11 +48,15 @@ func (q *connectionQueues) addConnection(connection *queuedConn) *Gate {
 	}
 	q.totalCount, q.waitingCount = q.totalCount+1, q.waitingCount+1
 	if state.activeCount < state.peakCount || q.isProxy != nil && q.isProxy(connection.client) {
-		state.activeCount++
-		return q.appendConnection(q.selectGate(connection.client), connection)
+		return q.appendNeeded(state, connection)
 	}
 	state.surplus = append(state.surplus, connection)
 	return q.appendConnection(q.surplusGate, connection)
+}
+
+func (q *connectionQueues) appendNeeded(state *clientConnections, connection *queuedConn) *Gate {
+	state.activeCount, state.neededCount = state.activeCount+1, state.neededCount+1
+	return q.appendConnection(q.selectGate(connection.client, connection.server, state.neededCount <= neededConnectionCount), connection)
 }
 
 func (q *connectionQueues) appendConnection(gate *Gate, connection *queuedConn) *Gate {
@@ -81,19 +87,18 @@ func (q *connectionQueues) recordPassage(connection *queuedConn) {
 	state.peakCount = max(state.peakCount, state.activeCount)
 }
 
-// removeConnection takes a result of takeConnection that has closed. If it was the last active
-// one of its address, the newest surplus one is needed. The result is the gate at which that now waits, or nil.
+// removeConnection takes a result of takeConnection that has closed. If its address is left with fewer than
+// neededConnectionCount active ones, the newest surplus one is needed. The result is the gate at which that now waits, or nil.
 func (q *connectionQueues) removeConnection(connection *queuedConn) *Gate {
 	state := q.clients[connection.endpoints]
 	q.totalCount, state.activeCount = q.totalCount-1, state.activeCount-1
-	if state.activeCount > 0 {
-		return nil
+	if lastIndex := len(state.surplus) - 1; lastIndex >= 0 && state.activeCount < neededConnectionCount {
+		promoted := state.surplus[lastIndex]
+		state.surplus = state.surplus[:lastIndex]
+		return q.appendNeeded(state, promoted)
 	}
-	if len(state.surplus) == 0 {
+	if state.activeCount == 0 {
 		delete(q.clients, connection.endpoints)
-		return nil
 	}
-	promoted := state.surplus[len(state.surplus)-1]
-	state.surplus, state.activeCount = state.surplus[:len(state.surplus)-1], 1
-	return q.appendConnection(q.selectGate(promoted.client), promoted)
+	return nil
 }

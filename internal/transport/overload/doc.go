@@ -9,8 +9,9 @@
 //
 //   - Commands, monitoring and health checks on the node port: 10%. They wait about 2 s.
 //   - Other nodes and publishers, which then wait up to 4 s: 10%; 1% at a shield. They wait about 2 s.
-//   - Viewers at an edge, for an address's first two connections and their replacements: 10% for admitted viewers, and 40% for
-//     others. Its further connections: 5%. While the CPU is full, the last two get 10% and 1.25%, and no idle time. All wait about 8 s.
+//   - Viewers at an edge: 40% for the first two connections of an admitted viewer's address that had none left, or to an adopted address, which also
+//     get the time in which no request or datagram waits. 10% for their replacements, and 40% for both kinds from other addresses. An address's further connections: 5%.
+//     While the CPU is full, the last two get 10% and 1.25%, and no idle time. All wait about 8 s.
 //   - Viewers at a steering node, except addresses that check its health: 50%. They wait up to 0.7 s.
 //
 // # Requests

@@ -52,6 +52,8 @@ type Gate struct {
 	Share float64
 	// MaxWait is how long work may wait before it counts as delayed.
 	MaxWait time.Duration
+	// HasSpareTime, if not nil, reports whether no urgent work waits, which then counts as idle time. It must not block.
+	HasSpareTime func() bool
 	// IsFull limits the work to fullShare of Share, also while time is idle, for a node that would refuse it afterwards.
 	IsFull       atomic.Bool
 	RefusalCount atomic.Uint64
@@ -92,7 +94,7 @@ func (g *Gate) Admit(arrivalTime time.Time) bool {
 	if debtEndTime := g.Charge(0); g.IsFull.Load() {
 		time.Sleep(time.Until(debtEndTime))
 	} else {
-		g.yielder.WaitUntilIdle(debtEndTime)
+		g.yielder.waitForSpareTime(debtEndTime, g.HasSpareTime)
 	}
 	g.recordPassage(arrivalTime, 0)
 	return true

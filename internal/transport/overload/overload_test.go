@@ -130,3 +130,16 @@ func TestListenerClosesOnlyConnectionsOfAStandingQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatedGateTakesSpareTimeUnlessItIsFull(t *testing.T) {
+	startAdmittedWork(t)
+	gate := Gate{Share: 0.1, debtEndTime: time.Now().Add(5 * time.Second), HasSpareTime: func() bool { return true }}
+	if gate.Admit(time.Now()); !time.Now().Before(gate.debtEndTime) {
+		t.Error("the gate waited for its share although HasSpareTime returned true")
+	}
+	gate.IsFull.Store(true)
+	gate.debtEndTime = time.Now().Add(50 * time.Millisecond)
+	if gate.Admit(time.Now()); time.Now().Before(gate.debtEndTime) {
+		t.Error("a full gate did not wait for its share")
+	}
+}

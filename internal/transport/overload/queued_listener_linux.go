@@ -7,16 +7,17 @@ import (
 	"time"
 )
 
-// maxWaitingCount is four times the kernel's default backlog. None is closed for lack of room while at most minWaitingCount wait.
-const maxWaitingCount, minWaitingCount = 1 << 14, 64
+// No connection is closed for lack of room while at most minWaitingCount wait.
+const minWaitingCount = 64
 
 // yieldInterval is the longest that a surplus connection waits after the last needed one.
 const yieldInterval = 5 * time.Millisecond
 
 // QueueOptions configures NewQueuedListener.
 type QueueOptions struct {
-	// SelectGate returns the gate for a connection that client needs. It must not block. SurplusGate is another gate, for the rest.
-	SelectGate  func(client netip.Addr) *Gate
+	// SelectGate returns the gate for a connection that client needs. It must not block. isFirst is set for the first
+	// two since client has had none, and not for one that replaces another. SurplusGate is another gate, for the rest.
+	SelectGate  func(client, server netip.Addr, isFirst bool) *Gate
 	SurplusGate *Gate
 	// IsProxy, if not nil, reports whether client needs all its connections. It must not block.
 	IsProxy func(client netip.Addr) bool
@@ -103,7 +104,7 @@ func (l *queuedListener) addConnection(connection *queuedConn, maxCount int) (ex
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.serveGate(l.queues.addConnection(connection))
-	for q := &l.queues; q.waitingCount >= maxWaitingCount || q.waitingCount > 0 && q.totalCount >= maxCount; l.dequeued.Wait() {
+	for q := &l.queues; q.waitingCount > 0 && q.totalCount >= maxCount; l.dequeued.Wait() {
 		if q.waitingCount > minWaitingCount {
 			if excess = q.takeConnection(q.surplusGate); excess != nil {
 				break

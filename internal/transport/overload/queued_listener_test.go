@@ -14,7 +14,7 @@ import (
 func TestConnectionPassesThoseThatWaitAtAnotherGate(t *testing.T) {
 	blocked, open := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
 	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
-		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &blocked }, SurplusGate: &open,
+		GetMaxCount: func() int { return 10 }, SelectGate: func(_, _ netip.Addr, _ bool) *Gate { return &blocked }, SurplusGate: &open,
 	})
 	defer listener.Close()
 	blocked.mutex.Lock()
@@ -37,7 +37,7 @@ func TestConnectionPassesThoseThatWaitAtAnotherGate(t *testing.T) {
 func TestSurplusConnectionGetsNoIdleTimeWhileANeededOneWaits(t *testing.T) {
 	blocked, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour, Share: 0.05}
 	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
-		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &blocked }, SurplusGate: &surplus,
+		GetMaxCount: func() int { return 10 }, SelectGate: func(_, _ netip.Addr, _ bool) *Gate { return &blocked }, SurplusGate: &surplus,
 	})
 	defer listener.Close()
 	blocked.mutex.Lock()
@@ -54,7 +54,7 @@ func TestSurplusConnectionGetsNoIdleTimeWhileANeededOneWaits(t *testing.T) {
 func TestClientNeedsItsConnectionsToEachAddressOfTheServer(t *testing.T) {
 	needed, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
 	listener := NewQueuedListener(testutil.RequireValue(net.ListenTCP("tcp4", nil)), QueueOptions{
-		GetMaxCount: func() int { return 10 }, SelectGate: func(netip.Addr) *Gate { return &needed }, SurplusGate: &surplus,
+		GetMaxCount: func() int { return 10 }, SelectGate: func(_, _ netip.Addr, _ bool) *Gate { return &needed }, SurplusGate: &surplus,
 	})
 	defer listener.Close()
 	for index := range byte(2 * neededConnectionCount) {
@@ -71,7 +71,7 @@ func TestFloodFromOneAddressDoesNotBlockAnother(t *testing.T) {
 	needed, surplus := Gate{MaxWait: time.Hour}, Gate{MaxWait: time.Hour}
 	const maxCount = 2 * minWaitingCount
 	listener := NewQueuedListener(testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0")), QueueOptions{
-		GetMaxCount: func() int { return maxCount }, SelectGate: func(netip.Addr) *Gate { return &needed }, SurplusGate: &surplus,
+		GetMaxCount: func() int { return maxCount }, SelectGate: func(_, _ netip.Addr, _ bool) *Gate { return &needed }, SurplusGate: &surplus,
 	})
 	defer listener.Close()
 	surplus.mutex.Lock()
@@ -94,7 +94,7 @@ func TestFloodFromOneAddressDoesNotBlockAnother(t *testing.T) {
 
 func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	var needed, surplus Gate
-	q := connectionQueues{selectGate: func(netip.Addr) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{}}
+	q := connectionQueues{selectGate: func(_, _ netip.Addr, _ bool) *Gate { return &needed }, surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{}}
 	addConnection := func(step string, expected *Gate) *queuedConn {
 		t.Helper()
 		connection := &queuedConn{endpoints: endpoints{client: netip.MustParseAddr("192.0.2.1")}}
@@ -117,11 +117,12 @@ func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	older, newer := addConnection("fourth", &surplus), addConnection("fifth", &surplus)
 	q.removeConnection(third)
 	replacement := passGate("replacement", &needed, addConnection("replacement", &needed))
-	if q.removeConnection(first) != nil || q.removeConnection(second) != nil || q.removeConnection(replacement) != &needed {
-		t.Fatal("expected a promotion exactly when the last open connection closes")
+	if q.removeConnection(first) != nil || q.removeConnection(second) != &needed {
+		t.Fatal("expected a promotion exactly when fewer than two connections remain")
 	}
 	passGate("promoted", &needed, newer)
 	passGate("remaining", &surplus, older)
+	q.removeConnection(replacement)
 	q.removeConnection(newer)
 	if q.removeConnection(older); q.takeConnection(&surplus) != nil || len(q.clients) != 0 || q.totalCount != 0 || q.waitingCount != 0 {
 		t.Errorf("the queues without connections are %+v", q)
@@ -130,6 +131,29 @@ func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	for range 2 * neededConnectionCount {
 		addConnection("proxy", &needed)
 	}
+}
+
+func TestConnectionsAreFirstOnlyAfterAllOthersOfTheirClientHaveClosed(t *testing.T) {
+	var first, replacing, surplus Gate
+	q := connectionQueues{surplusGate: &surplus, queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{}}
+	q.selectGate = func(_, _ netip.Addr, isFirst bool) *Gate {
+		return map[bool]*Gate{true: &first, false: &replacing}[isFirst]
+	}
+	addConnection := func(step string, expected *Gate) {
+		t.Helper()
+		if q.addConnection(&queuedConn{}) != expected {
+			t.Fatalf("%s: the connection waits at another gate", step)
+		}
+	}
+	addConnection("video", &first)
+	addConnection("audio", &first)
+	q.removeConnection(q.takeConnection(&first))
+	addConnection("after an abandoned request", &replacing)
+	q.removeConnection(q.takeConnection(&first))
+	q.removeConnection(q.takeConnection(&replacing))
+	addConnection("first after a new start", &first)
+	addConnection("second after a new start", &first)
+	addConnection("third after a new start", &surplus)
 }
 
 func TestRequestsPassInTheOrderOfTheirPriorities(t *testing.T) {

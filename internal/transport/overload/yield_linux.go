@@ -25,9 +25,15 @@ func (y *Yielder) YieldProcessor() {
 }
 
 // WaitUntilIdle reports whether there is a moment before deadline at which no goroutine waits for a processor.
-func (y *Yielder) WaitUntilIdle(deadline time.Time) bool {
+func (y *Yielder) WaitUntilIdle(deadline time.Time) bool { return y.waitForSpareTime(deadline, nil) }
+
+// waitForSpareTime is WaitUntilIdle, which also succeeds if hasSpareTime returns true. That may be nil.
+func (y *Yielder) waitForSpareTime(deadline time.Time, hasSpareTime func() bool) bool {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for time.Now().Before(deadline) {
+		if hasSpareTime != nil && hasSpareTime() {
+			return true
+		}
 		y.waitForPoll()
 		if metrics.Read(sample); sample[0].Value.Uint64() == 0 {
 			return true
