@@ -1,9 +1,11 @@
 package sandbox
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,8 +14,11 @@ import (
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/bolero-sports/spillway/internal/operations"
 	"github.com/bolero-sports/spillway/test/campaign/record"
 )
+
+const drainDeadline = 30 * time.Second
 
 // beginOperatorStep follows docs/guides/operations.md.
 func (n *Node) beginOperatorStep(kind record.FaultKind, random *rand.Rand) (undoFunc, error) {
@@ -47,9 +52,29 @@ func (s *Sandbox) expectSuccess(arguments ...string) {
 	}
 }
 
+// drainEdge accepts a failure only if the region lacks room, which a surge that fits the whole deployment can cause.
 func (n *Node) drainEdge() undoFunc {
-	n.sandbox.expectSuccess("drain", n.Name)
+	lackedRoom := make(chan bool, 1)
+	inspection := time.AfterFunc(drainDeadline/2, func() { lackedRoom <- n.countRegionViewers() > (edgesPerRegion-1)*maxViewers })
+	err := n.sandbox.runSpillway("drain", n.Name, "--deadline", drainDeadline.String())
+	if isExcused := !inspection.Stop() && <-lackedRoom; err != nil && !isExcused {
+		n.sandbox.recorder.AddFailure("%v", err)
+	}
 	return func() error { return n.sandbox.runSpillway("drain", n.Name, "--cancel") }
+}
+
+// countRegionViewers omits the edges that do not answer.
+func (n *Node) countRegionViewers() (count int) {
+	// The command fails while an edge drains, and still prints the statuses.
+	output, _ := exec.Command(n.sandbox.GetExecutable(), "status", "--json", n.Region, "--config", n.sandbox.GetConfigPath()).Output()
+	var statuses []operations.NodeStatus
+	_ = json.Unmarshal(output, &statuses)
+	for _, status := range statuses {
+		if status.DecodeDetails(); status.Edge != nil {
+			count += status.Edge.ViewerCount
+		}
+	}
+	return count
 }
 
 // editConfig rewrites the file with the changes that editRegion makes to each region.
