@@ -103,6 +103,24 @@ func TestReassignedAddressMovesToAGroupWithoutACommonVoter(t *testing.T) {
 	})
 }
 
+func TestNewOwnerThatReachesNoFormerVoterLeavesTheAddressAlone(t *testing.T) {
+	s := newSimulator(1, 2, 0)
+	s.runFor(5 * time.Second)
+	former, added := listIDs(1, 3), listIDs(4, 3)
+	s.group, s.staleIDs[ownerID] = NewGroup(added[0], added[1:], nil), true
+	for _, id := range added {
+		s.machines = append(s.machines, &machine{id: id, clockRate: 1, health: s.machines[ownerID].health})
+		for _, other := range former {
+			s.blockedUntil[[2]ID{id, other}], s.blockedUntil[[2]ID{other, id}] = time.Hour, time.Hour
+		}
+	}
+	for _, id := range added {
+		s.startMachine(id)
+	}
+	s.runFor(5 * time.Second)
+	testutil.ExpectFailure(t, "isolated-new-owner-is-second-holder", "machine 4 holds the address, which machine 1 holds", func() error { return s.violation })
+}
+
 func TestTwoFirstOwnersCreateOneMembership(t *testing.T) {
 	for seed := range *seedCount {
 		s := newSimulator(seed, 2, 3)
