@@ -268,6 +268,11 @@ func TestCheckRecord(t *testing.T) {
 			moveViewer(run)
 			skipSegment(run, "late")
 		}, []string{check.Failover}},
+		{"failover with a false gap", func(run *record.Record) {
+			addFault(run, record.RoleEdge, "edge-1")
+			moveViewer(run)
+			skipSegment(run, record.SkipGap)
+		}, []string{check.Absence}},
 		{"skip after an edge has returned", func(run *record.Record) {
 			addFault(run, record.RoleEdge, "edge-1")
 			run.Faults[0].Start, run.Faults[0].Applied.End = time.Second, 2*time.Second

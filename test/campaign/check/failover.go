@@ -73,7 +73,7 @@ func (c *checker) checkResumption(session *record.Session, fault record.Fault, d
 	}
 	if excess := failoverTime - maxFailoverTime; excess > 0 {
 		c.addTimeViolation(Failover, period, excess, "%s had no segment for %v after %s of %s", describeSession(session), failoverTime, fault.Kind, fault.Node)
-	} else if next.Type == record.EventSkip {
+	} else if next.Type == record.EventSkip && !claimsNoMedia(next) { // checkAbsence evaluates that claim for the viewer's rendition.
 		c.addTimeViolation(Failover, period, c.run.SegmentDuration,
 			"%s skipped segment %d after %s of %s", describeSession(session), next.Sequence, fault.Kind, fault.Node)
 	}
