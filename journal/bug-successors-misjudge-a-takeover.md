@@ -14,7 +14,6 @@ One of three edges died. On one core each, with 5,400 viewers at 38%, the moved 
 | For a second, the supervisor's probes take half of the core, and lookups and restored sockets the rest. None of that is work in the CPU's model. | A successor answered 3 to 84 requests in 200 ms, and lowered its limit from 3,494 viewers to 1,185. At a lower load it counted as full for 1.6 s, which cut its handshakes to a quarter. | An interval with orphans leaves the estimate as it was. A saturated one still offers no room. | `TestTakeoverKeepsTheLimitsFromBeforeIt` |
 | Moved viewers waited at the newcomers' gate, which a long burst throttles, or at the 10% for replacements. | Handshakes waited 2.5 s on four contended cores, while requests waited under 0.1 s. | A gate of 40% for playing viewers without a connection, which includes all at an adopted address. | `TestConnectionsAreFirstOnlyAfterAllOthersOfTheirClientHaveClosed` |
 | A gate gets idle time only when no goroutine is runnable, which is rare on contended cores. | The same | That gate also gets the time in which no request or datagram waits. | `TestSaturatedGateTakesSpareTimeUnlessItIsFull` |
-| A waiting connection stayed surplus until all others of its address had closed. | After a rewind, built-in players waited 14 to 25 s for their audio. | It is needed once fewer than two remain. | `TestOnlyFirstConnectionsAndReplacementsAreNeeded` |
 
 The speed of the cores varied by half between runs, so the two successors of one run had different versions. They shared four cores with five other processes, and took about 750 viewers each.
 
@@ -31,6 +30,7 @@ The speed of the cores varied by half between runs, so the two successors of one
 | Handshakes and requests in one order of arrival, up to 2 s | The moved viewers' p90 stayed at 9 s, and 2,188 others waited over 5 s. |
 | Requests of moved viewers overtake | 386 other viewers were late in one of two runs. |
 | A restored session marks its address as admitted | It then had the gate of 10%, and the p90 was 11 s. |
+| A waiting surplus connection is needed once its address has fewer than two | It ended waits of 14 to 25 s for a built-in player's audio after a rewind. But the case of a publisher's pause then failed in four of seven runs, and in one of seven without it, on a machine whose load differed. Most runs of the rewind below had it. |
 | `GOGC=400` | A p99 of 10.6 s instead of 15.3, in one run each, for several times the heap. |
 
 ## What remains

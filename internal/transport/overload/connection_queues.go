@@ -87,18 +87,19 @@ func (q *connectionQueues) recordPassage(connection *queuedConn) {
 	state.peakCount = max(state.peakCount, state.activeCount)
 }
 
-// removeConnection takes a result of takeConnection that has closed. If its address is left with fewer than
-// neededConnectionCount active ones, the newest surplus one is needed. The result is the gate at which that now waits, or nil.
+// removeConnection takes a result of takeConnection that has closed. If it was the last active
+// one of its address, the newest surplus one is needed. The result is the gate at which that now waits, or nil.
 func (q *connectionQueues) removeConnection(connection *queuedConn) *Gate {
 	state := q.clients[connection.endpoints]
 	q.totalCount, state.activeCount = q.totalCount-1, state.activeCount-1
-	if lastIndex := len(state.surplus) - 1; lastIndex >= 0 && state.activeCount < neededConnectionCount {
-		promoted := state.surplus[lastIndex]
-		state.surplus = state.surplus[:lastIndex]
-		return q.appendNeeded(state, promoted)
+	if state.activeCount > 0 {
+		return nil
 	}
-	if state.activeCount == 0 {
+	if len(state.surplus) == 0 {
 		delete(q.clients, connection.endpoints)
+		return nil
 	}
-	return nil
+	promoted := state.surplus[len(state.surplus)-1]
+	state.surplus = state.surplus[:len(state.surplus)-1]
+	return q.appendNeeded(state, promoted)
 }

@@ -117,12 +117,11 @@ func TestOnlyFirstConnectionsAndReplacementsAreNeeded(t *testing.T) {
 	older, newer := addConnection("fourth", &surplus), addConnection("fifth", &surplus)
 	q.removeConnection(third)
 	replacement := passGate("replacement", &needed, addConnection("replacement", &needed))
-	if q.removeConnection(first) != nil || q.removeConnection(second) != &needed {
-		t.Fatal("expected a promotion exactly when fewer than two connections remain")
+	if q.removeConnection(first) != nil || q.removeConnection(second) != nil || q.removeConnection(replacement) != &needed {
+		t.Fatal("expected a promotion exactly when the last open connection closes")
 	}
 	passGate("promoted", &needed, newer)
 	passGate("remaining", &surplus, older)
-	q.removeConnection(replacement)
 	q.removeConnection(newer)
 	if q.removeConnection(older); q.takeConnection(&surplus) != nil || len(q.clients) != 0 || q.totalCount != 0 || q.waitingCount != 0 {
 		t.Errorf("the queues without connections are %+v", q)
