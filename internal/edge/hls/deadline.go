@@ -75,7 +75,7 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	path, now, joinTime := &s.path, time.Now(), s.ticket.IssuedAt
 	plan := downloadPlan{newest: newest, expectedRate: plannedRateFraction * path.goodput.getRate(), roundTrip: path.minRTT, previousIndex: s.segmentIndex}
 	switch {
-	case !path.goodput.isMeasured() && (s.isJoin || now.Sub(joinTime) < maxJoinTicketAge || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
+	case !path.goodput.isMeasured() && (s.isStarting(now) || s.hasFailedOver.Load()) && path.minRTT >= viewerhttp.MinRadioRTT:
 		plan.expectedRate, plan.lowestRate = path.goodput.assumedRate, path.goodput.assumedRate
 	case !path.goodput.isMeasured() && now.Sub(joinTime) < maxJoinTicketAge && s.isSteppingUp.Load() && path.minRTT >= minStepUpRTT:
 		// Only the lag limit applies, because the link may be far faster.
@@ -99,6 +99,13 @@ func (s *session) planDownloads(newest *media.Entry) downloadPlan {
 	}
 	plan.playTime = lag + requestRoundTripCount*path.minRTT - newest.TargetDuration
 	return plan
+}
+
+// isStarting reports whether the viewer comes from its join or the start pathway, and so has a short buffer.
+// A later arrival at the first edge is a return after a takeover, which must not lower the rendition.
+func (s *session) isStarting(now time.Time) bool {
+	ticketAge := now.Sub(s.ticket.IssuedAt)
+	return ticketAge < maxJoinTicketAge || ticketAge < hlsformat.StartLifetime && s.ticket.Candidates[0] == s.options.ID
 }
 
 // hasOnlyStartLoss reports whether the viewer has just moved here with a full buffer, and has lost packets only in the queue that

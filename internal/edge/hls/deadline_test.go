@@ -93,7 +93,7 @@ func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *test
 		synctest.Test(t, func(t *testing.T) {
 			v := joinBroadcast(t, 80*time.Millisecond)
 			v.options.IsAdopted = func(*http.Request) bool { return isAdopted }
-			v.sessions.listSessions()[0].isJoin = false
+			v.sessions.listSessions()[0].ticket.Candidates = []wire.EdgeID{backupID, primaryID}
 			time.Sleep(maxJoinTicketAge)
 			v.saveEntry()
 			if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") == isAdopted {
@@ -104,14 +104,20 @@ func TestUnmeasuredLongPathIsLimitedAfterAFailoverButNotAfterAnotherMove(t *test
 }
 
 func TestUnmeasuredLongPathIsLimitedAfterASlowConnectionToTheFirstEdge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v := joinBroadcast(t, 80*time.Millisecond)
-		time.Sleep(maxJoinTicketAge)
-		v.saveEntry()
-		if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") {
-			t.Errorf("expected a lower rendition at the end of\n%s", text)
-		}
-	})
+	for ticketAge, isLimited := range map[time.Duration]bool{6 * time.Second: true, 20 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			v := joinBroadcast(t, 80*time.Millisecond)
+			time.Sleep(time.Second)
+			v.saveEntry()
+			s := v.sessions.listSessions()[0]
+			s.mutex.Lock()
+			s.ticket.IssuedAt = time.Now().Add(-ticketAge)
+			s.mutex.Unlock()
+			if text := v.getText(v.ticket, "3/live.m3u8"); strings.HasSuffix(text, "\n5.ts\n") == isLimited {
+				t.Errorf("ticketAge %s: isLimited is %t, got\n%s", ticketAge, isLimited, text)
+			}
+		})
+	}
 }
 
 func TestRestoredSessionWithSubstitutesIsLimitedUntilItsPathIsMeasured(t *testing.T) {

@@ -24,8 +24,7 @@ func (s *session) openPlayback(now time.Time) {
 	reason, ticketAge := wire.ReasonFailover, max(now.Sub(s.ticket.IssuedAt), 0)
 	// The previous process has served a ticket from before this one's start, and an earlier model has counted its player's join.
 	isNew := ticketAge <= s.options.Edge.GetTime() && s.player == nil && !s.mayHaveJoined
-	s.isJoin = isNew && (ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID)
-	if s.isJoin {
+	if isNew && (ticketAge < maxJoinTicketAge || ticketAge < maxFirstCandidateTicketAge && s.ticket.Candidates[0] == s.options.ID) {
 		reason = wire.ReasonJoin
 	}
 	s.player = audience.NewStockPlayer(s.options.Edge.GetAudience().OpenSession(s.options.Edge.GetTime(), &s.ticket, wire.PlayerHLS), reason)

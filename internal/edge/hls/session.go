@@ -76,8 +76,6 @@ type session struct {
 	replayStart     replayStart
 	// missedSequence is set by findMissedSequence.
 	missedSequence atomic.Uint64
-	// isJoin is set by openPlayback if the viewer has come from its join, and not from another edge.
-	isJoin bool
 	// hasFailedOver is set by detectFailover and mergeSaved.
 	hasFailedOver atomic.Bool
 	// isSteppingUp is set if the player has come for a high rendition of the start pathway, with as little as half a segment of buffer.
