@@ -5,6 +5,7 @@ This bug is open.
 - **Found by** models that ran independent workloads, and traced by one that wrote `scenarios/clustered-failures.yaml`.
 - **Symptom.** Three of six edges fail within 4 s. Built-in players without Content Steering wait up to 16 s, until one of them returns. Steered players leave the healthy successors that were serving them. Seed 30030 had 116 violations.
 - **Cause.** A successor needs four of the five votes beside the owner's, also to keep an address. The supervisors' logs show that both adopted addresses were released 0.7 s after the third failure, and that nobody took the third.
+  With ten edges, whose votes allow three deaths, the same run was clean.
   To the three survivors, this looks like a partition in which the three owners still hold their addresses.
 
 | Option | Why it was not built |

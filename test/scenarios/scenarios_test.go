@@ -53,7 +53,10 @@ var openBugs = []struct {
 	},
 	{name: "clustered-failures-lose-addresses", arguments: "scenarios/clustered-failures.yaml", seeds: []int{30030}, symptom: timeViolations},
 	{name: "large-region-is-cut-off", arguments: "scenarios/cut-off-large-region.yaml", seeds: []int{30031}},
-	{name: "audience-rewinds-on-narrow-uplinks", arguments: "scenarios/rewind-on-narrow-uplinks.yaml", seeds: []int{30032}},
+	{
+		name: "narrowed-uplink-lags-built-in-players", arguments: "scenarios/rewind-on-narrow-uplinks.yaml", seeds: []int{30032, 30035, 30037},
+		symptom: `^violations: live_lag\n`, isIntermittent: true,
+	},
 	{name: "takeover-full-has-violations", arguments: "scenarios/takeover-full.yaml", seeds: []int{8398}, symptom: timeViolations, isIntermittent: true},
 	{name: "takeover-twice-has-violations", arguments: "scenarios/takeover-twice.yaml", seeds: []int{8399}, symptom: timeViolations, isIntermittent: true},
 	{name: "takeover-excess-has-violations", arguments: "scenarios/takeover-excess.yaml", seeds: []int{8400}, symptom: timeViolations},
