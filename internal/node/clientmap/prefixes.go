@@ -2,14 +2,11 @@ package clientmap
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
 	"strings"
-	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -36,19 +33,6 @@ func loadPrefixes(regions []config.Region) (*prefixTable, error) {
 	return table, nil
 }
 
-// excludeWriters takes a read lease, which delays any writer until file is closed. It returns false if a writer keeps the file open for about 2 s.
-// Without the right to a lease, which root and the file's owner have, it returns true.
-func excludeWriters(file *os.File) bool {
-	const attemptCount, retryInterval = 40, 50 * time.Millisecond
-	for range attemptCount {
-		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); !errors.Is(err, unix.EAGAIN) {
-			return true
-		}
-		time.Sleep(retryInterval)
-	}
-	return false
-}
-
 // readPrefixFile adds the prefix of each line to table. A # begins a comment.
 func readPrefixFile(path string, table *prefixTable, value uint32) error {
 	file, err := os.Open(path)
@@ -56,9 +40,6 @@ func readPrefixFile(path string, table *prefixTable, value uint32) error {
 		return err
 	}
 	defer file.Close()
-	if !excludeWriters(file) {
-		return fmt.Errorf("%s is open for writing in another process, so it may be incomplete; write a new file, and rename it", path)
-	}
 	lines, lineNumber, initialCount := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop))), 1, table.countPrefixes()
 	for ; lines.Scan(); lineNumber++ {
 		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
