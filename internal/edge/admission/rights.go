@@ -66,17 +66,25 @@ func (l *Ledger) HasVerdict(subject string, id wire.SessionID) bool {
 	return l.endedSessions.hasKey(sessionKey{subject, id})
 }
 
-// RenewSession gives s the end and the limit of ticket, unless that ends earlier: the token that keeps
-// a session open also limits it. In either case, a revocation of the subject of ticket ends s too.
+// RenewSession gives s the end, the limit and the counted subject of ticket, unless that ends earlier: the token
+// that keeps a session open also limits it. In either case, a revocation of the subject of ticket ends s too.
 func (l *Ledger) RenewSession(s *Session, ticket *auth.Ticket) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if ticket.Subject != s.Subject {
 		s.renewalSubject = ticket.Subject
 	}
-	if endTime := ticket.GetSessionEndTime(); !endTime.Before(s.endTime) {
-		s.endTime, s.maxSessions = endTime, int32(ticket.MaxSessions)
+	endTime := ticket.GetSessionEndTime()
+	if endTime.Before(s.endTime) {
+		return
 	}
+	if ticket.Subject != s.countedSubject {
+		// Activity under the previous token must not overlap the sessions of this one.
+		s.activityMutex.Lock()
+		s.activity = activity{}
+		s.activityMutex.Unlock()
+	}
+	s.endTime, s.maxSessions, s.countedSubject = endTime, int32(ticket.MaxSessions), ticket.Subject
 }
 
 // ListSubjects returns the distinct subjects whose revocation would end a session.
@@ -121,7 +129,7 @@ func (l *Ledger) AppendSessionRecords(records []sessioncount.Record, now time.Du
 		if a := s.getActivity(); a.endTime-a.startTime > sessioncount.MinOverlap && now-a.latestTime < sessioncount.RecordLifetime {
 			seniority := wallTime.Add(a.startTime - now + s.priorPlayTime).Sub(s.ticketTime)
 			records = append(records, sessioncount.Record{
-				Subject: s.Subject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.endTime,
+				Subject: s.countedSubject, Session: s.ID, Limit: s.maxSessions, Count: 1, StartTime: a.startTime, ActivityTime: a.endTime,
 				Seniority: min(max(seniority, 0), sessioncount.MaxSeniority),
 			})
 		}
@@ -140,7 +148,7 @@ func (l *Ledger) ApplyVerdicts(verdicts []sessioncount.Record) (forwarded []sess
 	}
 	// Backwards, because an eviction moves the last session.
 	for _, s := range slices.Backward(l.sessions) {
-		if s.maxSessions > 0 && l.endedSessions.hasKey(sessionKey{s.Subject, s.ID}) {
+		if s.maxSessions > 0 && (l.endedSessions.hasKey(sessionKey{s.countedSubject, s.ID}) || l.endedSessions.hasKey(sessionKey{s.Subject, s.ID})) {
 			l.evictSession(s, wire.DenialSessionLimit.GetRefusalReason())
 			// The viewer presents its latest ticket.
 			subject := cmp.Or(s.renewalSubject, s.Subject)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestSessionEndsAtItsRevocationOrWithinFourHoursOfItsToken(t *testing.T) {
 		ticket := auth.Ticket{Subject: subject, ExpiresAt: expiryTime.Add(clockLeeway)}
 		sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]}))
 	}
-	if ledger.EvictExpired(expiryTime); sessions[0].GetEviction().GetDenial() != wire.DenialRevoked || sessions[1].GetEviction() != 0 {
+	if ledger.EvictExpired(expiryTime.Add(4*time.Hour - time.Second)); sessions[0].GetEviction().GetDenial() != wire.DenialRevoked || sessions[1].GetEviction() != 0 {
 		t.Errorf("expected only the revoked session to end, got %v and %v", sessions[0].GetEviction(), sessions[1].GetEviction())
 	}
 	if ledger.EvictExpired(expiryTime.Add(4 * time.Hour)); sessions[1].GetEviction() != wire.RefusalExpired {
@@ -73,10 +74,11 @@ func TestSessionHasTheLimitOfTheTokenThatKeepsItOpen(t *testing.T) {
 	ledger, endTime := NewLedger(1e9, 10), time.Unix(1_800_000_000, 0)
 	ticket := auth.Ticket{Subject: "token:first", Session: 7, SessionExpiresAt: endTime, Candidates: []wire.EdgeID{1, 2}}
 	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]})
+	ticket.Subject = "token:second"
+	ledger.RenewSession(session, &ticket)
 	for now := time.Second; now < 10*time.Second; now += time.Second {
 		ledger.RecordActivity(now, session, time.Second)
 	}
-	ticket.Subject = "token:second"
 	for _, step := range []struct {
 		extension            time.Duration
 		limit, expectedLimit int
@@ -90,5 +92,45 @@ func TestSessionHasTheLimitOfTheTokenThatKeepsItOpen(t *testing.T) {
 	forwarded := ledger.ApplyVerdicts([]sessioncount.Record{{Subject: "token:first", Session: 7}})
 	if denial := ledger.CheckRights(endTime, &ticket, netip.Addr{}); denial != wire.DenialSessionLimit || len(forwarded) != 2 || forwarded[1].Subject != ticket.Subject {
 		t.Errorf("expected both listed edges to deny the renewed ticket, got the denial %v and the verdicts %v", denial, forwarded)
+	}
+}
+
+func TestRenewedSessionCountsUnderTheSubjectOfItsLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstSubjects, renewedSubjects string
+		// The first session takes no segment after lastActivityTime.
+		lastActivityTime      time.Duration
+		expectedEvictionCount int
+	}{
+		"shared, then distinct":           {"aaa", "bcd", time.Minute, 0},
+		"distinct, then shared":           {"abc", "ddd", time.Minute, 2},
+		"renewed after another has ended": {"ab", "aa", 10 * time.Second, 0},
+	} {
+		ledger, endTime := NewLedger(1e9, 10), time.Unix(1_800_000_000, 0)
+		var sessions []*Session
+		for index, subject := range test.firstSubjects {
+			ticket := auth.Ticket{Subject: "token:" + string(subject), Session: wire.SessionID(index + 1), SessionExpiresAt: endTime}
+			sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]}))
+		}
+		for now := time.Second; now < 25*time.Second; now += time.Second {
+			for index, s := range sessions {
+				if now == 11*time.Second {
+					ledger.RenewSession(s, &auth.Ticket{Subject: "token:" + test.renewedSubjects[index:index+1], SessionExpiresAt: endTime.Add(time.Hour), Limits: auth.Limits{MaxSessions: 1}})
+				}
+				if index > 0 || now <= test.lastActivityTime {
+					ledger.RecordActivity(now, s, time.Second)
+				}
+			}
+			recordsBySubject := map[string][]sessioncount.Record{}
+			for _, record := range ledger.AppendSessionRecords(nil, now, endTime, true) {
+				recordsBySubject[record.Subject] = append(recordsBySubject[record.Subject], record)
+			}
+			for _, records := range recordsBySubject {
+				ledger.ApplyVerdicts(sessioncount.FindExcess(records))
+			}
+		}
+		if evicted := slices.DeleteFunc(sessions, func(s *Session) bool { return s.GetEviction() == 0 }); len(evicted) != test.expectedEvictionCount {
+			t.Errorf("%s: %d sessions were evicted, expected %d", name, len(evicted), test.expectedEvictionCount)
+		}
 	}
 }

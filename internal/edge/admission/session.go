@@ -54,9 +54,11 @@ type Viewer struct {
 	Transport    Transport
 	// ticketTime ranks the viewer for eviction. The time of admission would not, because an HLS player starts at steering.
 	ticketTime time.Time
-	// endTime is when the session ends. RenewSession changes it, maxSessions and renewalSubject.
+	// endTime is when the session ends. RenewSession changes it, maxSessions, countedSubject and renewalSubject.
 	endTime     time.Time
 	maxSessions int32
+	// countedSubject is that of the token that has set maxSessions.
+	countedSubject string
 	// priorPlayTime is that of the ticket.
 	priorPlayTime time.Duration
 	// renewalSubject is that of the latest token if it differs from Subject, as it does without a "sub" claim.
@@ -75,7 +77,7 @@ func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
 		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
 		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions), priorPlayTime: ticket.PriorPlayTime,
-		pathways: ticket.Candidates,
+		countedSubject: ticket.Subject, pathways: ticket.Candidates,
 	}
 }
 
