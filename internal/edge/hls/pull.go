@@ -63,11 +63,11 @@ func (h *Handler) servePull(writer http.ResponseWriter, request *http.Request) (
 	if err := h.updateView(r); err != nil {
 		return err
 	}
-	if err := h.chargeRewind(r); err != nil {
-		return err
-	}
 	ctx, cancel := r.newWaitContext()
 	defer cancel()
+	if err := h.chargeRewind(ctx, r); err != nil {
+		return err
+	}
 	switch {
 	case dash != dashFile{}:
 		return h.serveDASHFile(ctx, r)

@@ -1,12 +1,14 @@
 package hls
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/dashformat"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
@@ -44,6 +46,8 @@ type rewindName struct {
 	profile  hlsformat.Profile
 	duration time.Duration
 	isDASH   bool
+	// endSequence is that of the last entry of an earlier stream, or 0 for the newest stream.
+	endSequence uint64
 }
 
 type reservation struct {
@@ -51,8 +55,8 @@ type reservation struct {
 	expiryTime time.Time
 }
 
-// reserveEntries reports whether name has, or now gets, a reservation of entryCount.
-func (b *pullBudget) reserveEntries(now time.Time, name rewindName, entryCount int) bool {
+// reserveEntries reserves entryCount for name, and returns how many of them have no room. An existing reservation grows as far as it can.
+func (b *pullBudget) reserveEntries(now time.Time, name rewindName, entryCount int) (unreservedCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.reservations == nil {
@@ -68,14 +72,15 @@ func (b *pullBudget) reserveEntries(now time.Time, name rewindName, entryCount i
 			return isExpired
 		})
 	}
-	entryCount = max(entryCount, minReservedCount)
 	held, isHeld := b.reservations[name]
-	if !isHeld && b.reservedCount+entryCount > b.maxReservedCount {
-		return false
+	count, availableCount := max(entryCount, minReservedCount), b.maxReservedCount-b.reservedCount+held.entryCount
+	if !isHeld && count > availableCount {
+		return entryCount
 	}
-	b.reservedCount += entryCount - held.entryCount
-	b.reservations[name] = reservation{entryCount, now.Add(reservationLifetime)}
-	return true
+	count = min(count, availableCount)
+	b.reservedCount += count - held.entryCount
+	b.reservations[name] = reservation{count, now.Add(reservationLifetime)}
+	return max(0, entryCount-count)
 }
 
 func (b *pullBudget) chargeEntries(entryCount int) error {
@@ -93,19 +98,29 @@ func (h *Handler) chargeClip(r *mediaRequest, clip *presentation.Presentation) e
 	return h.pullBudget.chargeEntries(len(clip.Entries))
 }
 
-// chargeRewind returns errTooFast if the pull r is for a rewind playlist or MPD that must not be rendered.
-func (h *Handler) chargeRewind(r *mediaRequest) error {
-	name := rewindName{channel: r.getNewestEntry().Channel, track: r.file.Track, profile: r.file.Profile, duration: r.file.RewindDuration}
+// chargeRewind returns errTooFast if the pull r is for a rewind playlist or MPD that must not be rendered. It charges the entries that r lists.
+func (h *Handler) chargeRewind(ctx context.Context, r *mediaRequest) error {
+	name, nextPeriod := rewindName{channel: r.getNewestEntry().Channel, track: r.file.Track, profile: r.file.Profile, duration: r.file.RewindDuration}, r.file.NextPeriod
 	if selection := r.dash.selection; selection != nil && selection.Kind == dashformat.Rewind {
 		name.track.RenditionIndex, name.duration, name.isDASH = selection.RenditionCount, selection.Start.Truncate(time.Minute), true
+		nextPeriod = selection.NextPeriod
 	}
 	if name.duration == 0 {
 		return nil
 	}
-	newest := r.getNewestEntry()
-	entryCount := int(min(name.duration, h.options.GetRetention(newest.Channel)) / max(newest.TargetDuration, time.Second))
-	if h.pullBudget.reserveEntries(time.Now(), name, entryCount) {
-		return nil
+	history, err := h.listEarlierStream(ctx, r, nextPeriod)
+	if history != nil {
+		name.endSequence = history[len(history)-1].Sequence
+	} else if err == nil {
+		history, err = h.store.liveHistories.GetValue(r.getNewestEntry(), hlsformat.PlaylistVersion{}, func() ([]*media.Entry, error) {
+			return h.store.listLiveHistory(ctx, r.recent)
+		})
 	}
-	return h.pullBudget.chargeEntries(entryCount)
+	if err != nil {
+		return err
+	}
+	if count := h.pullBudget.reserveEntries(time.Now(), name, len(presentation.SelectRewindable(history, name.duration).Entries)); count > 0 {
+		return h.pullBudget.chargeEntries(count)
+	}
+	return nil
 }

@@ -160,7 +160,7 @@ func TestOnlyAViewerThatHasLeftARestrictedNetworkIsRedirected(t *testing.T) {
 
 func TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		edge := startEdgeWithCDN(t, newLongSource(10*time.Minute))
+		edge := startEdgeWithCDN(t, newLongSource(3*time.Hour))
 		edge.options.GetRetention = func(string) time.Duration { return 24 * time.Hour }
 		edge.pullBudget.maxReservedCount = reservedEntriesPerCore
 		isServed := func(minuteCount int) bool {
@@ -183,4 +183,38 @@ func TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse(t *testing.T) {
 			t.Errorf("%d entries stay reserved after the flood", edge.pullBudget.reservedCount)
 		}
 	})
+}
+
+func TestRewindPlaylistOfAYoungStreamIsChargedForItsEntries(t *testing.T) {
+	for _, earlierDuration := range []time.Duration{0, 3 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newLongSource(earlierDuration)
+			entry := media.Entry{Channel: testChannel, Duration: 2 * time.Second, TargetDuration: 2 * time.Second, Container: media.ContainerMPEGTS}
+			for index := range 20 {
+				entry.Renditions, entry.IsEnd = []media.Rendition{{Bitrate: testBitrates[0]}}, index == 0
+				entry.Discontinuity = uint32(min(index, 1))
+				source.Append(entry, []byte("video"))
+			}
+			edge := startEdgeWithCDN(t, source)
+			edge.options.GetRetention = func(string) time.Duration { return 24 * time.Hour }
+			edge.pullBudget.maxReservedCount = reservedEntriesPerCore
+			for index := range 240 {
+				if status := edge.sendPull(fmt.Sprintf("%s/0/dvr-%d.m3u8", testChannel, 1440-index%120)).Code; status != http.StatusOK {
+					t.Fatalf("after a stream of %v, pull %d got status %d", earlierDuration, index, status)
+				}
+			}
+		})
+	}
+}
+
+func TestReservationsOfGrowingPlaylistsStayWithinTheBudget(t *testing.T) {
+	budget, now := pullBudget{maxReservedCount: 1000}, time.Now()
+	for index, step := range []struct {
+		channel                   string
+		entryCount, expectedCount int
+	}{{"a", 300, 0}, {"b", 300, 0}, {"a", 600, 0}, {"c", 20, 20}, {"b", 410, 10}, {"a", 601, 1}, {"b", 300, 0}, {"a", 700, 0}} {
+		if count := budget.reserveEntries(now, rewindName{channel: step.channel}, step.entryCount); count != step.expectedCount || budget.reservedCount > 1000 {
+			t.Errorf("step %d: %d entries are unreserved and %d reserved, expected %d and at most 1000", index, count, budget.reservedCount, step.expectedCount)
+		}
+	}
 }

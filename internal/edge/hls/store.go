@@ -35,6 +35,8 @@ type store struct {
 	getRetention func(channel string) time.Duration
 	renders      prometheus.Counter
 	playlists    hlsformat.Cache[viewerhttp.Text]
+	// liveHistories holds the result of listLiveHistory for chargeRewind.
+	liveHistories hlsformat.Cache[[]*media.Entry]
 	// mpds, initDescriptions and eventStreams are for DASH.
 	mpds             hlsformat.Cache[mpdText]
 	initDescriptions initDescriptionTable
