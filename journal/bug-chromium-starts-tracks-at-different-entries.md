@@ -9,6 +9,9 @@ A live viewer's return after a long pause had the same race.
 
 **Fix.** In both cases the audio playlist ends with the last entry that the video was listed.
 
+A model that reviewed this fix suspected the other order, and a test confirmed it. If the video was one entry ahead before a long pause and the audio was reloaded first, the audio ended with entry 2 and the video with entry 11.
+Either track now follows the other, but only once that has been reloaded since the pause.
+
 **Cost.** None known. The CDN has no session, so the race remains there.
 
-**Test.** `TestChromiumStartsBothTracksAtTheSameEntry`.
+**Tests.** `TestChromiumStartsBothTracksAtTheSameEntry` and `TestChromiumThatReloadsItsAudioFirstReturnsBothTracksToTheSameEntry`.

@@ -36,9 +36,9 @@ func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hl
 		listed := entries[listedIndex]
 		unlisted := feed.ClipEntries(presentation.SelectStream(entries, listedIndex).Entries, listed.Sequence+1, len(entries))
 		addedCount = countAddedEntries(unlisted, playlist.Track, cmp.Or(r.session.getRequestedSequence(), listed.Sequence))
-	case index == 1 && listedSequences[0] > listedSequences[1]:
-		// The audio starts, or returns to the live point, after the video has. The player aligns the first files that it takes of both.
-		listedIndex = slices.IndexFunc(entries, func(entry *media.Entry) bool { return entry.Sequence == listedSequences[0] })
+	case hasSeparateAudio && listedSequences[1-index] > listedSequences[index] && !r.session.replayClock.hasLapsed[1-index].Load():
+		// This track starts, or returns to the live point, after the other has. The player aligns the first files that it takes of both.
+		listedIndex = slices.IndexFunc(entries, func(entry *media.Entry) bool { return entry.Sequence == listedSequences[1-index] })
 	default:
 		listedIndex = -1
 	}

@@ -216,3 +216,37 @@ func TestChromiumStartsBothTracksAtTheSameEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestChromiumThatReloadsItsAudioFirstReturnsBothTracksToTheSameEntry(t *testing.T) {
+	for _, videoLead := range []int{1, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
+			ticket := edge.issueTicket()
+			getLastSequence := func(trackIndex int) uint64 {
+				synctest.Wait()
+				return findLastSequence(edge.getText(ticket, names[trackIndex], chromiumFields...))
+			}
+			appendEntries := func(count int) {
+				for range count {
+					time.Sleep(2 * time.Second)
+					appendWithAudio()
+				}
+			}
+			getLastSequence(0)
+			getLastSequence(1)
+			edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+			if appendEntries(videoLead); videoLead > 0 {
+				getLastSequence(0)
+			}
+			appendEntries(8)
+			audioSequence := getLastSequence(1)
+			appendEntries(1)
+			if videoSequence := getLastSequence(0); videoSequence != audioSequence || audioSequence != uint64(9+videoLead) {
+				t.Errorf("video lead %d: the audio ends with entry %d and the video with %d, expected %d", videoLead, audioSequence, videoSequence, 9+videoLead)
+			}
+			if nextSequence := getLastSequence(0); nextSequence <= audioSequence {
+				t.Errorf("video lead %d: the next reload of the video ends with entry %d, expected a new one", videoLead, nextSequence)
+			}
+		})
+	}
+}
