@@ -99,8 +99,11 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	header["Content-Type"], header["Cache-Control"] = []string{dashformat.ContentType}, []string{"max-age=1"}
 	encoder := viewerhttp.NewTextEncoder(header, r.Request)
 	now, clockLag := time.Now(), time.Duration(0)
-	if newest := r.getNewestEntry(); r.session != nil && r.player == hlsformat.PlayerScript && !text.summary.HasEnded { // DASH forbids a change of the clock, which other players may not follow.
+	if newest := r.getNewestEntry(); r.session != nil && r.player == hlsformat.PlayerScript { // DASH forbids a change of the clock, which other players may not follow.
 		clockLag = r.dash.selection.MeasureClockLag(now, newest, now.Sub(h.getSavedTime(r, newest)))
+	}
+	if text.summary.HasEnded { // A clock that a backlog has advanced must not return to before the playhead.
+		clockLag = min(clockLag, 0)
 	}
 	prefix := envelope.FormatPrefix(*r.dash.selection, &text.summary, r.findProgress(listed, &text.summary), now, clockLag)
 	body := slices.Concat(encoder.EncodeLiteral(prefix), encoder.EncodePart(text.periods), encoder.EncodeEnd(envelope.FormatSuffix(), mpdFooter))

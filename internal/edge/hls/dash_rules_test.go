@@ -274,3 +274,56 @@ func TestAvailabilityStartTimeOfAScriptPlayerNeverChanges(t *testing.T) {
 		})
 	})
 }
+
+// startBacklogAfterJoin returns the name of the MPD of a join 30 s into a pause, and then saves the backlog.
+func startBacklogAfterJoin(edge *testEdge, encoder *dashEncoder, selection dashformat.Selection) string {
+	time.Sleep(30 * time.Second)
+	newest := edge.options.Timeline.ListRecent(testChannel)[7]
+	selection.SetClock(time.Now(), newest, 30*time.Second, newest.GetEnd()-10*time.Second)
+	for range 15 {
+		encoder.appendEntry()
+	}
+	synctest.Wait()
+	return selection.FormatName()
+}
+
+func checkClockAtLivePoint(edge *testEdge, parsed parsedMPD) error {
+	recent := edge.options.Timeline.ListRecent(testChannel)
+	lead := time.Since(testutil.RequireValue(time.Parse(time.RFC3339, parsed.StartTime))) - recent[len(recent)-1].GetEnd()
+	if delay := parseXMLDuration(parsed.Delay); lead.Abs() > 2*time.Second || delay != 10*time.Second {
+		return fmt.Errorf("the clock is %v after the last segment with a delay of %v, expected 0 and 10 s", lead, delay)
+	}
+	return nil
+}
+
+func TestClockOfAScriptPlayerFollowsTheMediaThroughABacklog(t *testing.T) {
+	for _, selection := range []dashformat.Selection{{Kind: dashformat.Replay, Start: time.Millisecond}, {Kind: dashformat.Rewind, Start: time.Minute}} {
+		synctest.Test(t, func(t *testing.T) {
+			encoder := newDASHEncoder(8)
+			edge := startDASHEdge(t, encoder, ampleCapacity)
+			name := startBacklogAfterJoin(edge, encoder, selection)
+			parsed, _ := edge.getMPD(edge.issueTicket(), name)
+			if err := checkClockAtLivePoint(edge, parsed); err != nil {
+				t.Errorf("%s: %v", selection.Kind, err)
+			}
+			end := *edge.options.Timeline.ListRecent(testChannel)[0]
+			end.Duration, end.IsEnd, end.SavedAt = time.Millisecond, true, time.Now()
+			encoder.source.Append(end, make([][]byte, end.CountSegments())...)
+			synctest.Wait()
+			parsed, _ = edge.getMPD(edge.issueTicket(), name)
+			if err := checkClockAtLivePoint(edge, parsed); err != nil {
+				t.Errorf("%s, after the end: %v", selection.Kind, err)
+			}
+		})
+	}
+}
+
+func TestClockOfAPulledMPDReachesTheLivePointAfterABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encoder := newDASHEncoder(8)
+		edge := startEdgeWithCDN(t, encoder.source)
+		name := startBacklogAfterJoin(edge, encoder, dashformat.Selection{Kind: dashformat.Rewind, Start: time.Minute})
+		parsed := parseMPD(edge.sendPull(testChannel + "/" + name).Body.String())
+		testutil.ExpectFailure(t, "dash-js-stays-behind-backlog-on-cdn", "the clock is -", func() error { return checkClockAtLivePoint(edge, parsed) })
+	})
+}

@@ -96,14 +96,14 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 		addAttribute("availabilityStartTime", FormatTime(time.UnixMilli(selection.StartUnixMillis).Add(clockLag)))
 		addAttribute("publishTime", FormatTime(now))
 		delay := selection.Delay
-		if delay-clockLag >= summary.TargetDuration { // Otherwise the lag has arisen since the join, and the player has chosen its start.
+		if clockLag > 0 && delay-clockLag >= summary.TargetDuration { // Otherwise the lag has arisen since the join, and the player has chosen its start.
 			delay -= clockLag
 		}
 		addAttribute("suggestedPresentationDelay", mpd.FormatDuration(delay))
 	}
 	if !summary.HasEnded {
 		// The depth reaches the first segment also while the stream is behind the clock. Players would otherwise drop what they have yet to play.
-		depth := max(now.Sub(time.UnixMilli(selection.StartUnixMillis))-summary.Start, selection.Delay+summary.TargetDuration)
+		depth := max(now.Sub(time.UnixMilli(selection.StartUnixMillis))-min(clockLag, 0)-summary.Start, selection.Delay+summary.TargetDuration)
 		addAttribute("timeShiftBufferDepth", mpd.FormatDuration((depth + summary.TargetDuration).Truncate(summary.TargetDuration)))
 	}
 	switch {

@@ -95,9 +95,10 @@ func (s *Selection) SetClock(now time.Time, newest *media.Entry, age, position t
 
 // MeasureClockLag returns how far the clock of s is ahead of the media at now, or 0 if that is under two target durations. newest has age.
 // An outage adds almost no media time. dash.js would seek to a live point beyond the last segment, and Shaka Player would count the outage as its delay.
+// The result is negative after a backlog that SetClock has omitted, because dash.js cannot seek beyond its clock.
 func (s *Selection) MeasureClockLag(now time.Time, newest *media.Entry, age time.Duration) time.Duration {
 	lag := now.Sub(time.UnixMilli(s.StartUnixMillis)) - newest.GetEnd() - min(max(age, 0), newest.TargetDuration)
-	if lag < 2*newest.TargetDuration || newest.IsEnd {
+	if lag.Abs() < 2*newest.TargetDuration || lag < 0 && s.Kind == Live || lag > 0 && newest.IsEnd {
 		return 0
 	}
 	return lag.Truncate(clockPrecision)
