@@ -4,7 +4,7 @@
 - **Symptom.** The standby is 12 s behind. The primary stops cleanly after three segments, and runs again 8 s later. Those three played twice, and when the standby later crashed, the channel skipped 12 s.
 - **Cause.** The standby's first segment had the input's first timestamps and followed an `EXT-X-ENDLIST`, so it [counted as a new input](shared-timestamp-rewind.md) at once.
   The restarted primary continued the old input, and the origin joins two inputs only after 30 s without a restart.
-- **Fix.** From command version 8 on, such a session on another publisher waits until the primary's end is due, for at most 10 s. If the old input continues live after that, its session gets the offset on air at once, so a takeover is exact.
-- **Cost.** A new input that begins on another publisher, with the first timestamps of one that has just ended after under 30 s, goes on air up to 10 s later.
-- **Limit.** If the primary stays down for longer, the standby's first segments still repeat. Until then, the origin has the same log as for a second clip with the same timestamps.
-- **Test.** `TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby`.
+- **Fix of the skip.** From command version 8 on, if the old input continues live, its session gets the offset on air at once, so a takeover is exact.
+- **Failed fix of the repeat.** Such a session on another publisher waited until the primary's end was due, for at most 10 s. That [discarded a second clip](bug-second-locked-clip-is-discarded.md), and was undone.
+- **What remains.** The standby's first segments repeat. Until the primary returns, the origin has the same log as for a second clip with the same timestamps.
+- **Tests.** `TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby`. `TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary` is an expected failure.

@@ -60,6 +60,17 @@ func TestEndInADisconnectedSpoolSeparatesTwoStreams(t *testing.T) {
 	})
 }
 
+func TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.T) {
+	t.Parallel()
+	for _, delays := range [][2]time.Duration{{0, 300 * time.Millisecond}, {time.Second, 0}, {0, 8 * time.Second}} {
+		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			origin.sharesTimestamps = true
+			crashPrimaryAtTheEnd(a, b, delays[0], delays[1])
+			testutil.ExpectFailure(origin, "crashed-encoder-leaves-stream-open", "^got a0 a1 a2 a3,", func() error { return origin.checkReplayLabels("a0 a1 a2 a3 end") })
+		})
+	}
+}
+
 func TestUnlockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.T) {
 	t.Parallel()
 	runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {

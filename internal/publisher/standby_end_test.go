@@ -92,13 +92,15 @@ func crashPrimaryAtTheEnd(a, b *simulatedPublisher, primaryDelay, standbyDelay t
 	b.submitBurst("end")
 }
 
-func TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.T) {
+func TestLockedStandbysEndInAPauseOfTheInputLeavesTheStreamOpen(t *testing.T) {
 	t.Parallel()
 	for _, delays := range [][2]time.Duration{{0, 300 * time.Millisecond}, {time.Second, 0}, {0, 8 * time.Second}} {
 		runWithPublishers(t, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			origin.sharesTimestamps = true
 			crashPrimaryAtTheEnd(a, b, delays[0], delays[1])
-			origin.requireLabels("a0 a1 a2 a3 end")
+			time.Sleep(5 * time.Second)
+			a.submitLabels(listSegmentLabels("a", 4, 8)...)
+			testutil.RequireSuccess(origin, origin.checkOpenStream(8))
 		})
 	}
 }

@@ -40,6 +40,8 @@ type Candidate struct {
 	LiveTracks Tracks
 	// AwaitsAudio means that only its successor can show whether its audio is late or has stopped.
 	AwaitsAudio bool
+	// AudioLead is how long before its pictures its audio begins, because its predecessor has deferred that.
+	AudioLead time.Duration
 	// Predecessor is the candidate after which this one is no discontinuity, or zero.
 	Predecessor upload.CandidateKey
 	// Shortfall is how much shorter it is than the previous candidate of its session, or else than TargetDuration.

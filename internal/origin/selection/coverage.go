@@ -76,7 +76,7 @@ func (s *Selector) mayHavePassed(candidate *Candidate) bool {
 }
 
 // dropPassed decides on the held candidates of session that can no longer be appended.
-func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession, clock time.Duration) []Decision {
+func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession) []Decision {
 	for len(session.Held) > 0 {
 		next := &session.Held[0]
 		if s.precedesInput(next) {
@@ -86,20 +86,12 @@ func (s *Selector) dropPassed(decisions []Decision, session *EncoderSession, clo
 		hasNoStream := next.Kind == upload.KindEnd && !s.IsOpen && !slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 			return other != session && len(other.Held) > 0 && other.Held[0].Kind != upload.KindEnd && other.Held[0].getStart() < next.MinEnd
 		})
-		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd || s.endsInput(next, clock)) {
+		if !hasNoStream && (s.isSuccessor(next) || next.getExpiryTime() > s.CoveredEnd) {
 			break
 		}
 		decisions = append(decisions, s.classifyPassed(session.takeOldest()))
 	}
 	return decisions
-}
-
-// endsInput reports whether candidate is an end at the timeline's last shared timestamp, which the encoder on air may not send itself.
-// An unreachable publisher can hold more of the input.
-func (s *Selector) endsInput(candidate *Candidate, clock time.Duration) bool {
-	newest, active := &s.NewestPictures, s.FindSession(s.Newest.Session)
-	return s.IsVersion8 && s.IsOpen && candidate.Kind == upload.KindEnd && candidate.isAlignedWith(newest) && candidate.MinEnd+maxTimestampError >= s.VideoEnd &&
-		!newest.HasEndList && active != nil && (active.IsIdle || active.IsLive(clock))
 }
 
 // ClassifyLate decides on the late segments of a candidate that was covered.
@@ -110,8 +102,11 @@ func (s *Selector) ClassifyLate(late Candidate, clock time.Duration) Decision {
 	if s.IsVersion7 && decision.State == upload.StateCovered {
 		late.MaxEnd, late.EarliestStart = late.MaxEnd+s.Drift+late.Lag, late.getStart()
 		if session := s.FindSession(late.Session); late.HasTimestamp && session != nil && session.Last.TimestampOffset != 0 {
-			late.TimestampOffset = session.Last.TimestampOffset
-			late.MinEnd = late.applyOffset(late.TimestampOffset)
+			// The session can have changed its input since the candidate of late.
+			end := late.applyOffset(session.Last.TimestampOffset)
+			if !s.IsVersion8 || session.PreviousOffset == 0 || s.measureDeviationFrom(&late, end, session.Last.Drift).Abs() <= late.Duration/2 {
+				late.TimestampOffset, late.MinEnd = session.Last.TimestampOffset, end
+			}
 		}
 		decision.NeedsCopy = s.evaluateProof(&late, clock) != proofFound
 	}

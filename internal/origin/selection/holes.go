@@ -46,6 +46,9 @@ func (s *Selector) recordHole(candidate *Candidate) {
 		return
 	}
 	added := Hole{candidate.CandidateKey, candidate.getStart(), candidate.MinEnd, candidate.TimestampOffset, candidate.MissingMask, candidate.SaveClock + lateSegmentTimeout}
+	if candidate.MissingMask>>media.MaxRenditionCount != 0 {
+		added.Start -= candidate.AudioLead
+	}
 	if s.Holes = append(s.Holes, added); len(s.Holes) > maxHoleCount {
 		first, second := s.Holes[0], s.Holes[1]
 		s.Holes[1] = Hole{Start: min(first.Start, second.Start), End: max(first.End, second.End), MissingMask: first.MissingMask | second.MissingMask}
@@ -68,7 +71,7 @@ func (s *Selector) evaluateHoles(candidate *Candidate, clock time.Duration) proo
 	for _, hole := range s.Holes {
 		start, end := candidate.getSourceBounds()
 		if hole.TimestampOffset != 0 && hole.TimestampOffset == candidate.TimestampOffset {
-			start, end = candidate.getStart()+maxTimestampError, candidate.MinEnd-maxTimestampError
+			start, end = candidate.getStart()-candidate.AudioLead+maxTimestampError, candidate.MinEnd-maxTimestampError
 		}
 		switch fillsHole := hole.MissingMask&^candidate.MissingMask != 0; {
 		case hole.End <= start || hole.Start >= end:

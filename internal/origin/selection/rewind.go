@@ -3,8 +3,6 @@ package selection
 import (
 	"slices"
 	"time"
-
-	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
 // A session that begins with the first shared timestamps of the timeline's input is a delayed standby, or has another input.
@@ -33,7 +31,7 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 	index := slices.IndexFunc(s.Sessions, func(session *EncoderSession) bool { return session.IsRewound })
 	if index < 0 || slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return !other.IsRewound && (other.findLastPictures() >= 0 || other.IsLive(clock) && !other.Last.HasEndList)
-	}) || s.awaitsRestart(&s.Sessions[index].Held[0], clock) {
+	}) {
 		return
 	}
 	var shift time.Duration
@@ -57,13 +55,6 @@ func (s *Selector) resolveRewinds(clock time.Duration) {
 			}
 		}
 	}
-}
-
-// awaitsRestart reports whether the encoder on air, which has stopped cleanly, may start again before its end is due, and so show that first is a standby's.
-func (s *Selector) awaitsRestart(first *Candidate, clock time.Duration) bool {
-	active := s.FindSession(s.Newest.Session)
-	return s.IsVersion8 && s.NewestPictures.HasEndList && active != nil && active.Last.Kind != upload.KindEnd &&
-		first.PublisherID != s.Newest.PublisherID && clock < first.SaveClock+maxMediaWait
 }
 
 // rejoinInput returns offset, which selectInput has given to next, unless that continues an input which resolveRewinds has taken for ended.

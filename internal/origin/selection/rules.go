@@ -43,7 +43,7 @@ func (s *Selector) selectCandidates(clock time.Duration) (decisions []Decision) 
 			if !isContinuing {
 				decisions = s.dropRepeats(decisions, session, clock)
 			}
-			decisions = s.dropPassed(decisions, session, clock)
+			decisions = s.dropPassed(decisions, session)
 		}
 		if isContinuing {
 			if len(selected.Held) == 0 || s.isEarly(&selected.Held[0], clock) || s.awaitsAudio(selected, clock) {
@@ -88,7 +88,7 @@ func (s *Selector) selectEarliest(clock time.Duration) (selected *EncoderSession
 			continue
 		}
 		if substitute := s.findSubstitute(session, clock); substitute != nil {
-			if session.Last.Session == s.Newest.Session && substitute.Last.MinEnd < session.Held[0].MinEnd-tolerance {
+			if session.Last.Session == s.Newest.Session && s.getConfirmedEnd(&substitute.Last, &session.Held[0]) < session.Held[0].MinEnd-tolerance {
 				// The track can have stopped in their common input.
 				return nil
 			}

@@ -216,11 +216,12 @@ func (s *Selector) ForgetSessions(isOpen bool) (decisions []Decision) {
 	return decisions
 }
 
-// SkipLostTimestamps moves the timeline's end to the shared timestamp at which its lost entries ended, if saved can have their input.
+// SkipLostTimestamps moves the timeline's end to endTimestamp, at which its lost entries ended at the origin's time saveTime.
 // Viewers have played up to there, so what a delayed standby has of that time is missed media.
-func (s *Selector) SkipLostTimestamps(saved *Candidate, endTimestamp time.Duration) {
+// If the encoder of saved reaches endTimestamp over maxEncoderSkew after saveTime, it has another input, and nothing changes.
+func (s *Selector) SkipLostTimestamps(saved *Candidate, endTimestamp, saveTime time.Duration) {
 	lost := Candidate{EndTimestamp: endTimestamp, MinEnd: saved.MinEnd}
-	if end := lost.applyOffset(saved.TimestampOffset); saved.HasTimestamp && end > s.VideoEnd && end <= saved.MinEnd+saved.SpoolDelay+maxEncoderSkew {
+	if end := lost.applyOffset(saved.TimestampOffset); saved.HasTimestamp && end > s.VideoEnd && end-saved.Drift <= saveTime+maxEncoderSkew {
 		s.CoveredEnd, s.VideoEnd, s.Skips = end, end, []Skip{{End: end}}
 	}
 }

@@ -76,6 +76,36 @@ func TestRandomBroadcastsWithSharedTimestamps(t *testing.T) {
 	}
 }
 
+// drawClips returns clips that follow each other on up to 3 publishers. Each begins at timestamp 0 and ends with EXT-X-ENDLIST.
+func drawClips(seed uint64) *broadcast {
+	b, position := &broadcast{random: rand.New(rand.NewPCG(seed, 2))}, targetDuration
+	for clipIndex := range 2 + b.random.IntN(3) {
+		key, publisherIndex, segmentCount := upload.CandidateKey{Session: uint64(clipIndex + 1)}, b.random.IntN(3), uint64(2+b.random.IntN(12))
+		for key.Index = 1; key.Index <= segmentCount; key.Index++ {
+			position += targetDuration
+			b.records = append(b.records, &record{content: interval{position - targetDuration, position}, publisherIndex: publisherIndex, submitTime: position, Candidate: Candidate{
+				CandidateKey: key, Duration: targetDuration, TargetDuration: targetDuration, MinEnd: position, MaxEnd: position,
+				HasEncoderSegment: true, HasTimestamp: true, EndTimestamp: time.Duration(key.Index) * targetDuration, HasEndList: key.Index == segmentCount,
+			}})
+		}
+		b.records = append(b.records, &record{publisherIndex: publisherIndex, submitTime: position + targetDuration*3/2, Candidate: Candidate{CandidateKey: key, Kind: upload.KindIdle}})
+		position += b.drawDuration(8 * time.Second >> b.random.IntN(8))
+	}
+	b.scheduleUploads()
+	return b
+}
+
+func TestRandomClipsWithEqualTimestampsAreAllAppended(t *testing.T) {
+	for seed := range *seedCount {
+		b := drawClips(seed)
+		if err := b.checkFrames(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		} else if index := slices.IndexFunc(b.records, func(r *record) bool { return r.Kind == upload.KindMedia && r.decision.State != upload.StateAppended }); index >= 0 {
+			t.Errorf("seed %d: expected all segments to be appended, got %+v", seed, b.records[index].decision)
+		}
+	}
+}
+
 func TestConvertTimestampKeepsThePhase(t *testing.T) {
 	convertTimestamp := func(timestamp int64, timeScale uint32) time.Duration {
 		end, _ := upload.FindEndTimestamp([]media.Rendition{{Length: 1, FirstTimestamp: timestamp, TimeScale: timeScale}}, 0)

@@ -74,6 +74,15 @@ func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) 
 	return nil
 }
 
+// getConfirmedEnd returns the source time up to which last, the newest candidate of a substitute for next, shows that its tracks continue.
+// Its deferred audio can have stopped like that of next, which only its successor reports.
+func (s *Selector) getConfirmedEnd(last, next *Candidate) time.Duration {
+	if s.IsVersion8 && next.HasStoppedTrack && next.lacksAudio() && last.lacksAudio() {
+		return last.getStart()
+	}
+	return last.MinEnd
+}
+
 // lacksAudio reports whether the audio for most of the pictures of c is left to a later candidate.
 func (c *Candidate) lacksAudio() bool { return c.hasPictures() && c.AudioLag > c.Duration/2 }
 
@@ -83,8 +92,11 @@ func (c *Candidate) markAudioStopped() {
 	c.Tracks.AudioCount--
 }
 
-// recordAudioLag sets AwaitsAudio of next, which is about to become s.Last, and resolves that of its predecessor.
+// recordAudioLag sets AudioLead and AwaitsAudio of next, which is about to become s.Last, and resolves AwaitsAudio of its predecessor.
 func (s *EncoderSession) recordAudioLag(next *Candidate) {
+	if s.Last.lacksAudio() {
+		next.AudioLead = s.Last.AudioLag
+	}
 	if index := len(s.Held) - 1; index >= 0 && s.Held[index].AwaitsAudio {
 		previous := &s.Held[index]
 		previous.AwaitsAudio = false

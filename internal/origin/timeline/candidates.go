@@ -218,7 +218,7 @@ func (s *State) saveCandidate(request *upload.Entry, command *Command, change *C
 			return false
 		}
 		if channel := s.Channels[request.Channel]; channel != nil && channel.LostEndTimestamp != 0 {
-			selected.SkipLostTimestamps(&session.Last, channel.LostEndTimestamp)
+			selected.SkipLostTimestamps(&session.Last, channel.LostEndTimestamp, channel.LostEndTime)
 		}
 		session.Name, session.PublisherID = request.Candidate.Name, request.PublisherID
 		held := new(*request)

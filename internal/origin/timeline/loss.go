@@ -156,11 +156,11 @@ func (c *Channel) lacksEntry(known upload.ChannelStatus) bool {
 func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, command *Command, saveClock time.Duration, change *Change) {
 	change.LostCount += known.LastSequence - c.LastSequence
 	change.lostChannels = append(change.lostChannels, name)
+	endTimestamp, endSavedAt := known.EndTimestamp, cmp.Or(known.SavedAt, known.EndSavedAt)
+	// A replica of version 7 cannot decode those fields.
+	known.EndTimestamp, known.EndSavedAt = 0, time.Time{}
 	// The lease was for an entry before the lost ones.
 	c.LeaseEnd, known.SavedAt = 0, cmp.Or(known.SavedAt, command.SavedAt).UTC()
-	// A replica of version 7 cannot decode that field.
-	endTimestamp := known.EndTimestamp
-	known.EndTimestamp = 0
 	last := c.findEntry(c.LastSequence)
 	if last == nil && known.Outline != nil && command.Version >= reservationCommandVersion {
 		last = c.newOutlineEntry(name, known)
@@ -181,8 +181,8 @@ func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, comma
 	if known.TrackOffsets != (upload.TrackOffsets{}) {
 		c.LostTrackOffsets = &known.TrackOffsets
 	}
-	if command.CommonVersion >= lostTimestampCommandVersion {
-		c.LostEndTimestamp = endTimestamp
+	if command.CommonVersion >= lostTimestampCommandVersion && !endSavedAt.IsZero() {
+		c.LostEndTimestamp, c.LostEndTime = endTimestamp, command.getTime().getOriginTime()-command.SavedAt.Sub(endSavedAt)
 	}
 }
 

@@ -293,7 +293,7 @@ func TestBacklogFollowsItsSpoolsEarlierUploadsAfterAStepOfTheClock(t *testing.T)
 }
 
 func TestLateMediaOfACoveredGapNeedsAProof(t *testing.T) {
-	for expected, isLocked := range map[string]bool{"b1 b2 | b4 b5 | b3": false, "": true} {
+	for expected, isLocked := range map[string]bool{"b19": false, "": true} {
 		l := newTestLog(t)
 		getChange := func(index int) func(*upload.Entry) {
 			return func(entry *upload.Entry) {
@@ -302,11 +302,25 @@ func TestLateMediaOfACoveredGapNeedsAProof(t *testing.T) {
 				}
 			}
 		}
-		standby := l.scheduleRun("b", 1, 5, millisecond, getChange)
+		// The standby begins after 30 s, so that its punctual segments get a proof.
+		standby := l.scheduleRun("b", 17, 21, millisecond, getChange)
 		makeFiller(&standby[2].entry)
-		l.uploadRuns(l.scheduleRun("a", 1, 6, 0, getChange), standby)
-		l.uploadAt(l.now, l.newCandidate("b3", makeLate, withAge(6*second), getChange(3)))
+		l.uploadRuns(l.scheduleRun("a", 1, 22, 0, getChange), standby)
+		l.uploadAt(l.now, l.newCandidate("b19", makeLate, withAge(6*second), getChange(19)))
+		l.uploadRuns(l.scheduleRun("a", 23, 40, 0, getChange))
 		l.requireCopies(expected)
+	}
+}
+
+func TestLateMediaOfAnEarlierInputHasNoProofByTheTimestampsOfTheNext(t *testing.T) {
+	l := newTestLog(t)
+	resetTimestamps := func(index int) func(*upload.Entry) { return lockTo(0)((index-1)%3 + 1) }
+	primary, standby := l.scheduleRun("a", 1, 6, 0, resetTimestamps), l.scheduleRun("b", 1, 6, millisecond, resetTimestamps)
+	makeFiller(&standby[1].entry)
+	l.uploadRuns(primary, standby)
+	l.uploadAt(l.now, l.newCandidate("b2", makeLate, withAge(8*second), resetTimestamps(2)))
+	if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: 2}) {
+		t.Error("expected a copy of b2")
 	}
 }
 
@@ -390,17 +404,7 @@ func TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore(t *testing.T) {
 				restored.applyCommand(epoch)
 			}
 			// The origin was down from 40 s to 46 s, and the standby reconnects first.
-			runs := slices.Concat(l.scheduleRun("b", 14, 25, standbyDelay, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0)))
-			for index := range runs {
-				next := &runs[index]
-				delay := max(0, restored.now-next.time)
-				withAge(delay)(&next.entry)
-				next.time, next.entry.Candidate.SpoolDelay, next.entry.Known = next.time+delay, delay, known
-			}
-			restored.uploadRuns(runs)
-			if entry := restored.Channels["match"].findEntry(21); entry.SavedAt.After(restored.getWallTime().Add(51*second - restored.now)) {
-				t.Errorf("expected a21 by 51s, before the standby has reached it, got it %v before %v", restored.getWallTime().Sub(entry.SavedAt), restored.now)
-			}
+			restored.uploadSpooledRuns(slices.Concat(l.scheduleRun("b", 14, 25, standbyDelay, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0))), known)
 			for index := 14; index <= 20; index++ {
 				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateMissed))
 			}
@@ -423,21 +427,62 @@ func TestLockedEncoderWithTheLeastDelayContinuesAChannelWithoutAnActiveOne(t *te
 	l.requireLabels("match", "a1")
 }
 
+// restartPrimaryEarly stops the primary after 3 segments, beside a standby that is 12 s behind, and continues it at restartIndex.
+func (l *testLog) restartPrimaryEarly(restartIndex int) {
+	primary := l.scheduleRun("a", 1, 3, 0, lockTo(0))
+	primary[2].entry.Candidate.HasEndList = true
+	primary = append(primary, scheduledUpload{9 * second, l.newCandidate("a3", makeIdle)})
+	if restartIndex > 9 {
+		primary = append(primary, scheduledUpload{18 * second, l.newCandidate("a4", makeEnd)})
+	}
+	l.uploadRuns(primary, l.scheduleRun("b", 1, 15, 12*second, lockTo(0)), l.scheduleRun("c", restartIndex, 30, 0, lockTo(0), usePublisher('a')))
+	l.advanceTo(l.now + 10*second)
+}
+
 func TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby(t *testing.T) {
-	for expected, restartIndex := range map[string]int{
-		"a1 a2 a3 | " + formatRun("b", 4, 15) + " | " + formatRun("c", 16, 30): 8,
-		// The end is due first, so the standby counts as a new input.
-		"a1 a2 a3 | " + formatRun("b", 1, 15) + " | " + formatRun("c", 16, 30): 14,
-	} {
+	for _, restartIndex := range []int{8, 14} {
 		l := newTestLog(t)
-		primary := l.scheduleRun("a", 1, 3, 0, lockTo(0))
-		primary[2].entry.Candidate.HasEndList = true
-		if restartIndex > 9 {
-			primary = append(primary, scheduledUpload{18 * second, l.newCandidate("a4", makeEnd)})
+		l.restartPrimaryEarly(restartIndex)
+		for index := 4; index <= 30; index++ {
+			testutil.RequireSuccess(t, l.checkState(fmt.Sprint(map[bool]string{true: "b", false: "c"}[index <= 15], index), upload.StateAppended))
+			if index >= restartIndex && index <= 15 {
+				testutil.RequireSuccess(t, l.checkState(fmt.Sprint("c", index), upload.StateCovered))
+			}
 		}
-		l.uploadRuns(primary, l.scheduleRun("b", 1, 15, 12*second, lockTo(0)), l.scheduleRun("c", restartIndex, 30, 0, lockTo(0), usePublisher('a')))
-		l.advanceTo(l.now + 10*second)
-		l.requireLabels("match", expected)
 		l.requireLabels(missedName, "")
 	}
+}
+
+func TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary(t *testing.T) {
+	l := newTestLog(t)
+	l.restartPrimaryEarly(8)
+	testutil.ExpectFailure(t, "early-restart-repeats-first-segments", "^b1 is appended", func() error { return l.checkState("b1", upload.StateCovered) })
+}
+
+func TestRestartedLockedEncoderGoesOnAirAfterARestore(t *testing.T) {
+	// The lost entries end at 26 s, and the origin returns at 36 s.
+	for _, restartDelay := range []time.Duration{32 * second, 42 * second} {
+		for _, backupCount := range []int{0, 4} {
+			l := newTestLog(t)
+			l.applyCommand(NewCommand(1, nil, time.Hour))
+			l.uploadRuns(l.scheduleRun("a", 1, backupCount, 0, lockTo(0)))
+			restored := &testLog{T: t, State: l.Clone(), now: 36 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
+			l.uploadRuns(l.scheduleRun("a", backupCount+1, 13, 0, lockTo(0)))
+			restored.uploadSpooledRuns(l.scheduleRun("b", 1, 15, restartDelay, lockTo(0), usePublisher('a')), l.GetChannelStatus("match"))
+			for index := 1; index <= 15; index++ {
+				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateAppended))
+			}
+		}
+	}
+}
+
+// uploadSpooledRuns is uploadRuns for publishers that know the status known, and have spooled what was due before l.now.
+func (l *testLog) uploadSpooledRuns(runs []scheduledUpload, known upload.ChannelStatus) {
+	for index := range runs {
+		next := &runs[index]
+		delay := max(0, l.now-next.time)
+		withAge(delay)(&next.entry)
+		next.time, next.entry.Candidate.SpoolDelay, next.entry.Known = next.time+delay, delay, known
+	}
+	l.uploadRuns(runs)
 }

@@ -197,7 +197,9 @@ func (s *State) GetChannelStatus(name string) upload.ChannelStatus {
 		StreamEndSequence: channel.StreamEndSequence, TrackOffsets: channel.getTrackOffsets(), TimelineID: cmp.Or(channel.TimelineID, s.ID),
 	}
 	if newest := channel.findEntry(channel.LastSequence); newest != nil {
-		status.EndTimestamp, _ = upload.FindEndTimestamp(newest.Renditions, newest.Duration)
+		if end, isFound := upload.FindEndTimestamp(newest.Renditions, newest.Duration); isFound {
+			status.EndTimestamp, status.EndSavedAt = end, newest.SavedAt.UTC()
+		}
 	}
 	if status.TimelineID != s.ID {
 		status.LogID = s.ID

@@ -1,13 +1,17 @@
 package timeline
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-// withAudio gives segment i an audio track by pattern[i-1]: 'o' has its file, 'd' defers it, and 'x' has stopped.
+// withAudio gives segment i an audio track by pattern[i-1]: 'o' has its file, 'd' defers it, 'g' has a gap, and 'x' has stopped.
 func withAudio(pattern string) func(int) func(*upload.Entry) {
 	return func(index int) func(*upload.Entry) {
 		return func(entry *upload.Entry) {
@@ -61,6 +65,57 @@ func TestSegmentWithoutAudioWaitsOnlyBesideAStandbyAndOnlyOnce(t *testing.T) {
 		l.uploadRuns(primary[3:6], standby[min(3, standbyCount):min(6, standbyCount)])
 		if actual += " " + string(l.GetDecision("match", primary[5].entry.Candidate.GetKey()).State); actual != expected {
 			t.Errorf("expected the states %q of a3 and a6, got %q", expected, actual)
+		}
+	}
+}
+
+// uploadLockedAudio uploads the patterns of withAudio for the primary a, and for the standby b after standbyDelay.
+func (l *testLog) uploadLockedAudio(primary, standby string, standbyDelay time.Duration) {
+	l.uploadRuns(l.scheduleRun("a", 1, len(primary), 0, withAudio(primary), lockTo(0)), l.scheduleRun("b", 1, len(standby), standbyDelay, withAudio(standby), lockTo(0)))
+	l.advanceTo(l.now + 15*second)
+}
+
+func TestStoppedAudioOfTheInputCausesNoChangeToADelayedStandby(t *testing.T) {
+	const pattern = "ooooooodxxxxxxxx"
+	for standbyDelay := 300 * millisecond; standbyDelay < 14*second; standbyDelay += 900 * millisecond {
+		t.Run(standbyDelay.String(), func(t *testing.T) {
+			l := newTestLog(t)
+			l.uploadLockedAudio(pattern, pattern, standbyDelay)
+			l.requireLabels("match", formatRun("a", 1, len(pattern)))
+		})
+	}
+}
+
+func TestDelayedStandbyReplacesStoppedAudio(t *testing.T) {
+	const primary = "ooooooodxxxxxxxx"
+	for _, standby := range []string{strings.Repeat("o", len(primary)), "ooooooodoooooooo"} {
+		l := newTestLog(t)
+		l.uploadLockedAudio(primary, standby, 6*second)
+		testutil.RequireSuccess(t, l.checkState("b9", upload.StateAppended))
+	}
+	l := newTestLog(t)
+	l.uploadLockedAudio(primary, strings.Repeat("o", len(primary)), 12*second)
+	testutil.ExpectFailure(t, "delayed-standby-leaves-audio-stopped", "^b12 is covered", func() error { return l.checkState("b12", upload.StateAppended) })
+}
+
+func TestStandbysAudioIsKeptIfTheChannelHasAGapForADeferredFile(t *testing.T) {
+	// The key is the primary's pattern and the standby's. The value has the standby's segments with the audio of the gap.
+	for patterns, indexes := range map[[2]string][]uint64{
+		{"ooooooodgooo", "oooooooooooo"}: {8, 9},
+		{"oodoooodgooo", "oooooooooooo"}: {8, 9},
+		{"ooooooogoooo", "ooooooodoooo"}: {9},
+	} {
+		for _, standbyDelay := range []time.Duration{300 * millisecond, 3 * second, 6 * second} {
+			t.Run(fmt.Sprint(patterns, standbyDelay), func(t *testing.T) {
+				l := newTestLog(t)
+				l.uploadLockedAudio(patterns[0], patterns[1], standbyDelay)
+				for _, index := range indexes {
+					if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: index}) {
+						t.Errorf("expected a copy of b%d", index)
+					}
+				}
+				testutil.RequireSuccess(t, l.checkState("a12", upload.StateAppended))
+			})
 		}
 	}
 }

@@ -21,6 +21,8 @@ type ChannelStatus struct {
 	StreamEndSequence uint64 `json:"stream_end_sequence,omitempty"`
 	// EndTimestamp, unless 0, is the result of FindEndTimestamp for the entry LastSequence.
 	EndTimestamp time.Duration `json:"end_timestamp,omitempty"`
+	// EndSavedAt dates EndTimestamp in a status without SavedAt. It does not identify the entry.
+	EndSavedAt time.Time `json:"end_saved_at,omitzero"`
 	// TrackOffsets numbers the files of the next entry's tracks.
 	TrackOffsets TrackOffsets `json:"track_offsets,omitzero"`
 	// TimelineID identifies the log in which the numbering began. From a shield it is the log that the shield follows.
@@ -58,7 +60,8 @@ func (s ChannelStatus) Validate() error {
 	case s.StreamEndSequence > s.LastSequence:
 		return fmt.Errorf("stream_end_sequence must be at most last_sequence, %d, got %d", s.LastSequence, s.StreamEndSequence)
 	}
-	return cmp.Or(nameField("track_offsets", s.TrackOffsets.validate(s.LastSequence)), nameField("saved_at", validateTime(s.SavedAt)))
+	return cmp.Or(nameField("track_offsets", s.TrackOffsets.validate(s.LastSequence)), nameField("saved_at", validateTime(s.SavedAt)),
+		nameField("end_saved_at", validateTime(s.EndSavedAt)))
 }
 
 // BelongsTo reports whether the log logID has begun the numbering or has reported the status.

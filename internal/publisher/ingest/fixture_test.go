@@ -36,6 +36,7 @@ type recordingSink struct {
 	mutex       sync.Mutex
 	submissions []*publisher.Submission
 	lateCounts  map[uint64]int
+	lastLate    *publisher.Submission
 	err         error
 	origin      *simulatedOrigin
 }
@@ -59,6 +60,7 @@ func (s *recordingSink) Submit(_ context.Context, submission *publisher.Submissi
 func (s *recordingSink) SubmitLate(_ context.Context, index uint64, late *publisher.Submission) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.lastLate = late
 	for renditionIndex, segment := range late.Segments {
 		if trackIndex := renditionIndex - len(late.Renditions); segment != nil && trackIndex >= 0 {
 			if saved := s.submissions[index]; saved.Segments[renditionIndex] != nil || saved.Tracks[trackIndex].CountFiles() != late.Tracks[trackIndex].CountFiles() {

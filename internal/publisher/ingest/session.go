@@ -153,6 +153,7 @@ func (s *encoderSession) submitOutputs(now time.Time, prepareEntry func(*publish
 	for _, next := range outputs {
 		submission := next.submission
 		submission.Session, submission.SessionName, submission.Omissions = s.number, s.getName(), omissions
+		submission.HasSharedTimestamps = s.options.HasSharedTimestamps
 		if !next.isLate {
 			// A flush passes a time in the future.
 			submission.HoldDuration = max(0, submission.HoldDuration-max(0, time.Until(now)))
@@ -160,7 +161,7 @@ func (s *encoderSession) submitOutputs(now time.Time, prepareEntry func(*publish
 			if arrivalTime := next.slot.arrivalTime; !arrivalTime.IsZero() {
 				submission.AssemblyDelay = max(0, time.Since(arrivalTime)-submission.HoldDuration)
 			}
-			submission.AudioLag, submission.HasSharedTimestamps = s.sequencer.measureAudioLag(next.slot), s.options.HasSharedTimestamps
+			submission.AudioLag = s.sequencer.measureAudioLag(next.slot)
 			submission.HasEndList, submission.HasStoppedTrack = !s.endListTime.IsZero(), s.hasStoppedTrack(submission)
 			s.catalog.hasUnsavedState = s.catalog.hasUnsavedState || submission.Discontinuity || s.isEnded
 			s.isEnded, s.isProvisional, s.history, s.firstEntryTime = submission.IsEnd, false, nil, cmp.Or(s.firstEntryTime, now)

@@ -239,9 +239,12 @@ func TestSharedTimestampsAreDeclaredOnlyOnRequest(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		runScheduled(t, isShared, func(t *testing.T, source *encoder) {
 			source.channel.options.HasSharedTimestamps = isShared
-			source.pushUploads(scheduleBroadcast(t, cutPeriod("p", 0, 16), testTrack{name: "v"}))
+			source.pushUploads(delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 96), testTrack{name: "v"}), "v/3.seg", 3500*time.Millisecond))
 			if actual := source.sink.listSubmissions()[0].HasSharedTimestamps; actual != isShared {
 				t.Errorf("HasSharedTimestamps is %t, expected %t", actual, isShared)
+			}
+			if late := source.sink.lastLate; late == nil || late.HasSharedTimestamps != isShared {
+				t.Errorf("expected a late submission whose HasSharedTimestamps is %t, got %+v", isShared, late)
 			}
 		})
 	}
