@@ -218,7 +218,8 @@ func (s *State) saveCandidate(request *upload.Entry, command *Command, change *C
 			return false
 		}
 		if channel := s.Channels[request.Channel]; channel != nil && channel.LostEndTimestamp != 0 {
-			selected.SkipLostTimestamps(&session.Last, channel.LostEndTimestamp, channel.LostEndTime)
+			saveTime := command.getTime().getOriginTime() - command.SavedAt.Sub(channel.LostEndSavedAt)
+			selected.SkipLostTimestamps(&session.Last, channel.LostEndTimestamp, saveTime)
 		}
 		session.Name, session.PublisherID = request.Candidate.Name, request.PublisherID
 		held := new(*request)

@@ -43,8 +43,9 @@ type Channel struct {
 	ExpiredEnds []*media.Entry
 	// LostTrackOffsets is set from a Loss until the next entry, since the lost entries may have had other tracks than their gaps.
 	LostTrackOffsets *upload.TrackOffsets
-	// LostEndTimestamp lasts as long. Unless 0, it is the end of the lost entries' timestamps, and LostEndTime the origin's time of the last one's save.
-	LostEndTimestamp, LostEndTime time.Duration
+	// LostEndTimestamp lasts as long. Unless 0, it is the end of the lost entries' timestamps, and LostEndSavedAt the SavedAt of the last.
+	LostEndTimestamp time.Duration
+	LostEndSavedAt   time.Time
 	// TimelineID, unless 0, is the earlier timeline whose sequence numbers the channel continues.
 	TimelineID uint64
 
@@ -165,7 +166,7 @@ func (c *Channel) getTrackOffsets() upload.TrackOffsets {
 
 // storeEntry makes entry the channel's newest.
 func (c *Channel) storeEntry(entry *media.Entry, saveClock time.Duration, change *Change) {
-	c.LastSequence, c.End, c.LostTrackOffsets, c.LostEndTimestamp, c.LostEndTime = entry.Sequence, entry.GetEnd(), nil, 0, 0
+	c.LastSequence, c.End, c.LostTrackOffsets, c.LostEndTimestamp, c.LostEndSavedAt = entry.Sequence, entry.GetEnd(), nil, 0, time.Time{}
 	if entry.IsEnd {
 		c.StreamEndSequence = entry.Sequence
 	}

@@ -182,7 +182,7 @@ func (c *Channel) skipLostEntries(name string, known upload.ChannelStatus, comma
 		c.LostTrackOffsets = &known.TrackOffsets
 	}
 	if command.CommonVersion >= lostTimestampCommandVersion && !endSavedAt.IsZero() {
-		c.LostEndTimestamp, c.LostEndTime = endTimestamp, command.getTime().getOriginTime()-command.SavedAt.Sub(endSavedAt)
+		c.LostEndTimestamp, c.LostEndSavedAt = endTimestamp, endSavedAt.UTC()
 	}
 }
 

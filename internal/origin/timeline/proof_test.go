@@ -395,14 +395,7 @@ func TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore(t *testing.T) {
 			l.uploadRuns(l.scheduleRun("a", 1, testCase.backupCount, 0, lockTo(0)))
 			restored := &testLog{T: t, State: l.Clone(), now: 46 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
 			l.uploadRuns(l.scheduleRun("a", testCase.backupCount+1, 20, 0, lockTo(0)))
-			known := l.GetChannelStatus("match")
-			if testCase.isShield {
-				entries, epoch := l.Channels["match"].Entries, NewCommand(1, nil, time.Hour)
-				status := upload.NewChannelStatus(l.ID, entries, 0)
-				status.Outline = upload.NewOutline(entries[len(entries)-1], nil)
-				epoch.ShieldEnds, known = restored.ListShieldEnds(map[string]upload.ChannelStatus{"match": status}), upload.ChannelStatus{}
-				restored.applyCommand(epoch)
-			}
+			known := restored.reportLoss(l, testCase.isShield)
 			// The origin was down from 40 s to 46 s, and the standby reconnects first.
 			restored.uploadSpooledRuns(slices.Concat(l.scheduleRun("b", 14, 25, standbyDelay, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0))), known)
 			for index := 14; index <= 20; index++ {
@@ -462,18 +455,34 @@ func TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary(t *testing.T
 func TestRestartedLockedEncoderGoesOnAirAfterARestore(t *testing.T) {
 	// The lost entries end at 26 s, and the origin returns at 36 s.
 	for _, restartDelay := range []time.Duration{32 * second, 42 * second} {
-		for _, backupCount := range []int{0, 4} {
-			l := newTestLog(t)
+		for _, testCase := range []struct {
+			backupCount int
+			isShield    bool
+		}{{0, false}, {4, false}, {0, true}, {4, true}} {
+			l, backupCount := newTestLog(t), testCase.backupCount
 			l.applyCommand(NewCommand(1, nil, time.Hour))
 			l.uploadRuns(l.scheduleRun("a", 1, backupCount, 0, lockTo(0)))
 			restored := &testLog{T: t, State: l.Clone(), now: 36 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
 			l.uploadRuns(l.scheduleRun("a", backupCount+1, 13, 0, lockTo(0)))
-			restored.uploadSpooledRuns(l.scheduleRun("b", 1, 15, restartDelay, lockTo(0), usePublisher('a')), l.GetChannelStatus("match"))
+			restored.uploadSpooledRuns(l.scheduleRun("b", 1, 15, restartDelay, lockTo(0), usePublisher('a')), restored.reportLoss(l, testCase.isShield))
 			for index := 1; index <= 15; index++ {
 				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateAppended))
 			}
 		}
 	}
+}
+
+// reportLoss returns the end of lost that a spool knows. With isShield, a shield reports it to l instead.
+func (l *testLog) reportLoss(lost *testLog, isShield bool) upload.ChannelStatus {
+	if !isShield {
+		return lost.GetChannelStatus("match")
+	}
+	entries, epoch := lost.Channels["match"].Entries, NewCommand(1, nil, time.Hour)
+	status := upload.NewChannelStatus(lost.ID, entries, 0)
+	status.Outline = upload.NewOutline(entries[len(entries)-1], nil)
+	epoch.ShieldEnds = l.ListShieldEnds(map[string]upload.ChannelStatus{"match": status})
+	l.applyCommand(epoch)
+	return upload.ChannelStatus{}
 }
 
 // uploadSpooledRuns is uploadRuns for publishers that know the status known, and have spooled what was due before l.now.
