@@ -26,6 +26,7 @@ Up to three runs shared five cores of a busy machine, without browsers. Except i
 | `operator`, 0 | 26 | Before all fixes | [Two holders after a flush](bug-flush-gives-two-holders.md), twice. One vacancy, of the first kind below. Builds on the same cores delayed the recorder for 12% of the run, and caused missed bounds in that period. |
 | `operator`, 1 | 121, stopped | With the flush's fix | Five [native viewers waited 5.3 to 9.4 s](bug-native-viewers-wait-for-fenced-edge.md). |
 | All, 2 | 237 with regional faults counted per node | The same | Two such viewers, with 5.2 and 5.8 s. Three false skips and one unknown player, as below. |
+| `operator`, 3 | 201 | With both fixes | None in 254 changes of a holder, 269 interruptions, 791 failovers and 3,639 sessions. The slowest failover took 3.5 s. One drain failed for lack of room, as below. |
 
 ## Violations that were the campaign's own
 
@@ -36,3 +37,8 @@ Up to three runs shared five cores of a busy machine, without browsers. Except i
 - **A gap at a failover.** `failover` took filler in the viewer's rendition for a skipped segment, because another rendition had media. `absence` already judges that claim by rendition, and a test shows that it still finds a false one.
 - **An unknown player.** An edge with little CPU time asked its viewers to leave for 18 s, and refused a pinned player whose session had ended. It redirects or admits the players that it knows as pinned, but the campaign's model sends Go's `User-Agent`.
   The check was left as strict as it is, so this can recur. A real player that is both unknown and unable to move would stop too.
+
+## What remains
+
+A full plan with seed 5 and both fixes had three pinned players wait 5.2 to 5.8 s in its first 84 faults, each on an edge under `cpu_overload`. One request exceeded the model's timeout of 3 s, and it repeats after 1 s.
+That is the product's known issue of an edge that loses CPU time, which the checks used to excuse.
