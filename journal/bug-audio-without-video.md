@@ -1,11 +1,13 @@
-# Separate audio was dropped while the video had stopped
+# Separate audio is dropped while the video has stopped (open)
 
 - **Found by** a model that listed the manual's limits.
-- **Symptom.** Of a video outage of 60 s, the first 19 s had no sound, although the audio had got status 200. Audio after the last picture of a stream was dropped unless it preceded the last entry. Both were named.
-- **Cause.** Only video opened a slot, and audio waited 41 s for one.
-- **Fix.** Audio that has waited for that long, or is left at the end, gets slots whose renditions are gaps (`lone_audio.go`). They have the video's duration, so video that is only late still fills them.
-- **What failed.** Submitting those entries together with an operator's end let the origin put the end first, in 3 of 4 channels of a real cluster. They now leave at the request.
-- **Cost.** During such an outage, live viewers get the sound with filler 41 s late, where they got nothing.
-- **Open** (`audio-without-video-is-dropped`). An encoder that is replaced still loses the audio that waits. A standby has its own sound for that time, and an entry of filler before the takeover would repeat it.
+- **Symptom.** Of a video outage of 60 s, the first 19 s have no sound, although the audio has got status 200. So it is with audio after the last picture of a stream. The loss is named.
+- **Cause.** Only video opens a slot, and audio waits 41 s for one.
+- **Failed attempt** (13e1ef73 and 3122c952, reverted). Audio that had waited for that long, or was left at the end, got entries whose renditions were gaps. That saved it, but the origin takes any entry for a sign of a running encoder,
+  and a publisher does not know the sessions of another. A model that tested the change independently, on real processes, found two worse bugs:
+  - An encoder that sent only audio, even a standby that had never aired, cancelled the healthy encoder's end, or reopened an ended stream with filler. It also reopened one that an operator had ended.
+  - A healthy encoder on another publisher was first saved after 8 s instead of 1 s.
+- **Not tried.** Keeping the files in `unplaced` would not make them playable. All channels share its 1,024 files, so one broken encoder would displace the others' within 35 minutes.
+- **What a fix needs.** A kind of entry that the origin stores without letting it take part in the selection or cancel an end.
   Shortening the wait would give live viewers filler for video that is only late, as with a keyframe every 30 s.
-- **Tests.** `lone_audio_test.go`.
+- **Tests.** `audio-without-video-is-dropped` is the expected failure. `TestAudioWithoutVideoIsNamedAndBeginsNoEntry` fails with the attempt.

@@ -33,8 +33,8 @@ type assembler struct {
 	// audioTime is when it last sent separate audio.
 	audioTime         time.Time
 	hasEncryptedMedia bool
-	// embedsAudio is that of the session. isReplaced means that another session has had a later rendition.
-	embedsAudio, isReplaced bool
+	// embedsAudio is that of the session.
+	embedsAudio bool
 	// minPartCount is the number of parts per target duration that the encoder's largest segment has needed.
 	minPartCount int
 	fileGaps     []*fileGaps
@@ -90,7 +90,6 @@ func (a *assembler) addSegment(now time.Time, segment *parsedSegment) {
 		for _, part := range a.fillAudioGaps(now, whole) {
 			a.aligner.queueAudio(now, part)
 		}
-		a.carryExpiredAudio(now)
 	} else {
 		if !whole.hasVideo() && !a.aligner.hasRecentVideo(now) {
 			a.promoteQueuedAudio(now)
@@ -332,7 +331,10 @@ func (a *assembler) takeOutputs(now time.Time) (outputs []output, errs []error, 
 		a.aligner.distributeAudio(now, a.getPartDuration())
 	}
 	a.submitLateAudio(now)
-	a.carryExpiredAudio(now)
+	// An encoder can stop without EXT-X-ENDLIST.
+	if expiry, ok := a.aligner.getAudioExpiry(); ok && !now.Before(expiry) && a.aligner.findPendingSlot() == nil {
+		a.submitRemainders(now, nil)
+	}
 	if a.aligner.discardExpiredAudio(now); a.aligner.hasLostAudio {
 		a.recordOmission(lostAudioOmission)
 	}

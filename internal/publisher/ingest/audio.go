@@ -192,16 +192,12 @@ func (a *aligner) getAudioExpiry() (time.Time, bool) {
 func (a *aligner) discardExpiredAudio(now time.Time) {
 	isExpired := func(queued queuedAudio) bool { return now.Sub(queued.arrivalTime) > audioQueueTimeout }
 	if len(a.audioQueue) > 0 && isExpired(a.audioQueue[0]) {
-		a.isAudioSuspended = a.hasPausedInAllTracks(now)
+		lastTime := a.audioQueue[len(a.audioQueue)-1].arrivalTime
+		a.isAudioSuspended = a.hasRecentVideo(lastTime) && !a.hasRecentVideo(now)
 	}
 	if !a.isAudioSuspended {
 		a.discardAudio(isExpired)
 	}
-}
-
-// hasPausedInAllTracks reports whether the queued audio has stopped along with the video.
-func (a *aligner) hasPausedInAllTracks(now time.Time) bool {
-	return len(a.audioQueue) > 0 && a.hasRecentVideo(a.audioQueue[len(a.audioQueue)-1].arrivalTime) && !a.hasRecentVideo(now)
 }
 
 // getOldestAudioTrack returns the track of the first queued audio, or "".

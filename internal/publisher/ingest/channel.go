@@ -235,7 +235,7 @@ func (c *channel) passSegments(now time.Time) {
 	c.moveRestartedTracks(now)
 	for _, s := range c.sessions {
 		s.catalog.lastPause, s.catalog.hasDeclaredPeer = c.lastPause, c.hasDeclaredPeer(s)
-		s.catalog.hasUndeclaredTrack, s.assembler.isReplaced = c.hasUndeclaredTrack(s), c.hasLaterSegment(s.sequencer.leadTime)
+		s.catalog.hasUndeclaredTrack = c.hasUndeclaredTrack(s)
 		s.catalog.hasWaitingText = slices.ContainsFunc(c.unlisted, func(file upload) bool { return file.id == s.id && classifyFile(file) == kindWebVTT })
 		if measureUploads(s.history) > maxLength/maxSessionCount {
 			s.isProvisional, s.history = false, nil

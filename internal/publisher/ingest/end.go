@@ -67,10 +67,7 @@ func (c *channel) finishSessions(now time.Time) {
 		if endTime, ok := s.getEndTime(); ok && !now.Before(endTime) {
 			c.submitEnd(now, s)
 		} else if (isReplaced || c.endRequest != nil) && !s.isFlushed && !now.Before(s.getRemainderTime()) {
-			// The origin would put an operator's end before entries that are submitted along with it.
-			if s.submitRemainders(now); s.isFlushed && c.endRequest != nil {
-				s.submitLoneAudio(now)
-			}
+			s.submitRemainders(now)
 		}
 		if silence := now.Sub(selectLatest(s.getLastUploadTime(), c.lastPause.endTime, c.openTime)); isReplaced && silence >= maxOutage {
 			c.removeSession(s)
@@ -104,7 +101,6 @@ func (c *channel) hasLaterSegment(arrivalTime time.Time) bool {
 
 // submitEnd proposes the end of the stream after the last entry of s. The origin ignores that if another session has continued.
 func (c *channel) submitEnd(now time.Time, s *encoderSession) {
-	s.submitLoneAudio(now)
 	s.assembler.submitEnd(now)
 	s.submitOutputs(now, func(*publisher.Submission) {})
 	s.endListTime, c.hasUnsavedState = time.Time{}, true

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-func TestFileThatIsTooLateBeginsNoEntry(t *testing.T) {
+func TestFileThatArrivesAsItsSlotExpiresFillsItsGap(t *testing.T) {
 	for delay := 10300 * time.Millisecond; delay < 13*time.Second; delay += 500 * time.Millisecond {
 		runScheduled(t, delay, func(t *testing.T, source *encoder) {
 			// The slot of p2 expires between two uploads.
@@ -17,6 +17,38 @@ func TestFileThatIsTooLateBeginsNoEntry(t *testing.T) {
 			source.pushUploads(delayUpload(scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "high"}), "high/2.seg", delay))
 			source.checkLabels(joinNames(segments), "low", "high")
 		})
+	}
+}
+
+// stallBeyondExpiredSlots delays the track v from its third segment on, until the aligner has forgotten the slots of refusedCount segments.
+func stallBeyondExpiredSlots(t *testing.T, segments []testSegment, refusedCount int) []timedUpload {
+	uploads := scheduleBroadcast(t, segments, testTrack{name: "low"}, testTrack{name: "v"})
+	index := slices.IndexFunc(uploads, func(next timedUpload) bool { return next.path == "v/2.seg" })
+	duration := maxLateness + time.Duration(maxListedSegments+refusedCount-1)*roundDuration + roundDuration/2
+	return stallUploads(uploads, index, duration, func(next timedUpload) bool { return strings.HasPrefix(next.path, "v/") })
+}
+
+func TestFileThatIsTooLateBeginsNoEntry(t *testing.T) {
+	program, advertisement := cutPeriod("p", 0, 4*segmentTicks), cutPeriod("q", 0, 46*segmentTicks)
+	for name, segments := range map[string][]testSegment{
+		"short segment":   slices.Concat(cutPeriod("p", 0, 60), cutPeriod("q", 60, 46*segmentTicks)),
+		"marked splice":   splicePeriods(program, advertisement),
+		"unmarked splice": slices.Concat(program, advertisement),
+	} {
+		// The last refused file is up to two segments before or after the splice.
+		for refusedCount := 1; refusedCount <= 4; refusedCount++ {
+			runScheduled(t, fmt.Sprint(name, " ", refusedCount), func(t *testing.T, source *encoder) {
+				source.pushUploads(stallBeyondExpiredSlots(t, segments, refusedCount))
+				source.checkLabelOrder(segments, "low")
+				source.checkLabelOrder(slices.Concat(segments[:2], segments[2+refusedCount:]), "v")
+				if count := len(source.sink.listSubmissions()); count != len(segments) {
+					t.Errorf("got %d entries, expected %d", count, len(segments))
+				}
+				if status := source.getStatus(); status.UnplacedCount != refusedCount || !strings.Contains(status.LastError, "segments late") {
+					t.Errorf("the status is %+v, expected %d files that the aligner has refused", status, refusedCount)
+				}
+			})
+		}
 	}
 }
 

@@ -57,12 +57,11 @@ func TestLaggingEncryptedRenditionIsAlignedWithoutDates(t *testing.T) {
 	})
 }
 
-func TestAudioThatOutlastsTheVideoOfAReplacedEncoderIsSaved(t *testing.T) {
+func TestAudioThatOutlastsItsVideoIsSaved(t *testing.T) {
 	runScheduled(t, "three segments", func(t *testing.T, source *encoder) {
 		source.pushUploads(dropUploads(scheduleBroadcast(t, cutPeriod("p", 0, 6*segmentTicks), testTrack{name: "v"}, testTrack{name: "a"}), "v/", 4*roundDuration))
-		source.pushUploads(scheduleBroadcast(t, cutPeriod("q", 0, 2*segmentTicks), testTrack{name: "v", directory: "@2/"}, testTrack{name: "a", directory: "@2/"}))
 		time.Sleep(2 * audioQueueTimeout)
-		testutil.ExpectFailure(t, "audio-without-video-is-dropped", `^the audio is \|p0 p1 p2 \|q0 q1$`, func() error {
+		testutil.ExpectFailure(t, "audio-without-video-is-dropped", `^the audio is \|p0 p1 p2$`, func() error {
 			if labels := source.formatLabels("a"); !strings.Contains(labels, "p5") {
 				return errors.New("the audio is " + labels)
 			}

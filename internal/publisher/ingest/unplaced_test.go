@@ -15,7 +15,7 @@ import (
 )
 
 func TestSegmentWithoutAnEntryIsKeptAndNamed(t *testing.T) {
-	encrypted := testTrack{name: "v", isEncrypted: true}
+	encrypted, longPeriod := testTrack{name: "v", isEncrypted: true}, cutPeriod("p", 0, 50*segmentTicks)
 	for name, testCase := range map[string]struct {
 		expectedLabels, expectedError string
 		uploads                       []timedUpload
@@ -27,6 +27,7 @@ func TestSegmentWithoutAnEntryIsKeptAndNamed(t *testing.T) {
 			addDowntime(scheduleBroadcast(t, cutPeriod("p", 0, 48), testTrack{name: "v", width: 160}), "restart", tick, 40*tick)},
 		"too late": {"|p0 p1 - p3 p4 p5 p6 p7 p8 p9 p10 p11", "no media playlist lists",
 			delayUpload(scheduleBroadcast(t, cutPeriod("p", 0, 192), testTrack{name: "v"}), "v/2.seg", 30*time.Second)},
+		"listed, and too late for the aligner": {strings.Replace(joinNames(longPeriod), " p2 ", " - ", 1), "at most 32 segments late", stallBeyondExpiredSlots(t, longPeriod, 1)},
 	} {
 		runScheduled(t, name, func(t *testing.T, source *encoder) {
 			source.pushUploads(testCase.uploads)
@@ -40,6 +41,20 @@ func TestSegmentWithoutAnEntryIsKeptAndNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The origin takes any entry for a running encoder's, so one without video would cancel another encoder's end or delay its takeover.
+func TestAudioWithoutVideoIsNamedAndBeginsNoEntry(t *testing.T) {
+	const videoCount, audioCount = 3, 40
+	runScheduled(t, "80 s", func(t *testing.T, source *encoder) {
+		segments := cutPeriod("p", 0, audioCount*segmentTicks)
+		source.pushUploads(dropUploads(scheduleBroadcast(t, segments, testTrack{name: "v"}, testTrack{name: "a"}), "v/", (videoCount+1)*roundDuration))
+		time.Sleep(2 * audioQueueTimeout)
+		source.checkLabels(joinNames(segments[:videoCount]), "v", "a")
+		if omissions := source.getStatus().Omissions; !slices.Contains(omissions, lostAudioOmission) {
+			t.Errorf("got the omissions %q, expected %q", omissions, lostAudioOmission)
+		}
+	})
 }
 
 func TestOldestUnplacedFilesYieldToTheLimits(t *testing.T) {
