@@ -100,25 +100,30 @@ func TestPullAirsEachSegmentOnceThroughUnusualPlaylists(t *testing.T) {
 	}
 }
 
+// checkDelays requires that track has each of its segments from the sixth on within maxDelay of its listing.
+func (m *serverModel) checkDelays(t *testing.T, track string, maxDelay time.Duration) {
+	m.startTime = time.Now()
+	p := startFormatPublisher(t)
+	defer p.startPull(m, "final", "master.m3u8")()
+	for count := 6; count < modelSegmentCount; count++ {
+		time.Sleep(time.Until(m.startTime.Add(time.Duration(count)*modelSegmentDuration + maxDelay)))
+		if actual := len(p.listPulledSegments()[track]); actual < count {
+			t.Errorf("%s has %d segments %v after %d were listed", track, actual, maxDelay, count)
+		}
+	}
+}
+
 func TestHangingTrackOfAPullDelaysNoOther(t *testing.T) {
 	for _, track := range []string{"high", "text"} {
 		synctest.Test(t, func(t *testing.T) {
-			model := &serverModel{servers: []modelServer{{}}, hasCues: true, startTime: time.Now()}
+			model := &serverModel{servers: []modelServer{{}}, hasCues: true}
 			model.editFile = func(request *http.Request, elapsed time.Duration, body []byte) []byte {
 				if path := request.URL.Path; elapsed > 11*time.Second && strings.Contains(path, track) && !strings.HasSuffix(path, ".m3u8") {
 					<-request.Context().Done()
 				}
 				return body
 			}
-			p := startFormatPublisher(t)
-			defer p.startPull(model, "final", "master.m3u8")()
-			time.Sleep(11 * time.Second)
-			for count := 6; count < modelSegmentCount; count++ {
-				time.Sleep(time.Until(model.startTime.Add(time.Duration(count)*modelSegmentDuration + 3*time.Second)))
-				if actual := len(p.listPulledSegments()["low"]); actual < count {
-					t.Errorf("while %s hangs, low has %d segments 3 s after %d were listed", track, actual, count)
-				}
-			}
+			model.checkDelays(t, "low", 3*time.Second)
 		})
 	}
 }

@@ -102,6 +102,9 @@ func (m *move) isGain(now time.Time) bool {
 		if !t.passed.hasRecords() && now.Sub(next.seen.firstTime) < playlist.targetDuration {
 			return false // The selected server's encoder can be about to start too.
 		}
+		if m.changesEncoder() && t.hasIsolatedGap(now) && t.countRecentGaps(now)-next.seen.countRecentGaps(now) < recentSegmentCount {
+			return false // The gap can be a single one, or can be ending on both servers.
+		}
 		timeout := min(maxRetryDuration, playlist.measureRange(0, len(playlist.segments))-playlist.targetDuration)
 		return next.hasNewMedia && !next.isBorrowed && !t.isDelivering(now) && (now.Sub(t.passed.ProgressTime) > timeout || !m.dropsTrack(now))
 	})

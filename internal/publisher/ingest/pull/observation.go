@@ -8,8 +8,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
-// maxVersionCount bounds observation.versions.
-const maxVersionCount = 3
+const (
+	// maxVersionCount bounds observation.versions.
+	maxVersionCount = 3
+	// recentSegmentCount consecutive gaps in one track justify a change of the encoder, which interrupts all tracks.
+	recentSegmentCount = 2
+)
 
 // observation is what the polls of one media playlist on one server have shown. The origin's mutex guards it.
 type observation struct {
@@ -73,6 +77,19 @@ func (s *observation) hasAdvancedTo(playlist *mediaPlaylist) bool {
 // isLive reports whether the playlist has shown a running encoder.
 func (s *observation) isLive(now time.Time) bool {
 	return s.playlist != nil && !s.playlist.isEnded && now.Sub(s.advanceTime) < getStallTimeout(s.playlist.targetDuration)
+}
+
+// countRecentGaps counts those among the newest recentSegmentCount segments, or returns 0 if the playlist has stopped.
+func (s *observation) countRecentGaps(now time.Time) (count int) {
+	if s.playlist == nil || now.Sub(s.listTime) >= getStallTimeout(s.playlist.targetDuration) {
+		return 0
+	}
+	for _, listed := range s.playlist.segments[max(0, len(s.playlist.segments)-recentSegmentCount):] {
+		if listed.isGap {
+			count++
+		}
+	}
+	return count
 }
 
 // canBeLive is also true while the playlist has not been observed for long enough.

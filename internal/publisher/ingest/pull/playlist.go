@@ -94,6 +94,11 @@ func (p *mediaPlaylist) measureAfter(sequence uint64) time.Duration {
 	return p.measureRange(int(min(sequence-first.sequence+1, uint64(len(p.segments)))), len(p.segments))
 }
 
+// hasMediaAfter reports whether a segment after index is no gap.
+func (p *mediaPlaylist) hasMediaAfter(index int) bool {
+	return slices.ContainsFunc(p.segments[index+1:], func(listed segment) bool { return !listed.isGap })
+}
+
 // hasSplice reports whether the playlist lists a discontinuity, or counts one that has left it.
 func (p *mediaPlaylist) hasSplice() bool {
 	return slices.ContainsFunc(p.segments, func(listed segment) bool { return listed.isDiscontinuity }) || slices.ContainsFunc(p.segments[0].tags, func(line string) bool {

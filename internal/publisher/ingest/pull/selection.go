@@ -19,6 +19,7 @@ import (
 //  4. If that server continues the timestamps, each track continues at its own position. Otherwise all begin a generation at one
 //     boundary, which follows all video that any of them has passed on.
 //  5. While another server can be live, a track delays what a move could not undo: a segment that another track lacks, a skip, a restart and the end.
+//     A gap that the server lists beside video delays no other track.
 //
 // track_source.go has a track's part. See journal/bug-pull-server-selection.md.
 

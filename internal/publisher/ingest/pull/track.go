@@ -360,7 +360,8 @@ func (t *track) fetchSegment(ctx context.Context, next *cursor) (fetched fetched
 	}
 	if listed.isGap {
 		t.updateStatus(func() {
-			if !t.isText && t.hasLiveBackup() {
+			// Waiting would delay the segments that follow the gap.
+			if !t.isText && t.hasLiveBackup() && !next.playlist.hasMediaAfter(next.index) {
 				err = describeError(listed.address, errListedGap)
 			}
 		})

@@ -66,6 +66,21 @@ func (t *track) hasLiveBackup() bool {
 	})
 }
 
+// countRecentGaps is that of the track's playlist. The caller holds the origin's mutex.
+func (t *track) countRecentGaps(now time.Time) int {
+	if t.server == nil {
+		return 0
+	}
+	return t.server.getObservation(t.directory).countRecentGaps(now)
+}
+
+// hasIsolatedGap reports whether the track's server lists a gap for it while it delivers other video. The caller holds the origin's mutex.
+func (t *track) hasIsolatedGap(now time.Time) bool {
+	return t.countRecentGaps(now) > 0 && t.origin.hasTrack(func(other *track) bool {
+		return other.hasPassedVideo() && other.countRecentGaps(now) == 0 && other.isDelivering(now)
+	})
+}
+
 // observePlaylist returns playlist without its end while another server can continue the stream, or nil if it has the dates of an earlier stream.
 func (t *track) observePlaylist(playlist *mediaPlaylist, pollTime time.Time) *mediaPlaylist {
 	visible, isStale := *playlist, false
@@ -201,6 +216,8 @@ func (t *track) waitForPeers(ctx context.Context, next *cursor, fetched position
 			return other.ingestedGeneration < o.RequiredGeneration && other.isDelivering(time.Now())
 		case other.isBorrowed() || !other.hasLiveBackup() || !other.isDelivering(time.Now().Add(-fetched.Duration)):
 			return false
+		case other.hasIsolatedGap(time.Now()):
+			return false // Only a move that keeps the encoder fills it, and that continues each track at its own position.
 		case other.fetchedContext != t.pollContext && other.passed.Generation < o.RequiredGeneration:
 			return true
 		}
