@@ -8,5 +8,6 @@
   and so was the moment by which a backup was first to end a run of gaps.
 - **Fix.** A gap that media follows does not wait. While the server delivers other video, no track waits for a gap, and the encoder changes only if the server's last two segments are gaps and the backup's are media.
   A move that keeps the encoder still fills the first gap, and gaps in all video still hold all tracks for the move.
-- **Cost.** If one track lists gaps for good and the backup has another encoder, the first two stay gaps. Saving them would need the other tracks to wait at every single gap.
+- **What failed.** With only that, in 1 of 150 random schedules of gaps, a track that began with gaps after a move ran ahead, and four segments of another rendition were unplaced. A gap now waits until the other tracks know their backlogs.
+- **Cost.** A gap that media follows by the time of its poll, as at a pull's start, is not filled from the backup. If one track lists gaps for good and the backup has another encoder, the first two stay gaps. Saving them would need the other tracks to wait at every single gap.
 - **Tests.** `pull_gaps_test.go`.

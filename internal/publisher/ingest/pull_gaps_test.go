@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -86,6 +87,23 @@ func TestShortOutageLosesNoTrackForWhichTheBackupListsGaps(t *testing.T) {
 	runGapCases(t, []modelServer{{encoder: 1}}, func(t *testing.T, model *serverModel, track string) {
 		model.servers[0].faults = []serverFault{{faultFails, "", 15 * time.Second, 22 * time.Second}}
 		model.editFile, model.maxSessionCount = markGaps("/1/"+track, 0, 99), 1
+		model.checkPull(t)
+	})
+}
+
+func TestTrackThatBeginsWithGapsAfterAMoveOvertakesNoOther(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		model := serverModel{
+			servers: []modelServer{{}, {encoder: 1, lag: -150 * time.Millisecond}}, pullStart: 4300 * time.Millisecond, maxDelay: time.Duration(20+random.IntN(40)) * time.Millisecond,
+			maxLostCounts: map[string]int{"high": 4, "audio": 5},
+		}
+		// Only the backup has low from 10 to 13.
+		model.editFile = func(request *http.Request, elapsed time.Duration, body []byte) []byte {
+			for _, edit := range []fileEditor{markGaps("/0/low", 10, 16), markGaps("/0/high", 10, 16), markGaps("/1/high", 8, 14), markGaps("/1/audio", 8, 14)} {
+				body = edit(request, elapsed, body)
+			}
+			return body
+		}
 		model.checkPull(t)
 	})
 }

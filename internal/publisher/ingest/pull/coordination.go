@@ -18,6 +18,8 @@ const (
 type trackStatus struct {
 	// backlog is the listed media that the track has yet to pass on, or 0 while it fails.
 	backlog time.Duration
+	// backlogContext is the pollContext of the poll that has set backlog.
+	backlogContext context.Context
 	// stallTime is when its next segment is overdue, and decisionTime when it last compared a playlist with its history.
 	stallTime, decisionTime time.Time
 	// passed is a copy of the history, and passedTargetDuration of the target duration. ingestedGeneration is the last one that ingest has received.

@@ -99,7 +99,9 @@ func (t *track) pollSource(ctx context.Context) (interval time.Duration) {
 	if interval = retryInterval / 2; t.server != nil {
 		interval, err = t.pollPlaylist(ctx)
 	}
-	t.updateStatus(func() { t.backlog, t.stallTime, t.hasFailed = 0, t.getStallTime(), err != nil })
+	t.updateStatus(func() {
+		t.backlog, t.backlogContext, t.stallTime, t.hasFailed = 0, t.pollContext, t.getStallTime(), err != nil
+	})
 	isStalled := !t.IsEnded && t.isStalled() && (err != nil || !t.isText)
 	switch {
 	case ctx.Err() != nil || errors.Is(err, errServerChanged):
@@ -271,7 +273,7 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 	playlist, listed := next.playlist, &next.playlist.segments[next.index]
 	backlog := playlist.measureRange(next.index+1, len(playlist.segments))
 	if !t.hasFailedFetch {
-		t.updateStatus(func() { t.backlog = backlog + listed.duration })
+		t.updateStatus(func() { t.backlog, t.backlogContext = backlog+listed.duration, t.pollContext })
 	}
 	fetched, err := t.fetchSegment(ctx, next)
 	if t.hasFailedFetch = err != nil; err != nil {
@@ -288,8 +290,7 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 		}
 		t.origin.reportError(ctx, fmt.Errorf("the segment is skipped: %w", err))
 	}
-	// In a backlog, a small rendition would otherwise run ahead, and the entries that it opens would pass their deadlines without the large ones.
-	t.origin.waitForTracks(ctx, playlist.targetDuration, func(other *track) bool { return !other.isHeld && other.backlog > backlog+listed.duration*3/2 })
+	t.waitForBacklogs(ctx, listed, backlog)
 	listTime := next.pollTime.Add(-backlog)
 	if t.hasRecords() && !next.isRestart && next.number == t.getLast().Number+1 {
 		listTime = estimateListTime(t.LiveTime.Add(listed.duration), listTime, next.pollTime.Sub(t.lastPollTime))
@@ -311,6 +312,16 @@ func (t *track) passSegment(ctx context.Context, next *cursor) error {
 		files = append(files, translate.File{Path: playlistName, Body: t.renderPlaylist(playlist, next.index, next.number)})
 	}
 	return t.addFiles(files...)
+}
+
+// waitForBacklogs holds listed, which backlog follows, while another track has earlier segments to pass on. A small rendition would otherwise
+// run ahead, and the entries that it opens would pass their deadlines without the large ones.
+func (t *track) waitForBacklogs(ctx context.Context, listed *segment, backlog time.Duration) {
+	t.origin.waitForTracks(ctx, t.targetDuration, func(other *track) bool {
+		// Gaps take no time to fetch, so after a move they also wait until the other tracks know their backlogs.
+		isUnknown := listed.isGap && other != t && !other.isText && other.backlogContext != t.pollContext
+		return !other.isHeld && (other.backlog > backlog+listed.duration*3/2 || isUnknown)
+	})
 }
 
 // commitRecord adds the segment at next to the history, unless the pull has moved. A move therefore knows all that its tracks pass on.

@@ -41,7 +41,7 @@ func (t *track) updateSource(isRefresh bool) (isChanged bool) {
 			if previous.pollContext != nil {
 				t.Host = "" // Two servers can have one host.
 			}
-			t.firstSighting, t.failureTime, t.lastPollTime = nil, time.Time{}, time.Time{}
+			t.firstSighting, t.failureTime, t.lastPollTime, t.hasFailedFetch = nil, time.Time{}, time.Time{}, false
 			clear(t.contents)
 		}
 		if isChanged = previous.address == nil || previous.address.String() != t.address.String(); isChanged {
