@@ -61,11 +61,12 @@ Links with room are unaffected, in one or two runs of each version on five share
 
 - On a link with room for at most two transfers, the renditions above the lowest start in only 60% of the time.
 - A node starts with 2 slots. They double with each fast transfer, so the first burst of replays from a distant origin waits for a few more round trips.
-- On a path whose loss alone makes a segment slow, the limit falls to 1 although more connections would fit. Replays are then lowered, and a repair takes longer.
+- A duration alone misjudges a lossy path, so [a long path needs further evidence](bug-loss-lowers-background-limit.md).
 - Stock players are not lowered by the edge. One that cannot step down waits up to three target durations for a refused segment.
 - Each shield has its own limit, so a link with room for fewer transfers than it has shields behind it still delays live segments.
 
 ## Tests
 
-`TestReplaysOfOneRegionDoNotDelayLiveSegmentsOfAnother`, `TestReplaysStepDownToWhatTheirRegionsLinkCarries`, `TestLowestRenditionIsReplayedWhileALiveFetchIsSlow`,
+`TestReplaysCrossAFullLinkOneAtATime`, `TestOnAFullLinkOnlyALongReplayWaitsForTheLiveSegment`, `TestLateReplayLowersTheMaxBitrateUntilTheLinkRecovers`, `TestLowestRenditionIsReplayedWhileALiveFetchIsSlow`,
 `TestOnlyAReplayIsLimitedToWhatTheFeedCarries`, `TestPinnedPlayerWaitsForAReplaySegmentThatWasShed` and `TestRepairsKeepToTheirLimit`, all in simulated time, and the three scripts.
+Simulations of many viewers through whole relays depended on the order of goroutines, so each rule has a test with one or two transfers instead, and only the scripts test them together.

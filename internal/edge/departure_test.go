@@ -46,7 +46,7 @@ func TestEdgeWithSlowFetchesLeavesOnlyIfItsPeersAreAhead(t *testing.T) {
 			if json.NewDecoder(request.Body).Decode(&report) == nil && report.HasSlowFetches {
 				slowReportCount.Add(1)
 			}
-			httpcall.WriteJSON(writer, loadreport.Reply{PeersAhead: arePeersAhead.Load()})
+			httpcall.WriteJSON(writer, loadreport.Reply{PeersAhead: arePeersAhead.Load(), ArePeersFaster: arePeersAhead.Load()})
 		}), pki.RoleEdge)
 	})
 	var running atomic.Pointer[server]

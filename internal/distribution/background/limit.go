@@ -2,7 +2,8 @@
 // It has no I/O and no clock.
 //
 // TCP divides a full link equally among its connections, and a background transfer is a segment like a live one. So the duration
-// of any transfer shows how many may run at once without delaying a live segment. See journal/bug-background-transfers-delay-live.md.
+// of any transfer shows how many may run at once without delaying a live segment. On a long path, loss or a window
+// can limit each connection instead, so there a duration counts only if concurrency has lengthened it. See journal/bug-background-transfers-delay-live.md.
 package background
 
 import (
@@ -26,6 +27,8 @@ const (
 	maxProjectionFactor = 4
 	// A transfer with minReliableLengthRatio of Transfer.MaxLength predicts the duration of that length well. A shorter one can pass in one burst.
 	minReliableLengthRatio = 0.25
+	// Below minLongRoundTrip, a connection recovers from loss so fast that only a full link explains a slow transfer.
+	minLongRoundTrip = 15 * time.Millisecond
 	// durationResolution is assumed for a transfer that arrives in one burst.
 	durationResolution = time.Millisecond
 )
@@ -40,6 +43,8 @@ type Transfer struct {
 	BackgroundCount int
 	// RoundTrip is that of the path without a queue.
 	RoundTrip time.Duration
+	// IsLive excludes the transfer from the comparison of rates, because it can use several connections.
+	IsLive bool
 }
 
 func (t *Transfer) getTargetDuration() time.Duration {
@@ -66,6 +71,7 @@ type Limit struct {
 	count, maxCount int
 	// fullTime is when a transfer last showed a full link, and probeTime when the limit last rose despite that.
 	holdEndTime, fullTime, probeTime time.Time
+	comparison                       loadComparison
 }
 
 // NewLimit returns a Limit that stays from 1 to maxCount.
@@ -87,13 +93,33 @@ func (l *Limit) IsNarrow(now time.Time) bool {
 	return l.count <= initialCount && now.Sub(l.fullTime) < fullMemory
 }
 
-// RecordTransfer lowers the limit for a slow transfer, which may be incomplete. Another one counts once it is complete, and at most doubles the limit.
+// RecordTransfer lowers the limit for a transfer that a full link has made slow, which may be incomplete. Another one counts once it is complete, and at most doubles the limit.
 func (l *Limit) RecordTransfer(now time.Time, transfer Transfer) {
 	if transfer.BackgroundCount == 0 || !transfer.IsSlow() && transfer.ReceivedLength < transfer.Length {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	isSample := !transfer.IsLive && transfer.ReceivedLength == transfer.Length
+	if isSample {
+		l.comparison.recordTransfer(&transfer)
+	}
+	if transfer.RoundTrip >= minLongRoundTrip && !l.comparison.isLinkFull(&transfer) {
+		if isSample && !now.Before(l.holdEndTime) {
+			l.count = min(max(l.count, l.comparison.getNextCount(&transfer)), l.maxCount)
+		}
+		return
+	}
+	previousCount := l.count
+	l.applyTargetDuration(now, &transfer)
+	// The samples describe a higher limit.
+	if l.count < previousCount || l.count <= l.comparison.baseCount {
+		l.comparison.loaded = transferMean{}
+	}
+}
+
+// applyTargetDuration assumes that the link is what limits transfer. It requires l.mutex.
+func (l *Limit) applyTargetDuration(now time.Time, transfer *Transfer) {
 	fittingCount, isReliable := transfer.estimateFittingCount()
 	mayRise, wasFull := !now.Before(l.holdEndTime), now.Sub(l.fullTime) < fullMemory
 	switch {

@@ -53,7 +53,8 @@ func (r *Relay) fetchReplay(request feed.SegmentRequest, upstreamKey uint64) (se
 }
 
 // acquireReplaySlot sheds the request while a live fetch is overdue, since they share the upstream path. A long wait of the lowest rendition
-// counts as a slow transfer if others of it wait too, and the slots receive bytes instead of waiting. This node's link then cannot carry its replays at any bitrate.
+// counts as a slow transfer if others of it wait too, and the slots receive bytes through a full link. This node's link then cannot carry its replays at any bitrate.
+// Without a full link, the queue shows only that round trips bound the slots, which is as true of every other edge.
 func (r *Relay) acquireReplaySlot(request feed.SegmentRequest, upstreams []*upstream) error {
 	// A refusal of the lowest rendition would stop its viewer, and gain the live fetch little on a path that is merely slow.
 	if r.overdueLiveCount.Load() > 0 && (!r.isShortSegment(request) || !slices.ContainsFunc(r.getUpstreams(), (*upstream).hasRecentTransfer)) {
@@ -63,7 +64,7 @@ func (r *Relay) acquireReplaySlot(request feed.SegmentRequest, upstreams []*upst
 		r.lowestWaiterCount.Add(1)
 		defer r.lowestWaiterCount.Add(-1)
 		defer time.AfterFunc(slowTransferTime, func() {
-			if r.lowestWaiterCount.Load() > 1 && r.receivingReplaySurplus.Load() > 0 {
+			if r.lowestWaiterCount.Load() > 1 && r.receivingReplaySurplus.Load() > 0 && r.replayLimit.IsNarrow(time.Now()) {
 				upstreams[0].transferTimes.recordWait(slowTransferTime)
 				r.stallTime.Store(new(time.Now()))
 			}

@@ -1,10 +1,7 @@
 package relay_test
 
 import (
-	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,10 +10,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/media"
-	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 )
-
-const replayLength = 20
 
 var topIndex = len(bitrates) - 1
 
@@ -24,125 +18,74 @@ func newNarrowLink(bitsPerSecond float64) feedtest.Link {
 	return feedtest.Link{Bottleneck: &feedtest.Bottleneck{BitsPerSecond: bitsPerSecond}}
 }
 
-// startReplays plays replayLength entries for each of viewerCount viewers, at different positions and in at most real time. It counts their segments.
-func (f *fixture) startReplays(edge *relay.Relay, viewerCount int, chooseRendition func() int) *atomic.Int32 {
-	segmentCount, ctx := new(atomic.Int32), f.t.Context()
-	entries := f.appendEntries(viewerCount * replayLength)
-	for index, replay := range slices.Collect(slices.Chunk(entries, replayLength)) {
-		f.group.Go(func() {
-			time.Sleep(feedtest.SegmentDuration * time.Duration(index+1) / time.Duration(viewerCount))
-			for _, entry := range replay {
-				nextTime := time.Now().Add(feedtest.SegmentDuration)
-				if fetchUntilServed(ctx, edge, entry, chooseRendition) {
-					segmentCount.Add(1)
-					time.Sleep(time.Until(nextTime))
-				}
+// measureReplay returns the time in which edge gets one rendition of entry.
+func (f *fixture) measureReplay(edge *relay.Relay, entry *media.Entry, index int) time.Duration {
+	startTime := time.Now()
+	if err := f.fetchAndCompare(edge, entry, index, relay.Replay); err != nil {
+		f.t.Error(err)
+	}
+	return time.Since(startTime)
+}
+
+// topTransferDuration is that of the top rendition on the link of startEdgeOnFullLink.
+const topTransferDuration = 800 * time.Millisecond
+
+// startEdgeOnFullLink returns at the moment of a save, with an edge that has measured its link and two entries that it has not fetched.
+func startEdgeOnFullLink(t *testing.T) (*fixture, *relay.Relay, []*media.Entry) {
+	f, edge := startRegion(t)
+	entries := f.appendEntries(3)
+	time.Sleep(time.Second)
+	f.setLinks([]string{"edge"}, allShields, newNarrowLink(float64(bitrates[topIndex])*feedtest.SegmentDuration.Seconds()/topTransferDuration.Seconds()))
+	f.measureReplay(edge, entries[0], topIndex)
+	f.source.AppendRandom(channel, bitrates...)
+	return f, edge, entries[1:]
+}
+
+func TestOnAFullLinkOnlyALongReplayWaitsForTheLiveSegment(t *testing.T) {
+	const elapsed, yieldEnd = 100 * time.Millisecond, 3 * feedtest.SegmentDuration / 10
+	for index, expected := range map[int]time.Duration{0: topTransferDuration / 20, topIndex: yieldEnd - elapsed + topTransferDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			f, edge, entries := startEdgeOnFullLink(t)
+			time.Sleep(elapsed)
+			if duration := f.measureReplay(edge, entries[0], index); (duration - expected).Abs() > elapsed {
+				t.Errorf("rendition %d took %v, expected %v", index, duration, expected)
 			}
 		})
 	}
-	return segmentCount
 }
 
-func fetchUntilServed(ctx context.Context, edge *relay.Relay, entry *media.Entry, chooseRendition func() int) bool {
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if _, err := edge.GetSegment(ctx, entry, chooseRendition(), relay.Replay); err == nil {
-			return true
-		}
-	}
-	return false
-}
-
-// measureLiveDelays returns the times in which edge gets the top rendition of count new entries.
-func (f *fixture) measureLiveDelays(edge *relay.Relay, count int) (delays []time.Duration) {
-	for range count {
-		startTime := time.Now()
-		if err := f.fetchAndCompare(edge, f.source.AppendRandom(channel, bitrates...), topIndex, relay.Live); err != nil {
-			f.t.Error(err)
-		}
-		delays = append(delays, time.Since(startTime))
-		time.Sleep(time.Until(startTime.Add(feedtest.SegmentDuration)))
-	}
-	return delays
-}
-
-func TestReplaysOfOneRegionDoNotDelayLiveSegmentsOfAnother(t *testing.T) {
+func TestReplaysCrossAFullLinkOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.startShields()
-		replayEdge := f.startRelay("replay-edge", false, listUpstreams(relay.TierNear, nearShields[0]))
-		liveEdge := f.startRelay("live-edge", false, listUpstreams(relay.TierNear, nearShields[1]))
-		segmentCount := f.startReplays(replayEdge, 30, func() int { return topIndex })
-		f.setLinks(allShields, replicaNames, newNarrowLink(10e6))
-		if delays := f.measureLiveDelays(liveEdge, 15); slices.Max(delays) > loadreport.SlowTransferDuration {
-			t.Errorf("live segments took %v, expected at most %v", delays, loadreport.SlowTransferDuration)
-		}
-		// The link carries 187 segments in that time, of which the replays leave up to 40% to live segments.
-		if count := segmentCount.Load(); count < 112 {
-			t.Errorf("the replays got %d segments, expected at least 112", count)
+		f, edge, entries := startEdgeOnFullLink(t)
+		time.Sleep(feedtest.SegmentDuration * 4 / 10)
+		f.group.Go(func() {
+			time.Sleep(time.Millisecond)
+			_, _ = edge.GetSegment(t.Context(), entries[1], topIndex, relay.Replay)
+		})
+		if duration := f.measureReplay(edge, entries[0], topIndex); duration > topTransferDuration*5/4 {
+			t.Errorf("the first replay took %v, expected %v", duration, topTransferDuration)
 		}
 	})
 }
 
-func TestReplaysStepDownToWhatTheirRegionsLinkCarries(t *testing.T) {
+func TestLateReplayLowersTheMaxBitrateUntilTheLinkRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const viewerCount, liveCount = 12, 15
 		f, edge := startRegion(t)
-		segmentCount := f.startReplays(edge, viewerCount, func() (index int) {
-			for index < topIndex && float64(bitrates[index+1]) <= edge.GetMaxReplayBitrate(time.Now()) {
-				index++
-			}
-			return index
-		})
-		f.setLinks(allShields, replicaNames, newNarrowLink(5e6))
-		// Each rise of the ceiling can meet a live segment with one transfer of each of the three shields.
-		if delays := slices.Sorted(slices.Values(f.measureLiveDelays(edge, liveCount))); delays[liveCount-3] > loadreport.SlowTransferDuration {
-			t.Errorf("live segments took %v, expected all but two to take at most %v", delays, loadreport.SlowTransferDuration)
-		}
-		// In the top rendition the link carries 78 segments of the 180 that are due.
-		if count := segmentCount.Load(); count < 144 {
-			t.Errorf("the replays got %d segments, expected at least 144", count)
+		entry, topBitrate := f.appendEntries(1)[0], float64(bitrates[topIndex])
+		time.Sleep(time.Second)
+		// The transfer takes 1.4 s, which is late but starts no hedge.
+		f.setLinks(allShields, replicaNames, newNarrowLink(topBitrate*feedtest.SegmentDuration.Seconds()/1.4))
+		f.measureReplay(edge, entry, topIndex)
+		if bitrate := edge.GetMaxReplayBitrate(time.Now()); bitrate < topBitrate/2 || bitrate >= topBitrate {
+			t.Errorf("the maximum bitrate is %g, expected half of %g", bitrate, topBitrate)
 		}
 		if edge.HasSlowFetches(time.Now()) {
 			t.Error("HasSlowFetches is true, although the edge's own link is fast")
 		}
-		f.setLinks(allShields, replicaNames, feedtest.Link{})
-		if time.Sleep(15 * time.Second); edge.GetMaxReplayBitrate(time.Now()) < float64(bitrates[topIndex]) {
-			t.Errorf("the maximum bitrate is %g after the link's recovery, expected at least %d", edge.GetMaxReplayBitrate(time.Now()), bitrates[topIndex])
+		if time.Sleep(7 * time.Second); edge.GetMaxReplayBitrate(time.Now()) < topBitrate {
+			t.Errorf("the maximum bitrate is %g after 7 s, expected at least %g", edge.GetMaxReplayBitrate(time.Now()), topBitrate)
 		}
 	})
-}
-
-func TestEdgeThatCannotCarryItsReplaysAtTheLowestRenditionHasSlowFetches(t *testing.T) {
-	// The viewers need 800 kbit/s, and no single transfer is slow.
-	for bitsPerSecond, expected := range map[float64]bool{300e3: true, 1.2e6: false} {
-		synctest.Test(t, func(t *testing.T) {
-			f, edge := startRegion(t)
-			f.startReplays(edge, 20, func() int { return 0 })
-			time.Sleep(5 * time.Second)
-			f.setLinks([]string{"edge"}, allShields, newNarrowLink(bitsPerSecond))
-			time.Sleep(10 * time.Second)
-			hasSlowTransfer := loadreport.FindLongestTransfer(edge.ListTransfers(time.Now()), "", loadreport.Interval) >= loadreport.SlowTransferDuration
-			if isSlow := edge.HasSlowFetches(time.Now()); isSlow != expected || hasSlowTransfer != expected {
-				t.Errorf("at %g bit/s, HasSlowFetches is %t and hasSlowTransfer is %t, expected %t", bitsPerSecond, isSlow, hasSlowTransfer, expected)
-			}
-		})
-	}
-}
-
-func TestOneSlowShieldDoesNotLimitTheReplaysFromTheOthers(t *testing.T) {
-	for _, slowShield := range nearShields {
-		synctest.Test(t, func(t *testing.T) {
-			const viewerCount = 20
-			f, edge := startRegion(t)
-			f.network.SetLink("edge", slowShield, feedtest.Link{ChunkDelay: 100 * time.Millisecond})
-			var requestCount atomic.Int32
-			segmentCount := f.startReplays(edge, viewerCount, func() int { return int(requestCount.Add(1)) % len(bitrates) })
-			if time.Sleep(10 * feedtest.SegmentDuration); segmentCount.Load() < 9*viewerCount || edge.HasSlowFetches(time.Now()) {
-				t.Errorf("%s is slow: the replays got %d segments and HasSlowFetches is %t, expected at least %d and false",
-					slowShield, segmentCount.Load(), edge.HasSlowFetches(time.Now()), 9*viewerCount)
-			}
-		})
-	}
 }
 
 func TestEdgeWhoseReplayTransfersAreBelowTheLowestBitrateHasSlowFetches(t *testing.T) {

@@ -41,7 +41,7 @@ type transferRate struct {
 // startTransferMeter requires a call of stopMeter.
 func (r *Relay) startTransferMeter(source *upstream, request feed.SegmentRequest) *transferMeter {
 	m := &transferMeter{relay: r, source: source, request: request, requestTime: time.Now()}
-	m.transfer = background.Transfer{Length: request.Length}
+	m.transfer = background.Transfer{Length: request.Length, IsLive: request.Priority == Live}
 	if recent := r.ListRecent(request.Channel); len(recent) > 0 {
 		for _, rendition := range recent[len(recent)-1].Renditions {
 			m.lowestBitrate = cmp.Or(m.lowestBitrate, rendition.Bitrate)
@@ -76,7 +76,7 @@ func (m *transferMeter) recordProgress(progress feed.Progress) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case m.isStopped:
+	case m.isStopped || m.transfer.ReceivedLength == m.transfer.Length:
 		return
 	case progress.IsWaiting:
 		m.setWeight(-1)

@@ -33,7 +33,7 @@ func TestCauseFollowsHealthAndReplies(t *testing.T) {
 	} {
 		var policy departure.Policy
 		for _, peersAhead := range test.peersAhead {
-			policy.HandleReply(startTime, &test.report, loadreport.Reply{PeersAhead: peersAhead})
+			policy.HandleReply(startTime, &test.report, loadreport.Reply{PeersAhead: peersAhead, ArePeersFaster: peersAhead})
 		}
 		if decision := policy.Update(startTime, test.health); decision.Cause != test.expected || !decision.ShouldReport {
 			t.Errorf("%s: got %+v, expected cause %s and a report", name, decision, test.expected)
@@ -153,7 +153,7 @@ func TestReplyAboutMissedHeartbeatsDoesNotMakeAnEdgeSlow(t *testing.T) {
 	report := &loadreport.Report{HasSlowFetches: true, HeartbeatAge: loadreport.IsolationAge}
 	for arePeersFaster, expected := range map[bool]departure.Cause{false: departure.CauseNone, true: departure.CauseSlow} {
 		var policy departure.Policy
-		policy.HandleReply(startTime, report, loadreport.Reply{PeersAhead: true, ArePeersFaster: &arePeersFaster})
+		policy.HandleReply(startTime, report, loadreport.Reply{PeersAhead: true, ArePeersFaster: arePeersFaster})
 		if decision := policy.Update(startTime, departure.Health{HasSlowFetches: true}); decision.Cause != expected {
 			t.Errorf("got cause %s with ArePeersFaster %t, expected %s", decision.Cause, arePeersFaster, expected)
 		}

@@ -92,7 +92,7 @@ func (p *Policy) HandleReply(now time.Time, report *loadreport.Report, reply loa
 			p.behindTime = now
 		}
 	}
-	if report.HasSlowFetches && reply.PeersAhead && (reply.ArePeersFaster == nil || *reply.ArePeersFaster) {
+	if report.HasSlowFetches && reply.PeersAhead && reply.ArePeersFaster {
 		p.slowerTime = now
 	}
 }

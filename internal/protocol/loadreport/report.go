@@ -144,8 +144,8 @@ type Reply struct {
 	// PeersAhead is set if the reporting edge misses timeline heartbeats that other nodes receive,
 	// if its region is cut off, or if its fetches are slow and those of other edges are not.
 	PeersAhead bool `json:"peers_ahead"`
-	// ArePeersFaster says whether the fetches are among the reasons for PeersAhead. It is nil without PeersAhead, and from version 0.5.
-	ArePeersFaster *bool `json:"peers_faster,omitempty"`
+	// ArePeersFaster says whether the fetches are among the reasons for PeersAhead. It is never omitted, because an edge of 0.6 would take that for true.
+	ArePeersFaster bool `json:"peers_faster"`
 	// IsConfigured is set if the steering node's configuration lists the edge.
 	IsConfigured bool `json:"is_configured,omitempty"`
 	// MeanDemand is the region's expected demand of one new viewer in bit/s; 0 if unknown.

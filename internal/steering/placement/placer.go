@@ -120,9 +120,7 @@ func (p *Placer) HandleReport(now time.Duration, report *loadreport.Report) (loa
 	p.refreshLocal(now)
 
 	reply := loadreport.Reply{PeersAhead: reporter.isLagging(&p.progress), IsConfigured: p.isConfigured[reporter.candidate.ID], Moves: p.buildMoveOffer(now, reporter)}
-	if reply.PeersAhead {
-		reply.ArePeersFaster = new(reporter.health.isSlowerThanPeers)
-	}
+	reply.ArePeersFaster = reply.PeersAhead && reporter.health.isSlowerThanPeers
 	if p.local.isDemandKnown {
 		reply.MeanDemand = int64(p.local.meanDemand)
 	}

@@ -88,7 +88,7 @@ func listDepartureTimes(seed uint64, edgeCount, faultyCount int, drawDuration du
 			if (int(offset/fetchStep)+index)%4 == 0 && policies[index].Update(now, departure.Health{HasSlowFetches: report.HasSlowFetches, Transfers: report.Transfers}).ShouldReport {
 				s.sendReport(edge)
 			}
-			if report.HasSlowFetches && edge.lastReply.PeersAhead && *edge.lastReply.ArePeersFaster {
+			if report.HasSlowFetches && edge.lastReply.PeersAhead && edge.lastReply.ArePeersFaster {
 				departureTimes = append(departureTimes, offset)
 			}
 		}
