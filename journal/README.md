@@ -201,6 +201,8 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 - [The cup final with every viewer on another machine](cup-final-between-machines.md)
 - [Results of versions 0.5.0 and 0.5.1](earlier-results.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The operator's steps in the fault campaign](campaign-operator-rounds.md)
+- [One test for every path and denial](rights-matrix.md)
 
 ## Audits and reviews
 
@@ -349,6 +351,21 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Each track of a pull could change the server](bug-pull-server-selection.md)
 - [A pull took a rotating host for a backup](bug-pull-takes-new-host-for-backup.md)
 - [A track that returned to a pull joined the backup's session](bug-returning-track-joins-old-session.md)
+- [Separate audio is dropped while the video has stopped (open)](bug-audio-without-video.md)
+- [A crash lost the open segment of a long CMAF request](bug-crash-loses-open-cmaf-segment.md)
+- [A CMAF encoder that restarts within two segments has them discarded (open)](bug-early-cmaf-restart.md)
+- [A pull lost its sound when its only server was replaced](bug-pull-added-audio-joins-old-session.md)
+- [Three moves and restarts of a pull have no right answer (open)](bug-pull-ambiguous-moves.md)
+- [A backup without subtitles was pulled as further renditions](bug-pull-backup-without-subtitles.md)
+- [A pull took `EXT-X-GAP` for a delivered segment](bug-pull-counts-gaps-as-media.md)
+- [Hanging requests for one track of a pull delayed all tracks](bug-pull-hanging-track.md)
+- [A pull lost segments at the end of a stream](bug-pull-loses-segments-at-end.md)
+- [A short outage of a pull's primary lost the rendition that the backup lacks](bug-pull-move-drops-rendition.md)
+- [After an outage, a pull took a repeated advertisement for its position](bug-pull-repeated-advertisement.md)
+- [A rendition that returned to a pulled playlist damaged all tracks](bug-pull-returning-rendition.md)
+- [With a backup, a gap in one track of a pull lost later segments and delayed all tracks](bug-pull-waits-at-gaps.md)
+- [A segment that was over 10 s late found no gap](bug-segment-over-10-seconds-late.md)
+- [Four rules decided whether a key encrypts whole files](bug-whole-file-encryption-rules.md)
 
 ### Bugs: origin and publisher
 
@@ -456,6 +473,23 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A backlog that returns late stays out of the replay (a limit)](bug-backlog-stays-out-of-replay.md)
 - [A long pause of a publisher with two encoders repeats a segment (a limit)](bug-publisher-pause-repeats-segment.md)
 - [The alarm for missed media can be false without shared timestamps (a limit)](bug-skew-raises-missed-media-alarm.md)
+- [A stream stays open although its standby has ended at the same frame](bug-crashed-encoder-leaves-stream-open.md)
+- [A standby that is over 10 s behind does not replace stopped audio](bug-delayed-standby-leaves-audio-stopped.md)
+- [An early restart of the primary misaligned a delayed locked standby](bug-early-restart-misaligns-locked-encoders.md)
+- [A standby's frames from before a stream's first picture were discarded](bug-frames-before-first-picture.md)
+- [A rendition that was always late on both locked encoders was kept twice](bug-late-rendition-is-kept-twice.md)
+- [After a publisher's restart from an old disk, gaps repeated saved time](bug-old-disk-repeats-gaps.md)
+- [After a restore, a restarted locked encoder stayed off air](bug-restore-holds-restarted-encoder-off-air.md)
+- [A restore lost revocations although a shield kept running](bug-restore-loses-revocations.md)
+- [After a restore, a delayed locked standby repeated what viewers had played](bug-restore-repeats-locked-standby.md)
+- [The second of three locked clips was discarded](bug-second-locked-clip-is-discarded.md)
+- [A second `recover --accept-loss` archived the newer branch](bug-second-recovery-archives-newer-branch.md)
+- [A panic in one channel's selection would stop all replicas for good](bug-selection-panic-stops-all-replicas.md)
+- [Audio that stopped in the common input moved the channel to a delayed standby](bug-silent-input-moves-channel.md)
+- [A standby's audio file was discarded although the channel had only filler for it](bug-standby-audio-is-discarded.md)
+- [A standby's end in a pause of the input ended a running stream](bug-standby-end-in-pause-ends-stream.md)
+- [A standby's file was discarded although the channel had only filler for it](bug-standby-rendition-is-discarded.md)
+- [One entry had no sound before a standby replaced stopped audio](bug-stopped-audio-leaves-silent-entry.md)
 
 ### Bugs: edges, shields and steering
 
@@ -526,6 +560,14 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Pipelined health checks starved an edge's viewers](bug-health-checks-starve-viewers.md)
 - [A reset connection crashed the successor](bug-reset-connection-crashes-successor.md)
 - [A takeover spent its successors' CPU time on needless work](bug-takeover-saturates-successors.md)
+- [An edge kept its wrong clock after a correction](bug-edge-keeps-wrong-clock.md)
+- [A failed path between two regions moves all HLS viewers of one](bug-failed-path-between-regions-moves-viewers.md)
+- [A slow TLS handshake that failed had no readable alert](bug-garbled-alert-after-slow-hello.md)
+- [A client that half-closed its connection got no answer](bug-half-closed-client-gets-no-answer.md)
+- [An edge that was saturated by handshakes offered room, and then shed the viewers that it got](bug-handshake-queue-hides-saturation.md)
+- [Segments of 4 s arrive over 5 s apart](bug-long-segments-arrive-late.md)
+- [With one shield, viewers stay on an edge whose feed is narrow](bug-single-shield-hides-slow-feed.md)
+- [Successors took a takeover for a lack of capacity, and its viewers for newcomers](bug-successors-misjudge-a-takeover.md)
 
 ### Bugs: replays
 
@@ -535,7 +577,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A change of language stopped a replay of the first half](bug-language-change-stops-first-half-replay.md)
 - [A moved replay counts as stalled](bug-moved-replay-counts-as-stalled.md)
 - [A change of rendition freezes a replay of the first half](bug-rendition-change-freezes-ended-replay.md)
-- [A replica's repair stops the replays of its region (open)](bug-repair-starves-replay.md)
+- [A replica's repair stops the replays of its region](bug-repair-starves-replay.md)
 - [A replay by date started at the wrong segment](bug-replay-by-date-start.md)
 - [A replay counts the next stream twice](bug-replay-counts-next-stream-twice.md)
 - [A browser's replay loads the next stream only when its buffer is empty](bug-replay-empties-buffer-between-streams.md)
@@ -557,6 +599,13 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A seek in the browser player lands late if streams' dates overlap](bug-seek-lands-late-if-dates-overlap.md)
 - [A replay from the newest segment stayed at the lowest rendition](bug-short-replay-lowest-rendition.md)
 - [Replays were resolved against a stale live point](bug-stale-live-point.md)
+- [Replays and repairs fill the links of live segments](bug-background-transfers-delay-live.md)
+- [A DASH replay that started after a stream's last segment got status 503](bug-dash-replay-starts-after-last-segment.md)
+- [A pinned player's replay depended on its session and on two machines' clocks](bug-pinned-replay-follows-ticket-age.md)
+- [Steering sends every replay to the one edge that refuses replays](bug-replay-placed-on-refusing-edge.md)
+- [Replay viewers stay on an edge whose feed is narrow](bug-replays-stay-on-narrow-feed.md)
+- [Shaka Player cuts an ended replay that has an encoder's outage (open)](bug-shaka-cuts-ended-replay-after-outage.md)
+- [Shaka Player never ended a replay with an encoder's restart](bug-shaka-never-ends-replay-after-filler.md)
 
 ### Bugs: stock players
 
@@ -633,6 +682,18 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [An encoder's restart stopped VLC in fMP4](bug-vlc-loses-init-section.md)
 - [Chromium's own player skipped the files of a long reload](bug-chromium-skips-files-of-a-reload.md)
 - [A DASH viewer's clock ran ahead of the media after an outage](bug-dash-clock-after-outage.md)
+- [The violations of `broadcast.yaml`](bug-broadcast-violations.md)
+- [Built-in players stayed on an edge that was cut off](bug-built-in-player-stays-on-cut-off-edge.md)
+- [Chromium's own player fails after a pause between its two tracks (open)](bug-chromium-pauses-between-tracks.md)
+- [Chromium's own player started with its sound 2 s ahead](bug-chromium-starts-tracks-at-different-entries.md)
+- [dash.js that joined with `dvr` during a pause could not reach the live point (partly open)](bug-dash-clock-behind-backlog.md)
+- [A drain's deadline stops ffmpeg although another edge has free slots](bug-drain-deadline-stops-pinned-player.md)
+- [Another edge marks as a gap what a built-in player was listed as media (open)](bug-listed-media-becomes-gap-on-other-edge.md)
+- [Built-in players fall behind when an uplink narrows during a rewind](bug-narrowed-uplink-lags-built-in-players.md)
+- [A lowered DASH viewer failed after its edge's restart](bug-restored-dash-viewer-keeps-init-section.md)
+- [Shaka Player had no Content Steering with HEVC in MPEG-TS](bug-shaka-has-no-steering-with-hevc.md)
+- [Shaka Player loaded its initialization section from a silent edge](bug-shaka-loads-init-section-from-failed-edge.md)
+- [Synthetic segments were part of the real stream after them](bug-synthetic-segments-precede-real-stream.md)
 
 ### Bugs: CDNs
 
@@ -766,6 +827,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The browser player never showed WebVTT in fMP4](bug-browser-webvtt-in-fmp4.md)
 - [Firefox froze over WebTransport](bug-firefox-freezes.md)
 - [Wrong answers of the player page](bug-page-wrong-answers.md)
+- [The page had no picture after it resumed during an encoder's outage](bug-browser-seeks-to-end-in-outage.md)
 
 ### Bugs: security
 
@@ -804,6 +866,22 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A native viewer's ticket played over HLS for ever](bug-udp-ticket-plays-over-hls.md)
 - [Steering refused viewers for tickets that nobody used](bug-unused-tickets.md)
 - [A denied player's session never ended](bug-denied-player-keeps-its-session.md)
+- [A CDN applies no revocation, limit, prefix or country (open)](bug-cdn-applies-no-rights.md)
+- [A compromised node is trusted (open)](bug-compromised-nodes-are-trusted.md)
+- [A denied ticket played on other edges, and after a restart](bug-denied-ticket-plays-elsewhere.md)
+- [On a saturated machine, an excess session was not denied within a minute (traced, open)](bug-excess-session-outlasts-saturation.md)
+- [The ingest token crossed the network in clear text by default](bug-ingest-token-in-clear-text.md)
+- [Invented `dvr` names on the CDN overloaded an edge](bug-invented-rewind-names.md)
+- [Many addresses without a token can take all WebTransport connections (open)](bug-many-addresses-take-connections.md)
+- [An observer of a viewer's packets can delay it (open)](bug-observer-delays-viewer.md)
+- [A partly written prefix file is valid (open)](bug-partly-written-prefix-file.md)
+- [A renewal ended honest viewers whose tokens had no `sub`](bug-renewal-counts-under-first-token.md)
+- [A renewed token extended a session without its `max_sessions`](bug-renewal-keeps-old-limit.md)
+- [Restricted regions fed other regions](bug-restricted-region-is-parent.md)
+- [Revoked viewers played until their edge had copied the whole list](bug-revoked-viewers-play-during-backlog.md)
+- [Joining again or pausing evades `max_sessions` (open)](bug-session-limit-is-evaded.md)
+- [video.js froze when its device left a restricted region's network](bug-video-js-freezes-outside-restricted-network.md)
+- [The CDN's `dvr` playlists of young streams were refused](bug-young-rewind-playlists-are-refused.md)
 
 ### Bugs: operations and monitoring
 
@@ -861,6 +939,16 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Wrong statements of the dashboard and the report](bug-dashboard-and-report-statements.md)
 - [The bill lacked the responses that a successor finished](bug-records-lack-bytes-of-successor.md)
 - [A restart counted recent players as new joins](bug-restart-counts-players-as-joins.md)
+- [Several failures in one region leave addresses without a holder](bug-clustered-failures-lose-addresses.md)
+- [An edge's crash loses up to one interval of its session records (open)](bug-crash-loses-billed-bytes.md)
+- [An edge that loses only its viewers keeps its address (open)](bug-edge-without-viewers-keeps-address.md)
+- [A flush of the rules gave an address two holders for 0.25 s](bug-flush-gives-two-holders.md)
+- [A killed machine's listener reset the connections in its backlog](bug-killed-listener-resets-backlog.md)
+- [The manual's steps for a restore could not be followed](bug-manual-lacks-restore.md)
+- [Native viewers waited for an edge that had lost its service address](bug-native-viewers-wait-for-fenced-edge.md)
+- [`nft -f` refuses a saved ruleset (open)](bug-nft-refuses-saved-ruleset.md)
+- [A removed service address was lost when all its successors restarted](bug-removed-address-lost-at-restart.md)
+- [Requested restarts counted as a crash loop](bug-restarts-count-as-crashes.md)
 
 ### Bugs: benchmarks and tests
 
@@ -890,3 +978,6 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Tests could skip in CI](bug-tests-skip-in-ci.md)
 - [Between machines, a benchmark moved viewers that a successor already served](bug-viewers-leave-an-address-that-is-taken-over.md)
 - [The benchmark misreports a machine whose link is full](bug-benchmark-misreports-a-congested-machine.md)
+- [The benchmark did not use the encoders' write path](bug-benchmark-skips-candidates.md)
+- [Checks that excused filler, frozen players and lost machines](bug-checks-excuse-filler-and-freezes.md)
+- [The model test of pulls failed now and then on one seed](bug-pull-model-takes-remainder-for-gap.md)

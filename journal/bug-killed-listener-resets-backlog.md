@@ -31,6 +31,7 @@ The rule runs only for resets.
 `TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine` fails without the rule. With it, none of 24 runs of the same twelve players had a stop.
 
 A kill between a connection's acceptance and its first response still resets it, which `takeover-resets-unanswered-handshake` shows.
-The trial of a fault in mid-segment could meet that case by chance, so it now holds new connections for the last 0.3 s before its fault.
+The trial of a fault in mid-segment could meet that case by chance, so it now holds new connections from 0.3 s before its fault to 0.15 s after it.
+A second model found that the first version held them until after the takeover, so that no player reconnected to the dead machine.
 
 That Go test failed in 3 of 20 runs on busy cores, each time for its first connection: SIGSTOP had been sent, but a thread of the edge still accepted it. It now waits until every thread has stopped, and passed 20 of 20 beside those runs.

@@ -108,8 +108,10 @@ def hold_transfers() -> None:
     }""")
     time.sleep(1.7)
     # A fault between a connection's acceptance and its first response is another case: takeover-resets-unanswered-handshake.
-    run_command("ip netns exec router nft add rule ip throttle hold ip daddr 198.18.0.101 tcp flags syn drop")
+    run_command("ip netns exec router nft -f -",
+                "table ip openings { chain hold { type filter hook forward priority 0; ip daddr 198.18.0.101 tcp flags syn drop; }; }")
     time.sleep(0.3)
+    threading.Timer(0.15, run_command, ["ip netns exec router nft delete table ip openings"]).start()
     threading.Timer(1, run_command, ["ip netns exec router nft delete table ip throttle"]).start()
 
 
