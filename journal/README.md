@@ -568,6 +568,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Segments of 4 s arrive over 5 s apart](bug-long-segments-arrive-late.md)
 - [With one shield, viewers stay on an edge whose feed is narrow](bug-single-shield-hides-slow-feed.md)
 - [Successors took a takeover for a lack of capacity, and its viewers for newcomers](bug-successors-misjudge-a-takeover.md)
+- [A mass rewind makes a healthy edge leave as slow](bug-rewind-makes-edge-slow.md)
 
 ### Bugs: replays
 
@@ -606,6 +607,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Replay viewers stay on an edge whose feed is narrow](bug-replays-stay-on-narrow-feed.md)
 - [Shaka Player cuts an ended replay that has an encoder's outage (open)](bug-shaka-cuts-ended-replay-after-outage.md)
 - [Shaka Player never ended a replay with an encoder's restart](bug-shaka-never-ends-replay-after-filler.md)
+- [Loss on a wide path lowers the limit of replays and repairs](bug-loss-lowers-background-limit.md)
 
 ### Bugs: stock players
 

@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -102,10 +103,18 @@ func reproduceBug(t *testing.T, path string, environment []string, arguments ...
 	return nil
 }
 
-func TestFixedBugs(t *testing.T) {
+// timedScripts judge time bounds on a limited link or a saturated core, which the other scripts' load would distort.
+// A deterministic Go test covers the fix of each.
+var timedScripts = []string{
+	"drain_deadline_stops_ffmpeg_despite_free_slots", "invented_dvr_names_on_cdn_overload_edge", "partition_between_two_regions_moves_all_hls_viewers",
+	"replay_demand_stalls_replays_and_lowers_live", "replay_load_on_origin_freezes_live", "replay_viewers_stay_on_edge_with_slow_feed",
+	"replica_repair_starves_replay_of_its_region", "segments_of_4_s_arrive_over_5_s_apart", "single_shield_keeps_viewers_on_starved_edge",
+}
+
+func requireFixedBugs(t *testing.T, isTimed bool) {
 	environment := buildEnvironment(t)
 	for name, path := range listScripts(t) {
-		if symptom, _ := readSymptom(t, path); symptom == "" {
+		if symptom, _ := readSymptom(t, path); symptom == "" && slices.Contains(timedScripts, name) == isTimed {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				testutil.RequireSuccess(t, reproduceBug(t, path, environment))
@@ -113,6 +122,10 @@ func TestFixedBugs(t *testing.T) {
 		}
 	}
 }
+
+func TestFixedBugs(t *testing.T) { requireFixedBugs(t, false) }
+
+func TestFixedTimeBounds(t *testing.T) { requireFixedBugs(t, true) }
 
 func expectSymptom(t *testing.T, name, path string, environment []string, arguments ...string) {
 	symptom, isIntermittent := readSymptom(t, path)
