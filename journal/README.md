@@ -951,6 +951,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [`nft -f` refuses a saved ruleset (open)](bug-nft-refuses-saved-ruleset.md)
 - [A removed service address was lost when all its successors restarted](bug-removed-address-lost-at-restart.md)
 - [Requested restarts counted as a crash loop](bug-restarts-count-as-crashes.md)
+- [A full successor redirected players to the address that it had adopted](bug-successor-redirects-to-adopted-address.md)
 
 ### Bugs: benchmarks and tests
 

@@ -26,6 +26,9 @@ Any connection that arrives between the signal and the listener's close has the 
 The connection then looks like one that [a paused machine has accepted](unanswered-connections.md), and a successor answers its ClientHello.
 The rule runs only for resets.
 
+A model that tested this fix found that, in a region of two machines, 2 to 11 of 600 connections then hung at each stop, because nobody could take over.
+The rule now needs two other machines (`TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors`). If all supervisors are killed together, such a connection still waits for its client's timeout.
+
 ## Tests
 
 `TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine` fails without the rule. With it, none of 24 runs of the same twelve players had a stop.

@@ -27,6 +27,8 @@ Up to three runs shared five cores of a busy machine, without browsers. Except i
 | `operator`, 1 | 121, stopped | With the flush's fix | Five [native viewers waited 5.3 to 9.4 s](bug-native-viewers-wait-for-fenced-edge.md). |
 | All, 2 | 237 with regional faults counted per node | The same | Two such viewers, with 5.2 and 5.8 s. Three false skips and one unknown player, as below. |
 | `operator`, 3 | 201 | With both fixes | None in 254 changes of a holder, 269 interruptions, 791 failovers and 3,639 sessions. The slowest failover took 3.5 s. One drain failed for lack of room, as below. |
+| `operator`, 4 | 200 | The same | None in 254 changes of a holder, 269 interruptions, 635 failovers and 3,746 sessions. The slowest failover took 3.7 s. |
+| All, 5 | 236 | The same | Three pinned players waited 5.2 to 5.8 s on edges that had lost CPU time, which the check used to excuse. None other in 4,791 sessions. |
 
 ## Violations that were the campaign's own
 

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/auth"
@@ -27,6 +28,11 @@ func (h *Handler) lacksRoomForAdopted(request *http.Request, ticket *auth.Ticket
 func (h *Handler) dependsOnTakeover(request *http.Request, ticket *auth.Ticket) bool {
 	return h.isAdopted(request) || h.redirects.hasRedirectFor(ticket.Session, request) ||
 		h.options.IsReturning != nil && h.options.IsReturning() && time.Since(ticket.IssuedAt) > maxJoinTicketAge
+}
+
+// redirectsToSameHost reports whether host is the adopted address at which r has arrived. The last poll of its edge can still show room.
+func (h *Handler) redirectsToSameHost(r *manifestRequest, host string) bool {
+	return r.isRedirect && h.isAdopted(r.Request) && strings.EqualFold(strings.TrimSuffix(host, ":443"), strings.TrimSuffix(r.Host, ":443"))
 }
 
 func (h *Handler) isAdopted(request *http.Request) bool {

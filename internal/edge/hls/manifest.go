@@ -317,7 +317,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 		placed = slices.DeleteFunc(placed, func(candidate wire.Candidate) bool { return !r.isListed(candidate.ID) })
 	}
 	for _, candidate := range append(placed, fullEdges...) {
-		if candidate.ID == r.route.Primary.ID {
+		if candidate.ID == r.route.Primary.ID || h.redirectsToSameHost(r, candidate.HTTPSHost) {
 			continue
 		}
 		// Steering learns of a failure later than a poll does. A working primary lists a returning viewer as silent until its
@@ -335,7 +335,7 @@ func (h *Handler) choosePrimary(r *manifestRequest, move Move, primaryStatus *po
 // findListedEdge returns the first edge of the viewer's multivariant playlist, other than the primary, that works and has room.
 func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus) (wire.Candidate, bool) {
 	for _, id := range r.ticket.Candidates {
-		if id == r.route.Primary.ID || !h.mayUseEdge(r.Request, id) {
+		if id == r.route.Primary.ID || !h.mayUseEdge(r.Request, id) || h.redirectsToSameHost(r, h.options.Edge.GetViewerAddress(id)) {
 			continue
 		}
 		if status := h.peers.waitForStatus(r.Context(), id, primaryStatus.getSilenceTime()); status.canServe(r.ticket.Session) && !status.IsFull {
@@ -349,7 +349,7 @@ func (h *Handler) findListedEdge(r *manifestRequest, primaryStatus *polledStatus
 func (h *Handler) findBackup(r *manifestRequest, primaryStatus *polledStatus) (backup wire.Candidate, status Status) {
 	status.Reason = wire.ReasonFailover
 	for _, id := range r.listPlacedEdges() {
-		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin || !h.mayUseEdge(r.Request, id) {
+		if id == r.route.Primary.ID || status.Reason == wire.ReasonJoin || !h.mayUseEdge(r.Request, id) || h.redirectsToSameHost(r, h.options.Edge.GetViewerAddress(id)) {
 			continue
 		}
 		backup, status = r.self, h.GetStatus()

@@ -2,12 +2,14 @@ package hls
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
 )
 
@@ -139,6 +141,23 @@ func TestRedirectSkipsAPlacedEdgeWithoutRoom(t *testing.T) {
 		response := edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusMovedPermanently, ffmpegFields...)
 		if location := response.Header().Get("Location"); !strings.HasPrefix(location, "https://free.test:443/") {
 			t.Errorf("redirected to %q, expected the edge with room", location)
+		}
+	})
+}
+
+func TestSuccessorRedirectsNoViewerToTheAddressThatItHasAdopted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		edge.options.Ledger.SetLimits(ampleCapacity, 1)
+		edge.getNewViewerText("0/live.m3u8")
+		adoptedHost := edge.GetViewerAddress(backupID)
+		edge.placement = []wire.Candidate{{ID: backupID, HTTPSHost: adoptedHost}, {ID: 8, HTTPSHost: "free.test:443"}}
+		edge.options.IsAdopted = func(*http.Request) bool { return true }
+		request, response := httptest.NewRequest(http.MethodGet, hlsformat.PathPrefix+edge.issueTicket()+"/0/live.m3u8", nil), httptest.NewRecorder()
+		request.Host = strings.TrimSuffix(adoptedHost, ":443")
+		request.Header.Set("User-Agent", "Lavf/59")
+		if edge.ServeHTTP(response, request); !strings.HasPrefix(response.Header().Get("Location"), "https://free.test:443/") {
+			t.Errorf("got status %d and the location %q, expected the other edge", response.Code, response.Header().Get("Location"))
 		}
 	})
 }

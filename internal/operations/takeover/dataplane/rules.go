@@ -21,6 +21,7 @@ const (
 	inboundChain, outboundChain, neighborChain = "inbound", "outbound", "neighbor"
 	forwardingChain, pathMTUChain, mirrorChain = "forwarding", "path_mtu", "mirror"
 	openingInboundChain, openingMirrorChain    = "openings_inbound", "openings_mirror"
+	backlogChain                               = "backlog_resets"
 	closeChain, openingResetChain              = "closes", "openings_resets"
 
 	// mirrorEtherType is for local use (IEEE 802). No IP stack takes a frame with it, so a machine that routes does not pass it on.
@@ -35,6 +36,8 @@ const (
 	maxOpeningCount, openingLifetime = 1 << 16, 2 * time.Second
 	// openingReplicaCount lets a handshake continue after one further death. Each replica costs the server a ClientHello's length.
 	openingReplicaCount = 2
+	// minSuccessorCount other machines are the smallest quorum for a takeover.
+	minSuccessorCount = 2
 )
 
 func (b *Binding) addRule(chain string, statements ...statement) {
@@ -53,7 +56,7 @@ func (b *Binding) addFence() {
 	b.batch.AddTable(b.table)
 	for _, name := range []string{
 		servingChain, holdingChain, inboundChain, outboundChain, neighborChain, forwardingChain, pathMTUChain, mirrorChain,
-		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain, openingResetChain, closeChain,
+		orphanInboundChain, orphanOutboundChain, openingInboundChain, openingMirrorChain, openingResetChain, backlogChain, closeChain,
 	} {
 		b.batch.AddChain(&nftables.Chain{Table: b.table, Name: name})
 	}
@@ -163,7 +166,7 @@ func (b *Binding) addOpeningRules() {
 	// and a successor can continue them.
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagRST), loadRecipient, lookUpValue(b.openings), jumpToChain(openingResetChain))
 	b.addRule(openingResetChain, statement{&expr.Meta{Key: expr.MetaKeySKUID, Register: valueRegister}}, loadRecipient, changeSet(b.openings, dynsetDelete), applyVerdict(expr.VerdictReturn))
-	b.addRule(openingResetChain, applyVerdict(expr.VerdictDrop))
+	b.addRule(openingResetChain, jumpToChain(backlogChain))
 	// The replicas would take a client's SYN-ACK for the server's.
 	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN|tcprepair.FlagACK), applyVerdict(expr.VerdictReturn))
 	b.addRule(openingInboundChain, matchTCPFlag(tcprepair.FlagSYN), copyPacket)
@@ -173,7 +176,10 @@ func (b *Binding) addOpeningRules() {
 // addMirrors replaces the rules that copy packets to the replicas. A kernel accepts connections, and acknowledges their first bytes,
 // while its supervisor is paused too.
 func (b *Binding) addMirrors(replicas []HardwareAddress) {
-	b.flushChains(mirrorChain, openingMirrorChain)
+	b.flushChains(mirrorChain, openingMirrorChain, backlogChain)
+	if len(replicas) >= minSuccessorCount { // Otherwise nobody would continue the connection, and its client would wait for a timeout.
+		b.addRule(backlogChain, applyVerdict(expr.VerdictDrop))
+	}
 	for index, replica := range replicas {
 		header := slices.Concat(replica[:], b.link.HardwareAddress[:], encodeUint16(mirrorEtherType))
 		mirror := slices.Concat(ethernetHeader.loadInto(savedRegister), ethernetHeader.setValue(header), b.sendCopy(), ethernetHeader.storeFrom(savedRegister))

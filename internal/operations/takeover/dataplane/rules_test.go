@@ -1,0 +1,43 @@
+package dataplane
+
+import (
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/bolero-sports/spillway/internal/system/lan"
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
+
+func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
+	for _, testCase := range []struct {
+		replicas []HardwareAddress
+		timeout  time.Duration
+		expected error
+	}{
+		{[]HardwareAddress{{2, 1}}, 10 * time.Second, syscall.ECONNRESET},
+		{[]HardwareAddress{{2, 1}, {2, 2}}, 300 * time.Millisecond, os.ErrDeadlineExceeded},
+	} {
+		router, machine := createMachine(t)
+		var listener net.Listener
+		testutil.RequireSuccess(t, machine.CallInside(func() (err error) {
+			binding := testutil.RequireValue(NewBinding(testutil.RequireValue(ReadInterfaces(lan.InterfaceName)).Link, "edge-1", testAddress, true))
+			t.Cleanup(func() { testutil.RequireSuccess(t, machine.CallInside(binding.Close)) })
+			listener, err = net.Listen("tcp", testAddress.String())
+			return errors.Join(err, binding.SetState(State{IsHolder: true, Expiry: time.Now().Add(time.Hour), Replicas: testCase.replicas}))
+		}))
+		var connection net.Conn
+		testutil.RequireSuccess(t, router.CallInside(func() (err error) {
+			connection, err = net.DialTimeout("tcp", testAddress.String(), time.Minute)
+			return err
+		}))
+		testutil.RequireSuccess(t, errors.Join(listener.Close(), connection.SetDeadline(time.Now().Add(testCase.timeout))))
+		_, err := connection.Read(make([]byte, 1))
+		if connection.Close(); !errors.Is(err, testCase.expected) {
+			t.Errorf("with %d replicas, got %v, expected %v", len(testCase.replicas), err, testCase.expected)
+		}
+	}
+}
