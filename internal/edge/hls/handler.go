@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -151,7 +150,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{options: options, startTime: time.Now(), mux: http.NewServeMux(), pacer: pacing.NewPacer(options.Ledger.GetLoad().Capacity)}
 	h.expiredTrackLimiter = rate.NewLimiter(expiredTrackPullRate, expiredTrackPullRate)
 	h.traffic.createTables()
-	h.pullBudget.limiter, h.pullBudget.maxReservedCount = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst), reservedEntriesPerCore*runtime.GOMAXPROCS(0)
+	h.pullBudget.limiter, h.pullBudget.getMaxReservedCount = rate.NewLimiter(pulledClipEntryRate, pulledClipEntryBurst), computeMaxReservedCount
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.sessions.sessions, h.sessions.admissions = map[sessionKey]*session{}, make(chan struct{}, 1)
 	h.sessions.refusalTimes = map[wire.SessionID]refusalPeriod{}

@@ -3,6 +3,7 @@ package hls
 import (
 	"context"
 	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,8 +30,8 @@ const (
 // pullBudget bounds the cost of the playlists whose names any viewer of the CDN can invent, and which no cache has.
 // A rewind playlist keeps its reservation while it is pulled, so a later flood of names cannot interrupt its viewers.
 type pullBudget struct {
-	limiter          *rate.Limiter
-	maxReservedCount int
+	limiter             *rate.Limiter
+	getMaxReservedCount func() int
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex
@@ -55,7 +56,11 @@ type reservation struct {
 	expiryTime time.Time
 }
 
-// reserveEntries reserves entryCount for name, and returns how many of them have no room. An existing reservation grows as far as it can.
+// computeMaxReservedCount follows the CPU affinity and the cgroup's CPU limit, which can change while the process runs.
+func computeMaxReservedCount() int { return reservedEntriesPerCore * runtime.GOMAXPROCS(0) }
+
+// reserveEntries reserves entryCount for name, and returns how many of them have no room.
+// An existing reservation grows as far as it can, and shrinks while the total exceeds the limit.
 func (b *pullBudget) reserveEntries(now time.Time, name rewindName, entryCount int) (unreservedCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -73,7 +78,7 @@ func (b *pullBudget) reserveEntries(now time.Time, name rewindName, entryCount i
 		})
 	}
 	held, isHeld := b.reservations[name]
-	count, availableCount := max(entryCount, minReservedCount), b.maxReservedCount-b.reservedCount+held.entryCount
+	count, availableCount := max(entryCount, minReservedCount), max(0, b.getMaxReservedCount()-b.reservedCount+held.entryCount)
 	if !isHeld && count > availableCount {
 		return entryCount
 	}

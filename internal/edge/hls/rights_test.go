@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -162,7 +163,7 @@ func TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newLongSource(3*time.Hour))
 		edge.options.GetRetention = func(string) time.Duration { return 24 * time.Hour }
-		edge.pullBudget.maxReservedCount = reservedEntriesPerCore
+		edge.pullBudget.getMaxReservedCount = func() int { return reservedEntriesPerCore }
 		isServed := func(minuteCount int) bool {
 			return edge.sendPull(fmt.Sprintf("%s/0/dvr-%d.m3u8", testChannel, minuteCount)).Code == http.StatusOK
 		}
@@ -185,6 +186,24 @@ func TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse(t *testing.T) {
 	})
 }
 
+func TestReservationsFollowACoreCountThatFallsAfterTheStart(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		budget := &startEdgeWithCDN(t, newLongSource(time.Minute)).pullBudget
+		for _, coreCount := range []int{8, 1, 1, 4} {
+			runtime.GOMAXPROCS(coreCount)
+			for index := range 1000 {
+				if count := budget.reserveEntries(time.Now(), rewindName{duration: time.Duration(index)}, 4000); count < 0 || count > 4000 {
+					t.Fatalf("%d of 4000 entries are unreserved", count)
+				}
+			}
+			if expected := coreCount * reservedEntriesPerCore; budget.reservedCount != expected {
+				t.Errorf("%d entries are reserved at GOMAXPROCS = %d, expected %d", budget.reservedCount, coreCount, expected)
+			}
+		}
+	})
+}
+
 func TestRewindPlaylistOfAYoungStreamIsChargedForItsEntries(t *testing.T) {
 	for _, earlierDuration := range []time.Duration{0, 3 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
@@ -197,7 +216,7 @@ func TestRewindPlaylistOfAYoungStreamIsChargedForItsEntries(t *testing.T) {
 			}
 			edge := startEdgeWithCDN(t, source)
 			edge.options.GetRetention = func(string) time.Duration { return 24 * time.Hour }
-			edge.pullBudget.maxReservedCount = reservedEntriesPerCore
+			edge.pullBudget.getMaxReservedCount = func() int { return reservedEntriesPerCore }
 			for index := range 240 {
 				if status := edge.sendPull(fmt.Sprintf("%s/0/dvr-%d.m3u8", testChannel, 1440-index%120)).Code; status != http.StatusOK {
 					t.Fatalf("after a stream of %v, pull %d got status %d", earlierDuration, index, status)
@@ -208,7 +227,7 @@ func TestRewindPlaylistOfAYoungStreamIsChargedForItsEntries(t *testing.T) {
 }
 
 func TestReservationsOfGrowingPlaylistsStayWithinTheBudget(t *testing.T) {
-	budget, now := pullBudget{maxReservedCount: 1000}, time.Now()
+	budget, now := pullBudget{getMaxReservedCount: func() int { return 1000 }}, time.Now()
 	for index, step := range []struct {
 		channel                   string
 		entryCount, expectedCount int
