@@ -9,6 +9,22 @@
 
 ## The bytes in a socket
 
-A model that tested the fix of the double bill at a restart found that it costs bytes at a crash. The next process skips what the socket holds, which only a clean exit has counted.
-With slow readers, a restart now bills 100% instead of 158%, and a crash 1% instead of 61%. The fix stays, because a restart is routine and overcharged the viewer. The loss is at most one socket queue for each connection.
-A connection that lingers after its idle timeout is counted by no process after a crash: 23% of a download of 22 s was billed, against 97% with 0.6.0. Neither has a test of its own. A mark of the clean exit in the checkpoint would tell the cases apart, and is untried.
+A model that tested the fix of the double bill at a restart found two regressions, with eight slow readers whose IP bytes a firewall rule counted.
+
+- **The next process skipped what the socket holds,** which only a clean exit has counted. A crash billed 1% of a download, although 61% arrived after it.
+  The file of checkpoints now ends with a table that exists from a process's start until its clean exit. It has each socket's offset at the last clean exit, and the next process skips only the bytes before that.
+  - A mere flag would bill twice if a crash follows a restart while the socket still holds the older bytes.
+  - The table marks the crash, and not the clean exit, because 0.6.0 counts at its exit and writes no mark.
+- **A connection lingered after its idle timeout,** without a checkpoint, so after a crash no process counted its bytes: 23% of a download of 22 s was billed.
+  The idle timeout now starts again while the socket has unsent bytes and the viewer has acknowledged some within 3 s. Such a viewer keeps its connection and its session until the response has arrived, instead of for at most 45 s.
+  - Counting the unsent bytes at the close, as 0.6.0 did, was rejected: it bills a download in full that the viewer then abandons.
+
+| Billed part of the received bytes | Before | After |
+|---|---|---|
+| Crash after 4 s, before the first record | 1% | 60 to 61% |
+| Crash after 22 s, with records every 10 s | 23% | 99% |
+| Restart | 100% | 100% |
+
+- **Limits.** A connection with `Connection: close`, or one that has passed to net/http, still lingers, and a crash loses its socket queue.
+  If a crash is followed by a downgrade to 0.6.0 and then an upgrade under the same supervisor, that upgrade bills the socket queues twice, as each restart of 0.6.0 does.
+- **Tests.** `TestOnlyACleanExitAdvancesTheCountedOffsets`, `TestBytesThatACrashedProcessHasQueuedAreCounted`, `TestIdleTimeoutStartsAgainWhileTheTransportDrains` and `TestConnectionDrainsWhileItsViewerAcknowledges`.

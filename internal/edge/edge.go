@@ -98,6 +98,9 @@ func (s *server) serveViewers(ctx context.Context) error {
 		}
 	case <-serveContext.Done():
 	}
+	if s.https.connections != nil {
+		s.https.connections.MarkCleanExit()
+	}
 	// A handler that lost its relay first would answer with an error, instead of leaving its request to the next process.
 	stopHTTPS()
 	<-httpsDone

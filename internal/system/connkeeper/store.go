@@ -75,6 +75,7 @@ func (s *Store) receiveConnections() (continuations []checkpoint.Continuation, e
 	s.inherited = map[string]*slotLog{}
 	isUsed := map[uint32]bool{}
 	var failed []*slotLog
+	var cookies []uint64
 	for {
 		slot, socket, err := s.channel.receiveMessage()
 		if err != nil {
@@ -89,8 +90,10 @@ func (s *Store) receiveConnections() (continuations []checkpoint.Continuation, e
 			failed = append(failed, log)
 		} else {
 			s.inherited[formatAddresses(continuation.Socket)], continuations = log, append(continuations, continuation)
+			cookies = append(cookies, log.cookie)
 		}
 	}
+	s.setCountedOffsets(continuations, cookies)
 	for slot := range s.slotCount {
 		if !isUsed[slot] {
 			s.freeSlots = append(s.freeSlots, slot)

@@ -84,6 +84,8 @@ type Continuation struct {
 	// Offsets is where the next write to and read from Socket start. The connection is reset unless Sent is within or
 	// at the end of Checkpoint.Outputs, and Received is at most that of the Checkpoint.
 	Offsets Offsets
+	// CountedOffset ends the bytes that a former process has counted in advance, although Socket may not have sent them yet.
+	CountedOffset uint64
 }
 
 // ResetOnClose makes the last close of socket send a reset, after which a player retries at once.

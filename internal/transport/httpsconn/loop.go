@@ -37,6 +37,11 @@ type Replaceable interface {
 	OnReplacement(handle func())
 }
 
+// Draining is a transport whose last response can still be in transit at the idle timeout, which then starts again.
+type Draining interface {
+	IsDraining() bool
+}
+
 // Loop answers the requests that package http1 accepts, at a fraction of the CPU time and memory that net/http takes
 // (journal/request-loop.md). It is the listener of an http.Server, which gets each connection for good at its first other request.
 type Loop struct {

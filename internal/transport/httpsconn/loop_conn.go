@@ -169,11 +169,19 @@ func (c *loopConn) serveInput(e *exchange) (result overload.TurnResult, needsSer
 	switch {
 	case hasInput && errors.Is(err, http1.ErrUnsupported):
 		return overload.TurnLast, true
-	case c.readErr != nil || c.timer.hasExpired():
+	case c.readErr != nil || c.timer.hasExpired() && !c.extendIdleTimeout():
 		return overload.TurnLast, hasInput
 	default:
 		return c.getNextTurn(false), false
 	}
+}
+
+func (c *loopConn) extendIdleTimeout() (isExtended bool) {
+	transport, isKnown := c.Conn.Conn.(Draining)
+	if isExtended = isKnown && !c.isInHeader && transport.IsDraining(); isExtended {
+		c.timer.setTimeout(c.loop.server.IdleTimeout, false)
+	}
+	return isExtended
 }
 
 func (c *loopConn) getNextTurn(hasInput bool) overload.TurnResult {

@@ -230,6 +230,23 @@ func TestEachTimeoutEndsAConnection(t *testing.T) {
 	}
 }
 
+func TestIdleTimeoutStartsAgainWhileTheTransportDrains(t *testing.T) {
+	const drainingCallCount = 3
+	for rest, expectedCallCount := range map[string]int64{"": drainingCallCount + 1, "GET / HTTP/1.1\r\n": 0} {
+		var callCount atomic.Int64
+		connection := testSetup{
+			usesLoop: true, handler: serveSamples, isDraining: func() bool { return callCount.Add(1) <= drainingCallCount },
+			configure: func(server *http.Server) {
+				*map[bool]*time.Duration{true: &server.IdleTimeout, false: &server.ReadTimeout}[rest == ""] = 20 * time.Millisecond
+			},
+		}.dial(t)
+		_, _ = io.WriteString(connection, formatRequest("GET /")+rest)
+		if _, _ = io.Copy(io.Discard, connection); callCount.Load() != expectedCallCount {
+			t.Errorf("with the further input %q, the close followed %d calls of IsDraining, expected %d", rest, callCount.Load(), expectedCallCount)
+		}
+	}
+}
+
 func TestSocketThatWasResetBeforeItsTransferIsClosed(t *testing.T) {
 	listener := testutil.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

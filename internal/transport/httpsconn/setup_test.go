@@ -75,7 +75,16 @@ type testSetup struct {
 	configure func(*http.Server)
 	// lingers keeps input that follows the server's close from causing a reset.
 	lingers bool
+	// isDraining, if not nil, implements Draining.
+	isDraining func() bool
 }
+
+type drainingSocket struct {
+	countingSocket
+	isDraining func() bool
+}
+
+func (s drainingSocket) IsDraining() bool { return s.isDraining() }
 
 type lingeringSocket struct{ countingSocket }
 
@@ -95,6 +104,9 @@ func (s testSetup) dial(t *testing.T) *tls.Conn {
 	var socket net.Conn = countingSocket{testutil.RequireValue(tcpListener.Accept()).(*net.TCPConn), new(atomic.Int64)}
 	if s.lingers {
 		socket = lingeringSocket{socket.(countingSocket)}
+	}
+	if s.isDraining != nil {
+		socket = drainingSocket{socket.(countingSocket), s.isDraining}
 	}
 	server, options := newTestServer(s.handler), Options{TLSConfig: getServerConfig(), Lifetime: t.Context()}
 	if s.configure != nil {

@@ -83,7 +83,7 @@ func newContinuationCounter(options Options) *prometheus.CounterVec {
 func (l *viewerListener) continueConnection(connection *viewerConnection, continued *continuedConn) net.Conn {
 	info := connection.getTCPInfo()
 	connection.account.reconcileCharges(&info)
-	connection.account.sentBytes.skipQueuedBytes(&info)
+	connection.account.sentBytes.skipQueuedBytes(&info, continued.continuation.Offsets.Sent-continued.continuation.CountedOffset)
 	connection.duplication.writtenLength.Store(joinLength)
 	connection.queuedLength.Store(minWritableLength) // The former process may have filled the socket.
 	connection.setPriority(0)

@@ -69,3 +69,9 @@ func (s *lingerSet) releaseAll() {
 	}
 	s.deadlines, s.isClosed = nil, true
 }
+
+// IsDraining implements httpsconn.Draining. An open connection keeps its checkpoint, so after a crash the next process counts
+// its remaining bytes, which it cannot do for a lingering one. A stalled one does not linger, and is counted at its close.
+func (c *viewerConnection) IsDraining() bool {
+	return c.meter != nil && c.isAuthenticated.Load() && c.getTCPInfo().Notsent_bytes > 0 && c.account.getStallDuration(time.Now()) <= lingerStallTimeout
+}

@@ -102,3 +102,20 @@ func TestClosedListenerCountsTheUnsentBytesAtOnce(t *testing.T) {
 		t.Errorf("%d bytes are counted, expected over %d", length, unsentBodyLength)
 	}
 }
+
+func TestConnectionDrainsWhileItsViewerAcknowledges(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	response := requestUnsentResponse(t, func(*viewerConnection) {})
+	if !response.connection.IsDraining() && time.Since(startTime) < lingerStallTimeout {
+		t.Error("a connection with unsent bytes is not draining")
+	}
+	stalled := &viewerConnection{socket: response.connection.socket, meter: response.connection.meter}
+	stalled.isAuthenticated.Store(true)
+	if stalled.account.progressTime = time.Now().Add(-2 * lingerStallTimeout); stalled.IsDraining() {
+		t.Error("a connection without acknowledgements is draining")
+	}
+	if testutil.RequireValue(io.ReadAll(response.viewer)); response.connection.IsDraining() {
+		t.Error("a connection without unsent bytes is draining")
+	}
+}

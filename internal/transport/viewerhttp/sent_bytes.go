@@ -56,9 +56,11 @@ type sentByteState struct {
 	reportUncounted   func(byteCount int64)
 }
 
-// skipQueuedBytes begins the count behind all that a former process has written, because reconcileClosing has counted that there.
-func (s *sentByteState) skipQueuedBytes(info *unix.TCPInfo) {
-	s.pendingLength = -int(info.Notsent_bytes) - packetHeaderLength*int(info.Notsent_bytes/max(info.Snd_mss, 1))
+// skipQueuedBytes begins the count behind the unsent bytes that reconcileClosing has counted in a former process.
+// Those are all but the last uncountedLength, which a process has written before its crash.
+func (s *sentByteState) skipQueuedBytes(info *unix.TCPInfo, uncountedLength uint64) {
+	length := info.Notsent_bytes - uint32(min(uncountedLength, uint64(info.Notsent_bytes)))
+	s.pendingLength = -int(length) - packetHeaderLength*int(length/max(info.Snd_mss, 1))
 }
 
 // addPackets counts packetCount packets that would have wireLength bytes in IPv4.
