@@ -33,12 +33,12 @@ Up to three runs shared five cores of a busy machine, without browsers. Except i
 ## Violations that were the campaign's own
 
 - **Three voters.** The address of one of two steering nodes has three voters, so it had no holder for 4.7 s while its owner and the voting edge were both down. The manual's table promises no more, but did not say how many machines vote.
-  Other weights could survive that, but supervisors with different weights have no common quorum during an upgrade. `vacancy` now excuses a steering node's address while two machines of one region are stopped.
+  Other weights could survive that, but supervisors with different weights have no common quorum during an upgrade. `vacancy` now excuses a steering node's address while two machines of its region are stopped.
 - **A drain without room.** A surge that fits the deployment had put 61 viewers into a region whose other edges have 60 slots, and `spillway drain` rightly failed. The campaign now accepts that only if `status` shows such a count.
   The command stated 16 sessions as cut off, of 10 that the edge had. That was not traced.
 - **A gap at a failover.** `failover` took filler in the viewer's rendition for a skipped segment, because another rendition had media. `absence` already judges that claim by rendition, and a test shows that it still finds a false one.
-- **An unknown player.** An edge with little CPU time asked its viewers to leave for 18 s, and refused a pinned player whose session had ended. It redirects or admits the players that it knows as pinned, but the campaign's model sends Go's `User-Agent`.
-  The check was left as strict as it is, so this can recur. A real player that is both unknown and unable to move would stop too.
+- **An unknown player.** An edge with little CPU time asked its viewers to leave for 18 s, and refused a pinned player whose session had ended. It redirects or admits the players that it knows as pinned, but the campaign's model sent Go's `User-Agent`.
+  It now sends that of ffmpeg, and takes the segments of a redirected playlist from the new edge. In 10 faults of the group `cpu`, 160 of its 1,164 segments came that way, and no request was refused. A real player that is both unknown and unable to move would stop too.
 
 ## What remains
 

@@ -77,6 +77,10 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 		for _, edge := range r.sandbox.ListNodes(record.RoleEdge) {
 			run.EdgeRegions[edge.Name] = edge.Region
 		}
+		run.SteeringRegions = map[string]string{}
+		for _, steering := range r.sandbox.ListNodes(record.RoleSteering) {
+			run.SteeringRegions[steering.Name] = steering.Region
+		}
 	})
 	if r.workload, err = workload.New(r.sandbox.GetExecutable(), r.sandbox.GetConfigPath(), r.recorder); err != nil {
 		return run, err

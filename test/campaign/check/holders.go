@@ -72,7 +72,7 @@ func (c *checker) checkVacancies() {
 
 func (c *checker) checkVacancy(owner string, period record.Interval) {
 	faults := c.listFaults(period)
-	if hasRepeatedRole(faults) || c.run.EdgeRegions[owner] == "" && hasTwoStopsInARegion(faults) || slices.ContainsFunc(faults, func(fault record.Fault) bool {
+	if hasRepeatedRole(faults) || c.lacksSteeringQuorum(owner, faults) || slices.ContainsFunc(faults, func(fault record.Fault) bool {
 		return fault.IsRegional || fault.Role != record.RoleEdge && fault.Role != record.RoleSteering
 	}) {
 		return
@@ -83,17 +83,16 @@ func (c *checker) checkVacancy(owner string, period record.Interval) {
 	}
 }
 
-// hasTwoStopsInARegion reports whether the address of a steering node may lack a quorum. It has three voters, and that of an edge has five.
-func hasTwoStopsInARegion(faults []record.Fault) bool {
-	stopCounts := map[string]int{}
+// lacksSteeringQuorum reports whether owner is a steering node in whose region two machines have stopped. Its address has three voters, and that of an edge has five.
+func (c *checker) lacksSteeringQuorum(owner string, faults []record.Fault) bool {
+	region, isSteering := c.run.SteeringRegions[owner]
+	stopCount := 0
 	for _, fault := range faults {
-		if slices.Contains(stopsMachine, fault.Kind) || fault.Kind.EndsProcess() {
-			if stopCounts[fault.Region]++; stopCounts[fault.Region] > 1 {
-				return true
-			}
+		if fault.Region == region && (slices.Contains(stopsMachine, fault.Kind) || fault.Kind.EndsProcess()) {
+			stopCount++
 		}
 	}
-	return false
+	return isSteering && stopCount > 1
 }
 
 // strandsPinnedPlayer reports whether fault leaves session, which keeps its URLs, without service: its address is lost with its

@@ -35,8 +35,8 @@ func TestVacancyIsExcusedOnlyByTooManyFaults(t *testing.T) {
 	const requestInterval = 10 * time.Millisecond
 	period := record.Interval{Start: time.Second, End: 5 * time.Second}
 	flush := record.Fault{Interval: period, Applied: period, Kind: record.FaultRuleFlush, Node: "edge-1", Role: record.RoleEdge}
-	steeringStop := record.Fault{Interval: period, Kind: record.FaultKill, Node: "steering-1", Role: record.RoleSteering}
-	edgeStop := record.Fault{Interval: period, Kind: record.FaultKill, Node: "edge-3", Role: record.RoleEdge}
+	steeringStop := record.Fault{Interval: period, Kind: record.FaultKill, Node: "steering-1", Role: record.RoleSteering, Region: "west"}
+	edgeStop := record.Fault{Interval: period, Kind: record.FaultKill, Node: "edge-3", Role: record.RoleEdge, Region: "west"}
 	for name, test := range map[string]struct {
 		owner          string
 		returnRequest  uint32
@@ -50,9 +50,10 @@ func TestVacancyIsExcusedOnlyByTooManyFaults(t *testing.T) {
 		"two edges":           {"edge-1", 301, []record.Fault{flush, {Interval: period, Kind: record.FaultRuleFlush, Node: "edge-3", Role: record.RoleEdge}}, 0},
 		"two of five voters":  {"edge-1", 301, []record.Fault{steeringStop, edgeStop}, 1},
 		"two of three voters": {"steering-1", 301, []record.Fault{steeringStop, edgeStop}, 0},
+		"another region":      {"steering-3", 301, []record.Fault{steeringStop, edgeStop}, 1},
 		"one of three voters": {"steering-1", 301, []record.Fault{steeringStop, flush}, 1},
 	} {
-		run := &record.Record{Faults: test.faults, EdgeRegions: map[string]string{"edge-1": "west"}}
+		run := &record.Record{Faults: test.faults, EdgeRegions: map[string]string{"edge-1": "west"}, SteeringRegions: map[string]string{"steering-1": "west", "steering-3": "east"}}
 		for number := range uint32(500) {
 			if run.AddHolderReply("edge-2", "edge-2", number, time.Duration(number)*requestInterval); number <= 100 || number >= test.returnRequest {
 				run.AddHolderReply(test.owner, test.owner, number, time.Duration(number)*requestInterval)

@@ -68,6 +68,8 @@ type Record struct {
 	SessionLinesTime time.Duration `json:",omitempty"`
 	// EdgeRegions maps the name of each edge to its region.
 	EdgeRegions map[string]string `json:",omitempty"`
+	// SteeringRegions does the same for steering nodes.
+	SteeringRegions map[string]string `json:",omitempty"`
 }
 
 // Interval is a period of the run.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -52,12 +53,15 @@ func (s *Sandbox) expectSuccess(arguments ...string) {
 	}
 }
 
-// drainEdge accepts a failure only if the region lacks room, which a surge that fits the whole deployment can cause.
+// remainingViewers matches the errors of a drain whose viewers have found no other edge.
+var remainingViewers = regexp.MustCompile(`sessions cut off at the deadline|viewers remain|still redirects`)
+
+// drainEdge accepts remaining viewers only if the region lacks room, which a surge that fits the whole deployment can cause.
 func (n *Node) drainEdge() undoFunc {
 	lackedRoom := make(chan bool, 1)
 	inspection := time.AfterFunc(drainDeadline/2, func() { lackedRoom <- n.countRegionViewers() > (edgesPerRegion-1)*maxViewers })
 	err := n.sandbox.runSpillway("drain", n.Name, "--deadline", drainDeadline.String())
-	if isExcused := !inspection.Stop() && <-lackedRoom; err != nil && !isExcused {
+	if isFull := !inspection.Stop() && <-lackedRoom; err != nil && (!isFull || !remainingViewers.MatchString(err.Error())) {
 		n.sandbox.recorder.AddFailure("%v", err)
 	}
 	return func() error { return n.sandbox.runSpillway("drain", n.Name, "--cancel") }

@@ -20,6 +20,8 @@ const (
 	playlistPollInterval = time.Second
 	// rewoundEntryCount exceeds the 16 entries from which a viewer with dvr has a replay's priority.
 	rewoundEntryCount = 18
+	// pinnedUserAgent is that of ffmpeg. An edge redirects a player that it knows as pinned, and refuses an unknown one, which it expects to fail over.
+	pinnedUserAgent = "Lavf/61.7.100"
 )
 
 // errProtocol marks a response that no correct server sends.
@@ -62,7 +64,7 @@ func joinHLS(ctx context.Context, httpClient *http.Client, joinURL string) ([]*u
 }
 
 func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url.URL) ([]playlistEntry, error) {
-	playlist, _, err := fetchURL(ctx, httpClient, playlistURL.String())
+	playlist, finalURL, err := fetchURL(ctx, httpClient, playlistURL.String())
 	if err != nil {
 		return nil, err
 	}
@@ -70,11 +72,32 @@ func fetchEntries(ctx context.Context, httpClient *http.Client, playlistURL *url
 	if err != nil {
 		return nil, errors.Join(errProtocol, err)
 	}
+	if finalURL != playlistURL.String() {
+		base, _, _ := strings.Cut(finalURL, "?")
+		for index := range entries {
+			entries[index].redirectedURL = base
+		}
+	}
 	return entries, nil
 }
 
+// pinnedTransport sends pinnedUserAgent with each request.
+type pinnedTransport struct{ *http.Transport }
+
+func (t pinnedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("User-Agent", pinnedUserAgent)
+	return t.Transport.RoundTrip(request)
+}
+
+// isPinned reports whether viewer models a player that depends on the service address of its edge.
+func (w *Workload) isPinned(viewer Viewer) bool { return viewer.KeepsURLs && w.FindServingEdge != nil }
+
 func (w *Workload) playHLS(ctx context.Context, viewer Viewer, addEvent func(record.Event)) error {
 	player := &hlsPlayer{workload: w, httpClient: newHTTPClient(w.viewerTLS), addEvent: addEvent, canRewind: viewer.RewindDuration > 0}
+	if w.isPinned(viewer) {
+		player.httpClient.Transport = pinnedTransport{player.httpClient.Transport.(*http.Transport)}
+	}
 	var query string
 	if player.canRewind {
 		query = "?dvr=" + viewer.RewindDuration.String()
@@ -270,6 +293,11 @@ func fetchFile(ctx context.Context, httpClient *http.Client, playlistURL *url.UR
 
 // fetchEntry returns the saved form of a segment, which for fMP4 begins with its initialization section.
 func fetchEntry(ctx context.Context, httpClient *http.Client, playlistURL *url.URL, entry playlistEntry) (data []byte, finalURL string, err error) {
+	if entry.redirectedURL != "" {
+		if playlistURL, err = url.Parse(entry.redirectedURL); err != nil {
+			return nil, "", err
+		}
+	}
 	data, finalURL, err = fetchFile(ctx, httpClient, playlistURL, entry.fileName)
 	if err == nil && entry.keyTag != "" {
 		err = checkDecryption(data, entry.keyTag)

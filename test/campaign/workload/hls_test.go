@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -9,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bolero-sports/spillway/client"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/testutil"
+	"github.com/bolero-sports/spillway/test/campaign/record"
 )
 
 func formatAudio(sequence uint64) []byte { return fmt.Appendf(nil, "audio %02d", sequence) }
@@ -71,5 +75,42 @@ func TestInlineAudioIsAttributedToItsOwnEntry(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestPinnedPlayerIsKnownAsPinnedAndFollowsARedirect(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !hlsformat.ClassifyPlayer(request.Header).IsPinned() {
+			t.Errorf("%s has the User-Agent %q, which is not that of a pinned player", request.URL, request.UserAgent())
+		}
+		switch request.URL.String() {
+		case "/hls/token/final/index.m3u8":
+			fmt.Fprintf(writer, "https://%s/leaving/0/live.m3u8\n", request.Host)
+		case "/leaving/0/live.m3u8":
+			http.Redirect(writer, request, "/other/0/live.m3u8?moves=1", http.StatusMovedPermanently)
+		case "/other/0/live.m3u8?moves=1":
+			fmt.Fprint(writer, "#EXT-X-MEDIA-SEQUENCE:7\n7.ts\n")
+		case "/other/0/7.ts":
+			fmt.Fprint(writer, "segment")
+		default:
+			http.Error(writer, request.URL.String(), http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	w := &Workload{
+		FindServingEdge: func(net.Conn) string { return "edge-2" }, hlsToken: "token", viewerTLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+		regions: []client.Region{{Steering: []string{server.Listener.Addr().String()}}},
+	}
+	var segment record.Event
+	err := w.playHLS(ctx, Viewer{Channel: "final", KeepsURLs: true}, func(event record.Event) {
+		if event.Type == record.EventSegment {
+			segment = event
+			cancel()
+		}
+	})
+	if segment.Digest != computeDigest([]byte("segment")) || segment.Machine != "edge-2" {
+		t.Errorf("got %+v and the error %v, expected segment 7 from edge-2", segment, err)
 	}
 }

@@ -34,6 +34,8 @@ func parseVariants(playlist []byte) ([]*url.URL, error) {
 type playlistEntry struct {
 	sequence uint64
 	fileName string
+	// redirectedURL is the base of the names if the request for the playlist was redirected.
+	redirectedURL string
 	// initFileName names the initialization section of an fMP4 segment.
 	initFileName string
 	keyTag       string

@@ -54,7 +54,7 @@ func (w *Workload) Watch(ctx context.Context, viewer Viewer) {
 		Channel: viewer.Channel, Transport: viewer.Transport, ReplayOffset: viewer.ReplayOffset, IsLossy: viewer.LossyAddress.IsValid(),
 		Host: viewer.Host, Audio: viewer.Audio, Subtitles: viewer.Subtitles, MultiplexesAudio: viewer.MultiplexesAudio, AdjustsSpeed: viewer.AdjustsSpeed,
 		IsPlacedByBackend: viewer.IsPlacedByBackend, HomeRegion: w.newStreamOptions(viewer).RegionHint, ReadsSlowly: viewer.ReadPause > 0,
-		IsPinned: viewer.KeepsURLs && w.FindServingEdge != nil, Subject: w.subject, MaxSessions: w.maxSessions, RewindDuration: viewer.RewindDuration,
+		IsPinned: w.isPinned(viewer), Subject: w.subject, MaxSessions: w.maxSessions, RewindDuration: viewer.RewindDuration,
 	}
 	session.Start, session.ReusesStream = w.recorder.GetTime(), viewer.Stream != nil && viewer.Stream.stream != nil
 	addEvent := func(event record.Event) {
