@@ -69,4 +69,4 @@ Links with room are unaffected, in one or two runs of each version on five share
 
 `TestReplaysCrossAFullLinkOneAtATime`, `TestOnAFullLinkOnlyALongReplayWaitsForTheLiveSegment`, `TestLateReplayLowersTheMaxBitrateUntilTheLinkRecovers`, `TestLowestRenditionIsReplayedWhileALiveFetchIsSlow`,
 `TestOnlyAReplayIsLimitedToWhatTheFeedCarries`, `TestPinnedPlayerWaitsForAReplaySegmentThatWasShed` and `TestRepairsKeepToTheirLimit`, all in simulated time, and the three scripts.
-Simulations of many viewers through whole relays depended on the order of goroutines, so each rule has a test with one or two transfers instead, and only the scripts test them together.
+Simulations of many viewers through whole relays depended on the order of goroutines, so each rule has a test with one or two transfers. `go test ./internal/distribution/relay -replay-load` adds those simulations.

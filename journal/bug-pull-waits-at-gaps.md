@@ -10,4 +10,5 @@
   A move that keeps the encoder still fills the first gap, and gaps in all video still hold all tracks for the move.
 - **What failed.** With only that, in 1 of 150 random schedules of gaps, a track that began with gaps after a move ran ahead, and four segments of another rendition were unplaced. A gap now waits until the other tracks know their backlogs.
 - **Cost.** A gap that media follows by the time of its poll, as at a pull's start, is not filled from the backup. If one track lists gaps for good and the backup has another encoder, the first two stay gaps. Saving them would need the other tracks to wait at every single gap.
-- **Tests.** `pull_gaps_test.go`.
+- **What remains.** If the primary fails and the backup lists only gaps for a track, the pull [waits for the primary](bug-pull-move-drops-rendition.md) as it does before any move that loses a track. The first segment from the backup is then saved 11 to 13 s after its listing.
+- **Tests.** `pull_gaps_test.go`. `TestPullMovesInTimeToABackupThatListsGapsForATrack` is expected to fail.

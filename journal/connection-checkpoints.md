@@ -121,4 +121,4 @@ That is more than the 0.6 s that the change explains; the earlier trials were si
 ## Native viewers and inherited sessions
 
 An inherited session needs its channel's timeline, and only HLS requests admitted the waiting ones first. A native viewer could attach in between. Every admission now does so,
-and the sessions are decoded before the UDP engines start. Reserving bare slots would have needed no timeline, but also a floor, which only the timeline states.
+and the sessions are decoded before the UDP engines start. `TestNativeViewerDoesNotTakeTheSlotOfAnInheritedSession` and `TestInheritedSessionIsAdmittedBeforeANativeViewer` show that. Reserving bare slots would have needed no timeline, but also a floor, which only the timeline states.

@@ -85,6 +85,37 @@ A second model read every change of a test, checker or scenario from 293b9ee2 to
 | `one-region-broadcast.yaml` has segments of 1% instead of 2%. | A lighter workload, which its report states |
 | A dense machine emulates links in slots of up to 2.1 ms. | A connection can open up to one slot sooner than its link allows. |
 
+## Changed after 0.6.0
+
+A model that wrote none of these changes read each beside its former version.
+
+| Change | Verdict |
+|---|---|
+| `TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore` lost its limit for the primary's first save (0623f6a2). | It was weaker. The limit is back, and passes. |
+| `TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby` compared states instead of the timeline (0623f6a2). | It was weaker: order and discontinuities were unchecked. They are checked again. The repeat is an expected failure. |
+| `TestLateMediaOfACoveredGapNeedsAProof` starts its standby after 30 s (0623f6a2). | As strict. It expects one copy instead of five, and a new test covers an earlier input. |
+| A locked standby's end became an expected failure (0623f6a2). | The assertion is the same, and the bug is a known issue. |
+| Four simulations of many replays became tests of single rules (61b4581d). | It was weaker: nothing bounded a live segment's delay beside many replays. They are back with their limits behind `-replay-load`, and passed 20 of 20 runs. |
+| The stream of `TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse` lasts 3 hours instead of 10 minutes (978a7a66). | As strict. A playlist now costs what it lists, so the same names need a longer stream to exceed the budget. |
+| The tests of 31e89f08, a6bc909a, 406effa7, 6d6e5506, 4e63e077, 5a390ba6, 8d3f9d59, 63a9a81d, a8242942, 98efde8a, 0293bdd9 and d7017e24 | They are new, or as strict. Three on real processes skip on a busy machine. |
+| Campaign: a gap at a failover is left to `absence`. | As strict. The limit of 5 s still applies, and `absence` judges every such skip. |
+| Campaign: `vacancy` excuses a steering node's address while two machines are stopped. | It also excused the addresses of the other region, and no longer does. It cannot tell which of a region's edges votes. |
+| Campaign: a drain may fail in a region without room. | It excused any error, such as an unreachable or restarted edge. Now it excuses only viewers that remain. |
+| `test/takeover/players.py` holds SYNs for 0.45 s around a fault in mid-segment. | A narrower workload: those trials no longer meet a connection without a response. That bug has the expected failure `takeover-resets-unanswered-handshake`, and the trials between segments have no hold. |
+| The expected failures for surround Opus, the target duration and subtitles beside AES-128 | Each asks for the right result, and fails at any other symptom. |
+
+### The hold-off before a cut
+
+Two tests required that an edge waits a segment interval before it cuts its uplink's estimate, if a third of its address prefixes have had no transfer, and that one clean prefix prevents the cut. [An experiment replaced that vote](bottlenecks.md), and the tests went with it.
+
+The model did not restore the wait. No promise asks for it, and it would add 2 s to waits that already reach 4.6 to 5.5 s of the 5 s allowed. It tested what the wait was for instead.
+
+| Case | Result | Test |
+|---|---|---|
+| An idle prefix resumes during a cut. | It bypasses the cut in the same observation. | `TestPrefixThatResumesDuringACutBypassesItAtOnce` |
+| Five of 15 prefixes get each segment without congestion, at different moments. | The cut ends with the second segment of two of them. | `TestPrefixesThatHadNoTransferUndoACutWithTheirSecondSegment` |
+| They get it in the same observation. | That observation does not count as congested, so they gain no evidence. The cut lasts 5 to 7 s, and returns 15 s later. **This is weaker than the vote.** It was seen only with synthetic samples, and no fix was tried. | The expected failure `simultaneous-clean-prefixes-keep-cut` |
+
 ## What the checks still allow
 
 | Check | Allowance | Reason |

@@ -16,6 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/edge/hls"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestSilenceOfAPeerNeedsAWorkingLink(t *testing.T) {
@@ -118,34 +119,47 @@ func newStatusPoller(edges []loadreport.Peer, wasStale bool) statusPoller {
 	}
 }
 
+// pollAcrossFailedPath polls an edge of west from east, which cannot reach that region. All other regions can.
+func pollAcrossFailedPath(t *testing.T, isPeerDead bool, otherRegions ...string) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		edges := []loadreport.Peer{{Name: "own", Region: "east"}, {Name: "peer", NodeAddress: "peer", Region: "west"}, {Name: "east", NodeAddress: "east", Region: "east"}}
+		var regions []*config.Region
+		for _, region := range otherRegions {
+			edges, regions = append(edges, loadreport.Peer{Name: region, NodeAddress: region, Region: region}), append(regions, &config.Region{Name: region})
+		}
+		poller := newStatusPoller(edges, false)
+		poller.otherRegions = regions
+		poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
+			switch address, _, _ := strings.Cut(target, "/"); {
+			case address == "north" && !isPeerDead:
+				time.Sleep(witnessTimeout / 2)
+				return hls.Status{}, nil
+			case address == "east":
+				time.Sleep(witnessTimeout)
+				return hls.Status{Reason: wire.ReasonFailover}, nil
+			}
+			<-ctx.Done()
+			return hls.Status{}, ctx.Err()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), witnessDelay+witnessTimeout)
+		defer cancel()
+		startTime := time.Now()
+		if _, err = poller.pollStatus(ctx, &edges[1]); time.Since(startTime) > witnessDelay+witnessTimeout {
+			t.Errorf("isPeerDead is %t, and the poll returned %v after %v", isPeerDead, err, time.Since(startTime))
+		}
+		time.Sleep(witnessReplyTimeout) // The silent witnesses time out.
+	})
+	return err
+}
+
 func TestFailedPathBetweenTwoRegionsIsNoFailureOfTheirEdges(t *testing.T) {
 	for _, isPeerDead := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			edges := []loadreport.Peer{{Name: "own", Region: "east"}, {Name: "peer", NodeAddress: "peer", Region: "west"}}
-			for _, region := range []string{"east", "west", "north"} {
-				edges = append(edges, loadreport.Peer{Name: region, NodeAddress: region, Region: region})
-			}
-			poller := newStatusPoller(edges, false)
-			poller.otherRegions = []*config.Region{{Name: "west"}, {Name: "north"}}
-			poller.fetchStatus = func(ctx context.Context, target string) (hls.Status, error) {
-				switch address, _, _ := strings.Cut(target, "/"); {
-				case address == "north" && !isPeerDead:
-					time.Sleep(witnessTimeout / 2)
-					return hls.Status{}, nil
-				case address == "east":
-					time.Sleep(witnessTimeout)
-					return hls.Status{Reason: wire.ReasonFailover}, nil
-				}
-				<-ctx.Done()
-				return hls.Status{}, ctx.Err()
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), witnessDelay+witnessTimeout)
-			defer cancel()
-			startTime := time.Now()
-			if _, err := poller.pollStatus(ctx, &edges[1]); (err != nil) != isPeerDead || time.Since(startTime) > witnessDelay+witnessTimeout {
-				t.Errorf("isPeerDead is %t, and the poll returned %v after %v", isPeerDead, err, time.Since(startTime))
-			}
-			time.Sleep(witnessReplyTimeout) // The silent witnesses time out.
-		})
+		if err := pollAcrossFailedPath(t, isPeerDead, "west", "north"); (err != nil) != isPeerDead {
+			t.Errorf("isPeerDead is %t, and the poll returned %v", isPeerDead, err)
+		}
 	}
+}
+
+func TestFailedPathBetweenTheOnlyTwoRegionsIsNoFailureOfTheirEdges(t *testing.T) {
+	testutil.ExpectFailure(t, "failed-path-between-two-regions-moves-viewers", "deadline exceeded", func() error { return pollAcrossFailedPath(t, false, "west") })
 }

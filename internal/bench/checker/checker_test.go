@@ -77,6 +77,13 @@ func TestDurability(t *testing.T) {
 	})
 }
 
+// addUnacknowledgedUpload begins an upload of other bytes for segment 3 after its acknowledgement, and returns their digest.
+func addUnacknowledgedUpload(script *historytest.Script) history.Digest {
+	digest := history.Digest{1}
+	script.Uploads = slices.Insert(script.Uploads, 3, history.Upload{Time: historytest.GetSaveTime(3) + second, Sequence: 3, Digests: []history.Digest{digest, digest}})
+	return digest
+}
+
 func TestIntegrity(t *testing.T) {
 	runCases(t, []checkCase{
 		{"published bytes", func(s *historytest.Script) { s.Start(0, 25) }, nil},
@@ -93,6 +100,15 @@ func TestIntegrity(t *testing.T) {
 			s.Uploads[2].IsAcknowledged = false
 			s.Start(0, 5)
 		}, nil},
+		{"acknowledged bytes beside a later candidate that expected their number", func(s *historytest.Script) {
+			addUnacknowledgedUpload(s)
+			s.Start(0, 5)
+		}, nil},
+		{"bytes of that candidate", func(s *historytest.Script) {
+			digest := addUnacknowledgedUpload(s)
+			events := s.Start(0, 5).Events
+			events[slices.IndexFunc(events, func(event *history.Event) bool { return event.Kind == history.KindSegment && event.Sequence == 3 })].Digest = digest
+		}, counts{checker.Integrity: 1}},
 		{"beyond a truncated record", func(s *historytest.Script) {
 			s.Start(0, 6)
 			s.Uploads, s.Trailer.ReadBacks, s.Trailer.HasTruncatedUploads = s.Uploads[:4], nil, true

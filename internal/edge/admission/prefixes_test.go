@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func openInPrefixes(ledger *Ledger, prefixCount int) (sessions []*Session) {
@@ -144,6 +145,56 @@ func TestTimeoutsOfViewersFromBeforeAPauseCauseNoCut(t *testing.T) {
 		}
 		if isCut := estimator.GetCapacity() < configuredCapacity; isCut == hasPaused {
 			t.Errorf("hasPaused %t: the cut is %t, expected the opposite", hasPaused, isCut)
+		}
+	}
+}
+
+// updateEstimate ends an interval in which congested have lost half of their bytes, and clean none. It reports whether the uplink's estimate is cut.
+func updateEstimate(ledger *Ledger, estimator *CapacityEstimator, congested, clean []*Session) (isCut bool) {
+	for _, s := range clean {
+		ledger.RecordPath(0, s, PathSample{SentBytes: 1e5, DeliveredBytes: 1e5, HasVerdict: true})
+	}
+	estimator.Update(observeCongestion(ledger, 0, congested), ObservationInterval)
+	ledger.SetLimits(estimator.GetCapacity(), 100)
+	ledger.SetUncutCapacity(estimator.GetUncutCapacity())
+	return estimator.GetCapacity() < configuredCapacity
+}
+
+// checkCutIsUndone congests 10 of 15 prefixes. The others get each segment without congestion, in the observations firstIndex, firstIndex+stride and so on.
+// A cut does not wait for them (journal/loosened-tests.md), but must end once two of them have had two segments.
+func checkCutIsUndone(firstIndex, stride int) error {
+	ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+	sessions := openInPrefixes(ledger, 15)
+	for index := range 12 * peakLength {
+		var clean []*Session
+		for cleanIndex, s := range sessions[10:] {
+			if age := index - firstIndex - cleanIndex*stride; age >= 0 && age%peakLength == 0 {
+				clean = append(clean, s)
+			}
+		}
+		if updateEstimate(ledger, estimator, sessions[:10], clean) && index >= firstIndex+stride+peakLength {
+			return fmt.Errorf("the estimate is cut in observation %d, with firstIndex %d and stride %d", index, firstIndex, stride)
+		}
+	}
+	return nil
+}
+
+func TestPrefixesThatHadNoTransferUndoACutWithTheirSecondSegment(t *testing.T) {
+	for firstIndex := briefLength; firstIndex < peakLength; firstIndex++ {
+		testutil.RequireSuccess(t, checkCutIsUndone(firstIndex, 1))
+		testutil.RequireSuccess(t, checkCutIsUndone(firstIndex, 2))
+		testutil.ExpectFailure(t, "simultaneous-clean-prefixes-keep-cut", "the estimate is cut", func() error { return checkCutIsUndone(firstIndex, 0) })
+	}
+}
+
+func TestPrefixThatResumesDuringACutBypassesItAtOnce(t *testing.T) {
+	ledger, estimator := NewLedger(configuredCapacity, 100), NewCapacityEstimator(configuredCapacity)
+	sessions := openInPrefixes(ledger, 11)
+	resumed := sessions[10]
+	for _, isIdle := range append(slices.Repeat([]bool{true}, sustainedLength), false) {
+		ledger.SetIdle(resumed, isIdle)
+		if updateEstimate(ledger, estimator, sessions[:10], nil); resumed.BypassesCut() == isIdle {
+			t.Fatalf("BypassesCut is %t with isIdle %[1]t", isIdle)
 		}
 	}
 }

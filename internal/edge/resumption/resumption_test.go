@@ -152,11 +152,16 @@ func (closedSocket) Control(func(uintptr)) error { return net.ErrClosed }
 
 // sendResponse returns the time for which the copies have delayed it. No two responses have the same header.
 func (v *viewer) sendResponse(t testing.TB, bodyLength int) time.Duration {
+	return v.sendTextAndFile(t, 1000, bodyLength)
+}
+
+// sendTextAndFile is sendResponse with textLength bytes that no file has.
+func (v *viewer) sendTextAndFile(t testing.TB, textLength, bodyLength int) time.Duration {
 	saved := &checkpoint.Checkpoint{Input: []byte("secret"), Session: []byte("session")}
 	saved.SendKeys, saved.Offsets.Sent = v.sender.GetState()
 	saved.Receiver.Keys = saved.SendKeys
 	saved.Outputs = []checkpoint.Output{{
-		Type: tlsrecord.TypeApplicationData, Prefix: fmt.Appendf(nil, "%1000d", rand.Uint64()), FirstRecordLength: 1000, Body: checkpoint.Body{Name: "file", End: bodyLength},
+		Type: tlsrecord.TypeApplicationData, Prefix: fmt.Appendf(nil, "%*d", textLength, rand.Uint64()), FirstRecordLength: textLength, Body: checkpoint.Body{Name: "file", End: bodyLength},
 	}}
 	startTime := time.Now()
 	testutil.RequireSuccess(t, v.log.Save(saved, true))

@@ -398,6 +398,9 @@ func TestDelayedLockedStandbyRepeatsNoLostEntryAfterARestore(t *testing.T) {
 			known := restored.reportLoss(l, testCase.isShield)
 			// The origin was down from 40 s to 46 s, and the standby reconnects first.
 			restored.uploadSpooledRuns(slices.Concat(l.scheduleRun("b", 14, 25, standbyDelay, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0))), known)
+			if entry := restored.Channels["match"].findEntry(21); entry.SavedAt.After(restored.getWallTime().Add(51*second - restored.now)) {
+				t.Errorf("expected a21 by 51s, before the standby has reached it, got it %v before %v", restored.getWallTime().Sub(entry.SavedAt), restored.now)
+			}
 			for index := 14; index <= 20; index++ {
 				testutil.RequireSuccess(t, restored.checkState(fmt.Sprint("b", index), upload.StateMissed))
 			}
@@ -442,6 +445,12 @@ func TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby(t *testing.T)
 				testutil.RequireSuccess(t, l.checkState(fmt.Sprint("c", index), upload.StateCovered))
 			}
 		}
+		// TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary judges the standby's first three segments.
+		firstIndex := 4
+		if l.checkState("b1", upload.StateAppended) == nil {
+			firstIndex = 1
+		}
+		l.requireLabels("match", "a1 a2 a3 | "+formatRun("b", firstIndex, 15)+" | "+formatRun("c", 16, 30))
 		l.requireLabels(missedName, "")
 	}
 }

@@ -12,10 +12,15 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-// InheritChannel returns the node's end for the childFiles of supervision.AttachChannel, which it closes.
-func InheritChannel(t *testing.T, childFiles []*os.File) *supervision.Channel {
+// OfferChannel gives the childFiles of supervision.AttachChannel, which it closes, to the next node that starts in this process.
+func OfferChannel(t *testing.T, childFiles []*os.File) {
 	t.Setenv("SPILLWAY_SUPERVISOR_DESCRIPTORS", strconv.Itoa(testutil.RequireValue(unix.Dup(int(childFiles[0].Fd())))))
 	childFiles[0].Close()
+}
+
+// InheritChannel is OfferChannel, and returns the node's end.
+func InheritChannel(t *testing.T, childFiles []*os.File) *supervision.Channel {
+	OfferChannel(t, childFiles)
 	channel, _, err := supervision.InheritChannel()
 	testutil.RequireSuccess(t, err)
 	t.Cleanup(func() { channel.Close() })
