@@ -9,5 +9,7 @@
 - **Failed attempt.** Changing the gap's time of submission too. That moved the estimates of the next segments, and seed 9286 of `TestRandomEncoders` then skipped a standby's second of media.
 - **Rejected.** Comparing the filler's timestamps at the origin: gaps without filler have none. Comparing the records' ordinals: a spool that has lost its state begins them again, and all its gaps would be dropped.
 - **Limit.** If the durations of the saved segments varied, the gaps can still be longer than the missing time by less than one segment. A discontinuity marks that.
-  In seed 1121, a gap after a splice loses the cadence, and one surplus gap remains (`old-disk-adds-gap-after-splice`).
-- **Test.** `TestRandomRestartsFromAnOldDisk`.
+- **A gap at a splice** still lost the cadence, because a splice dates its record by its submission. On real processes, one to three segments since the splice became surplus gaps, and delayed the next segment by up to 7.7 s instead of 2.1 s.
+  Such a gap, and those after it, now keep the cadence, and the first media after them begins the new one. Of 3,000 seeds, 1 failed before and none after. Restarts with the current disk gave the same replays as before.
+- **Rejected for that case.** Keeping the cadence for that media too: it would seem as old as the splice's start, and a standby's earlier segments could cover it.
+- **Tests.** `TestRandomRestartsFromAnOldDisk`, `TestRestartFromADiskFromBeforeTheFirstEntryAndASplice`, `TestUndatedGapsKeepTheCadenceThroughASplice`.

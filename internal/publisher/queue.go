@@ -152,7 +152,7 @@ func (q *channelQueue) appendRecord(stored *record, segments [][]byte) error {
 func (q *channelQueue) appendCandidate(stored *record, segments [][]byte) error {
 	source := stored.session
 	isContinuous := source.hasSpooled || stored.resumesSource || stored.ContinuedSession != 0 && source.Index == 0
-	source.assignTimes(stored)
+	source.assignTimes(stored, q.loadTime)
 	source.assignIndex(stored, q.damagedCount, q.loadTime)
 	stored.Entry.Discontinuity = stored.Entry.Discontinuity || !isContinuous
 	for _, gap := range listGapsBefore(nil, stored, q.damagedCount) {

@@ -38,6 +38,8 @@ type encoderSession struct {
 	lastRecord *record
 	// hasSubmitted is set by this process's first submission, and hasSpooled by the first whose segments are queued.
 	hasSubmitted, hasSpooled bool
+	// defersCadenceReset means that a splice lies among the newest records, for all of which isUndatedGap is true.
+	defersCadenceReset bool
 	// unspooledCount counts the queued records since the last one that the spool has taken.
 	unspooledCount uint64
 	// gapSerial is 0, or names the one file from which a later process restores those records as gaps.
@@ -73,13 +75,16 @@ func (s *encoderSession) getPredecessor(next *record) *record {
 	return nil
 }
 
-// assignTimes sets the source time of the session's next record.
-func (s *encoderSession) assignTimes(next *record) {
+// assignTimes sets the source time of the session's next record. loadTime is when this process has opened the channel.
+func (s *encoderSession) assignTimes(next *record, loadTime time.Time) {
 	switch {
 	case next.isRemainder() && !s.SourceTime.IsZero():
 		next.SourceTime = s.SourceTime.Add(next.Entry.Duration)
 	case !next.Entry.IsEnd:
-		assignSourceTime(s.getPredecessor(next), next)
+		previous, resetsCadence := s.getPredecessor(next), next.Entry.BeginsEncoder || s.defersCadenceReset
+		s.defersCadenceReset = resetsCadence && isUndatedGap(previous, next, loadTime)
+		next.resetsCadence = resetsCadence && !s.defersCadenceReset
+		assignSourceTime(previous, next)
 	case s.SourceTime.IsZero():
 		next.SourceTime, next.IsOperatorEnd = next.SubmitTime, true
 	default:
@@ -87,6 +92,13 @@ func (s *encoderSession) assignTimes(next *record) {
 		next.SourceTime, next.EndDelay = s.SourceTime, max(0, next.SubmitTime.Sub(s.SubmitTime))
 	}
 	s.hasSubmitted = true
+}
+
+// isUndatedGap reports whether next is a gap that was due before loadTime by the cadence of previous, although its source has dated it later.
+// An older copy of the spool submits such gaps for media that is saved.
+func isUndatedGap(previous, next *record, loadTime time.Time) bool {
+	return previous != nil && !next.Entry.HasEncoderSegment() && !next.SubmitTime.Before(loadTime) &&
+		previous.SourceTime.Add(previous.Lag+next.Entry.Duration).Before(loadTime)
 }
 
 // assignIndex sets the position of the session's next record, after lostCount gaps. loadTime is when this process has opened the channel.

@@ -208,3 +208,33 @@ func TestStallOfTheSpoolMakesNoSessionIdle(t *testing.T) {
 		t.Errorf("the session was idle %v after the stall, expected at least %v", delay, backlogTimeout)
 	}
 }
+
+func TestUndatedGapsKeepTheCadenceThroughASplice(t *testing.T) {
+	t.Parallel()
+	startTime := time.Unix(1_800_000_000, 0)
+	loadTime, source := startTime.Add(time.Minute), &encoderSession{}
+	for index, step := range []struct {
+		label                      string
+		isSplice                   bool
+		submitOffset, sourceOffset time.Duration
+	}{
+		{"a0", false, 0, 0},
+		{"", true, 61 * time.Second, 2 * time.Second},
+		{"", false, 61 * time.Second, 4 * time.Second},
+		// The first media after the splice begins a new cadence, as does a later gap at a splice.
+		{"a3", false, 61 * time.Second, 61 * time.Second},
+		{"", true, 70 * time.Second, 70 * time.Second},
+	} {
+		submission := newLiveSubmission(step.label)
+		if submission.BeginsEncoder = step.isSplice; step.label == "" {
+			submission.Segments[0] = nil
+		}
+		next := testutil.RequireValue(submission.newRecord(1))
+		next.SubmitTime = startTime.Add(step.submitOffset)
+		source.assignTimes(next, loadTime)
+		source.recordEnqueue(next)
+		if offset := next.SourceTime.Sub(startTime); offset != step.sourceOffset {
+			t.Errorf("record %d has the source time %v, expected %v", index, offset, step.sourceOffset)
+		}
+	}
+}

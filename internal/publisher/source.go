@@ -39,7 +39,7 @@ func assignSourceTime(previous, next *record) {
 	target := max(next.Entry.Duration, next.Entry.TargetDuration)
 	isAfterPause := next.SubmitTime.Sub(previous.SubmitTime) > target*3/2+min(maxTakeoverDelay, target*3/2)
 	switch {
-	case previous.Entry.IsEnd || next.Entry.BeginsEncoder:
+	case previous.Entry.IsEnd || next.resetsCadence:
 		next.SourceTime = next.SubmitTime
 	// The time of a gap is only inferred, so the source may have skipped time within it.
 	case isAfterPause || next.Entry.Discontinuity || len(previous.delays) > 0 || previous.Entry.Duration > 0 && previous.Entry.DeriveKind() == upload.KindGap:

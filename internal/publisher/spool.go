@@ -85,6 +85,8 @@ type record struct {
 	serial        uint64
 	fileLength    int64
 	resumesSource bool
+	// resetsCadence means that its source time does not follow from its predecessor's.
+	resetsCadence bool
 	// isRestored means that an earlier process has written the file.
 	isRestored bool
 	// mayBeStandby is not spooled, because the idle record that resolves it is not either.

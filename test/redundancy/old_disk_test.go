@@ -54,5 +54,5 @@ func TestRestartFromADiskFromBeforeTheFirstEntryAndASplice(t *testing.T) {
 	t.Parallel()
 	b := drawOldDiskBroadcast(1121)
 	synctest.Test(t, b.simulate)
-	testutil.ExpectFailure(t, "old-disk-adds-gap-after-splice", "^repetition: .* last 2s longer", b.checkMediaTime)
+	testutil.RequireSuccess(t, b.checkMediaTime())
 }
