@@ -7,5 +7,5 @@
   the origin has the same log if the input pauses and the standby is stopped then. A longer wait only moves the fault to longer pauses.
 - **Unlocked encoders.** Without shared timestamps, the stream ends only if the standby seems to end later. One that seems to end 1 s earlier uploads the same as one that was stopped 1 s before the primary crashed,
   and that primary can return. [Accepting such ends](bug-standby-ends-running-stream.md) has ended running streams. A single encoder's crash looks like its outage, which has no bound.
-- **Tests.** `TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame` and `TestUnlockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame` are expected failures.
+- **Tests.** `TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame` and `TestUnlockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame` are expected failures, as is `TestStandbyEndsTheStreamOfAFailedPrimary` for a standby that has stopped earlier.
   Their twins are `TestLockedStandbysEndInAPauseOfTheInputLeavesTheStreamOpen` and `TestLockedStandbysEndYieldsToTheBacklogOfADisconnectedPrimary`.

@@ -6,5 +6,7 @@
   The restarted primary continued the old input, and the origin joins two inputs only after 30 s without a restart.
 - **Fix of the skip.** From command version 8 on, if the old input continues live, its session gets the offset on air at once, so a takeover is exact.
 - **Failed fix of the repeat.** Such a session on another publisher waited until the primary's end was due, for at most 10 s. That [discarded a second clip](bug-second-locked-clip-is-discarded.md), and was undone.
+- **Second failed fix.** The same wait, which only pictures that continue the old timestamps end. It removed the repeat if the primary returned before its end was due, and not otherwise.
+  `TestRandomClipsWithEqualTimestampsAreAllAppended` again failed in 153 of 1,000 seeds, 145 of them with a loss, so what ends the wait is not the only cause of those.
 - **What remains.** The standby's first segments repeat. Until the primary returns, the origin has the same log as for a second clip with the same timestamps.
 - **Tests.** `TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby`. `TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary` is an expected failure.

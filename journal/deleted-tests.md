@@ -11,7 +11,7 @@ The verdicts are that model's reading, not a person's, and no mutation confirmed
 | `TestKnownIssuesOfRedundantEncoders` | `TestRedundantEncodersWithCloseTimestamps` requires success in all eight cases. |
 | `TestRestartedStandbyReservesGapsInPlaceOfItsEnd` | `TestRestartedStandbyContinuesTheStreamInPlaceOfItsEnd` also requires the case that failed. |
 | `TestEndBeforeLiveSegmentsWaitsOnlyForTheReconnectTimeout` | `TestStandbysEndDoesNotDelayItsLiveSegments`: 3 s instead of 6 |
-| `TestTakeoverWaitsForBlockedUploads` | The origin now selects. `TestStallOfTheSpoolMakesNoSessionIdle` covers a blocked disk. |
+| `TestTakeoverWaitsForBlockedUploads` | The origin now selects. `TestStallOfTheSpoolMakesNoSessionIdle` covers a blocked spool. A new test of the old name covers blocked uploads, with an expected failure. |
 | `TestFirstManifestOfShakaPlayerNeedsOnlyItsPrimary` | `TestFirstManifestNeedsNoReserve` |
 | `TestOverloadedEdgeAnswersAConnectedViewerWithoutASlot` | `TestShedViewerGetsRetryAfter`, which adds TLS and the listener |
 | `TestRemoveDatesAlsoRemovesDateRanges` | `TestChromiumGetsNeitherDatesNorDateRanges` |
@@ -33,7 +33,7 @@ The verdicts are that model's reading, not a person's, and no mutation confirmed
 
 | Deleted | Now |
 |---|---|
-| `TestStandbyEndsTheStreamOfAFailedPrimary` | Only an operator ends that stream, as the changelog says: `TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary`. |
+| `TestStandbyEndsTheStreamOfAFailedPrimary` | Only an operator ends that stream, as the changelog says: `TestOnlyAnOperatorEndsTheStreamOfAFailedPrimary`. A new test of the old name has the old bounds, as an expected failure. |
 | `TestEndIsKeptAfterTheOwnerSilenceTimeout` | Likewise, only an operator's end is kept: `TestOperatorsEndIsKeptThroughAnOutage`. |
 | `TestBacklogWithAShortSegmentFillsReservedGaps` | A backlog that a standby has covered is [kept as missed media](bug-disconnected-publisher-cannot-fill-gaps.md), and no longer enters the channel's replay: `TestBacklogWithShortSegmentsIsSavedWhole`. |
 

@@ -10,9 +10,14 @@ import (
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
-// checkReplayLabels returns an error unless the channel has the labels expected, once all waits have ended.
+// checkReplayLabels is checkLabels once all waits have ended.
 func (o *simulatedOrigin) checkReplayLabels(expected string) error {
 	time.Sleep(2 * time.Minute)
+	return o.checkLabels(expected)
+}
+
+// checkLabels returns an error unless the channel has the labels expected.
+func (o *simulatedOrigin) checkLabels(expected string) error {
 	if actual := strings.Join(o.listLabels(), " "); actual != expected {
 		return fmt.Errorf("got %s, expected %s", actual, expected)
 	}
@@ -67,6 +72,18 @@ func TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.
 			origin.sharesTimestamps = true
 			crashPrimaryAtTheEnd(a, b, delays[0], delays[1])
 			testutil.ExpectFailure(origin, "crashed-encoder-leaves-stream-open", "^got a0 a1 a2 a3,", func() error { return origin.checkReplayLabels("a0 a1 a2 a3 end") })
+		})
+	}
+}
+
+func TestStandbyEndsTheStreamOfAFailedPrimary(t *testing.T) {
+	t.Parallel()
+	for isPrimaryCut, timeout := range map[bool]time.Duration{false: 2 * time.Second, true: 53 * time.Second} {
+		runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
+			a.setLinkCut(isPrimaryCut)
+			b.submitBurst("end")
+			time.Sleep(timeout)
+			testutil.ExpectFailure(origin, "crashed-encoder-leaves-stream-open", "^got a0 a1 a2 a3,", func() error { return origin.checkLabels("a0 a1 a2 a3 end") })
 		})
 	}
 }

@@ -2,7 +2,10 @@ package timeline
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -56,4 +59,80 @@ func TestRestoreWithoutAWitnessUsesNoSequenceNumberAgain(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// restoreDuringRuns backs up the log at 7.5 s, loses its entries up to 26 s, and returns the restored log, which has had the later uploads from 36 s on.
+func (l *testLog) restoreDuringRuns(isShield bool, runs ...[]scheduledUpload) *testLog {
+	const backupTime, lossTime = 7500 * millisecond, 26 * second
+	selectUploads := func(start, end time.Duration) []scheduledUpload {
+		return slices.DeleteFunc(slices.Concat(runs...), func(next scheduledUpload) bool { return next.time <= start || next.time > end })
+	}
+	l.applyCommand(NewCommand(1, nil, time.Hour))
+	l.uploadRuns(selectUploads(0, backupTime))
+	restored := &testLog{T: l.T, State: l.Clone(), now: 36 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
+	l.uploadRuns(selectUploads(backupTime, lossTime))
+	restored.uploadSpooledRuns(selectUploads(lossTime, time.Hour), restored.reportLoss(l, isShield))
+	restored.advanceTo(restored.now + 10*second)
+	return restored
+}
+
+func TestLockedInputThatRestartsAtARestoreGoesOnAir(t *testing.T) {
+	for _, isShield := range []bool{false, true} {
+		l := newTestLog(t)
+		restored := l.restoreDuringRuns(isShield, l.scheduleRun("a", 1, 13, 0, lockTo(0)), l.scheduleRun("c", 1, 15, 27*second, lockTo(0), usePublisher('a')))
+		testutil.ExpectFailure(t, "restore-misses-restarted-input", "^c1 is missed", func() error { return restored.checkState("c1", upload.StateAppended) })
+	}
+}
+
+func TestLockedInputThatRestartsAtARestoreRaisesNoAlarmForSavedPictures(t *testing.T) {
+	for _, isShield := range []bool{false, true} {
+		l := newTestLog(t)
+		// The standby is 5 s behind in both inputs.
+		restored := l.restoreDuringRuns(isShield,
+			l.scheduleRun("a", 1, 13, 0, lockTo(0)), l.scheduleRun("c", 1, 20, 30*second, lockTo(0), usePublisher('a')),
+			l.scheduleRun("b", 1, 13, 5*second, lockTo(0)), l.scheduleRun("d", 1, 20, 35*second, lockTo(0), usePublisher('b')))
+		testutil.ExpectFailure(t, "restore-misses-restarted-input", "^c1 is missed, and d1 is appended", func() error {
+			getState := func(session uint64) upload.CandidateState {
+				return restored.GetDecision("match", upload.CandidateKey{Session: session, Index: 1}).State
+			}
+			if states := []upload.CandidateState{getState('c'), getState('d')}; !slices.Contains(states, upload.StateAppended) || !slices.Contains(states, upload.StateCovered) {
+				return fmt.Errorf("c1 is %s, and d1 is %s, expected one appended and one covered", states[0], states[1])
+			}
+			return nil
+		})
+	}
+}
+
+func TestRestoreNeedsNoAgreementOfTheReplicasClocks(t *testing.T) {
+	// getState restores the log after a20, which a replica has saved whose wall clock is clockOffset ahead of the new leader's.
+	getState := func(clockOffset time.Duration, session uint64, index uint64, scheduleRuns func(l *testLog) []scheduledUpload) upload.CandidateState {
+		l := newTestLog(t)
+		l.applyCommand(NewCommand(1, nil, time.Hour))
+		l.uploadRuns(l.scheduleRun("a", 1, 5, 0, lockTo(0)))
+		restored := &testLog{T: t, State: l.Clone(), now: 46 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
+		l.uploadRuns(l.scheduleRun("a", 6, 20, 0, lockTo(0)))
+		known := restored.reportLoss(l, false)
+		known.EndSavedAt = known.EndSavedAt.Add(clockOffset)
+		restored.uploadSpooledRuns(scheduleRuns(l), known)
+		return restored.GetDecision("match", upload.CandidateKey{Session: session, Index: index}).State
+	}
+	scheduleRestart := func(l *testLog) []scheduledUpload {
+		return l.scheduleRun("b", 1, 25, 44*second, lockTo(0), usePublisher('a'))
+	}
+	scheduleStandby := func(l *testLog) []scheduledUpload {
+		return slices.Concat(l.scheduleRun("b", 14, 25, 13*second, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0)))
+	}
+	for _, testCase := range []struct {
+		clockOffset  time.Duration
+		index        uint64
+		scheduleRuns func(*testLog) []scheduledUpload
+		symptom      string
+	}{{2 * time.Minute, 1, scheduleRestart, "^b1 is missed, expected appended"}, {-time.Minute, 14, scheduleStandby, "^b14 is appended, expected missed"}} {
+		testutil.ExpectFailure(t, "restore-compares-replica-clocks", testCase.symptom, func() error {
+			if actual, expected := getState(testCase.clockOffset, 'b', testCase.index, testCase.scheduleRuns), getState(0, 'b', testCase.index, testCase.scheduleRuns); actual != expected {
+				return fmt.Errorf("b%d is %s, expected %s", testCase.index, actual, expected)
+			}
+			return nil
+		})
+	}
 }
