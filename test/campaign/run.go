@@ -91,15 +91,16 @@ func Run(ctx context.Context, options Options) (run *record.Record, err error) {
 	followUploads := func(ctx context.Context) { r.workload.FollowUploads(ctx, r.sandbox.ListEventPaths()...) }
 	stopProbes := startTasks(ctx, r.workload.ProbeScheduler, followUploads, r.sampleEgress, r.sandbox.RecordHolders)
 	defer stopProbes()
+	r.startEncoders(ctx)
+	defer func() { r.stopEncoders() }()
 	if options.PreviousExecutable != "" {
 		if err := r.runUpgrade(ctx); err != nil {
 			return run, err
 		}
 		options.PreviousExecutable = ""
 		r.options = options
+		r.restartEncoders(ctx)
 	}
-	r.startEncoders(ctx)
-	defer func() { r.stopEncoders() }()
 	if err := r.waitForRecovery(ctx); err != nil {
 		return run, err
 	}

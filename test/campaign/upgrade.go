@@ -22,8 +22,6 @@ const (
 // runUpgrade upgrades the deployment under viewers that joined the previous version and never join again.
 func (r *runner) runUpgrade(ctx context.Context) error {
 	videoChannels := r.options.listVideoChannels()
-	r.startEncoders(ctx)
-	defer r.stopEncoders()
 	if err := r.waitForRecovery(ctx); err != nil {
 		return err
 	}
@@ -54,12 +52,21 @@ func (r *runner) runUpgrade(ctx context.Context) error {
 	if err == nil {
 		r.auditContent(ctx)
 		workload.Sleep(ctx, upgradePlayTime)
-		stopViewers()
-		r.stopEncoders()
-		// The next recovery must not count the last segments of these encoders.
-		workload.Sleep(ctx, settleTime)
 	}
 	return err
+}
+
+// restartEncoders follows runUpgrade, and adds the channels that the previous version lacked. The pause becomes filler, so it is recorded as a fault.
+func (r *runner) restartEncoders(ctx context.Context) {
+	publisher, stopTime := r.sandbox.ListNodes(record.RolePublisher)[0], r.recorder.GetTime()
+	r.stopEncoders()
+	// The recovery must not count the last segments of the stopped encoders.
+	workload.Sleep(ctx, settleTime)
+	r.startEncoders(ctx)
+	pause := record.Interval{Start: stopTime, End: r.recorder.GetTime()}
+	r.recorder.Update(func(run *record.Record) {
+		run.Faults = append(run.Faults, record.Fault{Interval: pause, Applied: pause, Kind: record.FaultEncoderEnd, Node: publisher.Name, Role: publisher.Role})
+	})
 }
 
 func (r *runner) runUpgradeViewers(ctx context.Context) {
