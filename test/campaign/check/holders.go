@@ -54,7 +54,7 @@ func (c *checker) checkTakeovers() {
 	}
 }
 
-// checkVacancies requires that no address is without a holder for maxTakeoverTime, while at most one edge and one steering node are faulty.
+// checkVacancies requires that no address is without a holder for maxTakeoverTime, while at most one node of each role is faulty.
 // Each interruption of the replies is a case, and so is the end of the run.
 func (c *checker) checkVacancies() {
 	var endTime time.Duration
@@ -72,9 +72,7 @@ func (c *checker) checkVacancies() {
 
 func (c *checker) checkVacancy(owner string, period record.Interval) {
 	faults := c.listFaults(period)
-	if hasRepeatedRole(faults) || c.lacksSteeringQuorum(owner, faults) || slices.ContainsFunc(faults, func(fault record.Fault) bool {
-		return fault.IsRegional || fault.Role != record.RoleEdge && fault.Role != record.RoleSteering
-	}) {
+	if hasRepeatedRole(faults) || c.lacksSteeringQuorum(owner, faults) || slices.ContainsFunc(faults, func(fault record.Fault) bool { return fault.IsRegional }) {
 		return
 	}
 	c.CaseCounts[Vacancy]++

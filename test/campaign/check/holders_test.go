@@ -46,6 +46,7 @@ func TestVacancyIsExcusedOnlyByTooManyFaults(t *testing.T) {
 		"2 s":                 {"edge-1", 300, []record.Fault{flush}, 0},
 		"over 2 s":            {"edge-1", 301, []record.Fault{flush}, 1},
 		"without a fault":     {"edge-1", 301, nil, 1},
+		"a shield's fault":    {"edge-1", 301, []record.Fault{flush, {Interval: period, Kind: record.FaultKill, Node: "shield-1", Role: record.RoleShield}}, 1},
 		"until the end":       {"edge-1", 500, []record.Fault{flush}, 1},
 		"two edges":           {"edge-1", 301, []record.Fault{flush, {Interval: period, Kind: record.FaultRuleFlush, Node: "edge-3", Role: record.RoleEdge}}, 0},
 		"two of five voters":  {"edge-1", 301, []record.Fault{steeringStop, edgeStop}, 1},

@@ -53,11 +53,7 @@ func (c *checker) checkUnnumberedUploads() {
 
 // listEncoderSegments returns the renditions and tracks of upload that are not gaps, filler, deferred or empty subtitles.
 func listEncoderSegments(upload record.Upload) []record.Rendition {
-	// The publisher does not mark the WebVTT file that it generates as filler.
-	const emptyWebVTTLength = len("WEBVTT\n\n")
-	upload.Tracks = slices.DeleteFunc(slices.Clone(upload.Tracks), func(track record.Track) bool {
-		return track.IsFiller || track.IsDeferred || track.Length <= emptyWebVTTLength
-	})
+	upload.Tracks = slices.DeleteFunc(slices.Clone(upload.Tracks), func(track record.Track) bool { return !track.HasMedia() })
 	return upload.ListSegments()
 }
 

@@ -135,6 +135,13 @@ type Track struct {
 	Rendition
 }
 
+// HasMedia reports whether t is not a gap, filler, deferred or empty subtitles.
+func (t Track) HasMedia() bool {
+	// The publisher does not mark the WebVTT file that it generates as filler.
+	const emptyWebVTTLength = len("WEBVTT\n\n")
+	return !t.IsFiller && !t.IsDeferred && t.Length > emptyWebVTTLength
+}
+
 // Rendition is one segment of an upload. A Length of 0 is a gap.
 type Rendition struct {
 	Bitrate int64

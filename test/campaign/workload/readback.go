@@ -21,6 +21,8 @@ var errWrongAnswer = errors.New("wrong answer")
 // ReadBack asks every replica for the bytes of the acknowledged uploads in the replay window, and an edge for their timeline entries.
 func (w *Workload) ReadBack(ctx context.Context) {
 	uploads := w.ListAcknowledged(w.recorder.GetTime() - w.deployment.Origin.Retention)
+	var allUploads []record.Upload
+	w.recorder.Update(func(run *record.Record) { allUploads = slices.Clone(run.Uploads) })
 	retryContext, cancel := context.WithTimeout(ctx, readbackTimeout)
 	defer cancel()
 	readAll := func(source string, read func(record.Upload) error) {
@@ -36,7 +38,9 @@ func (w *Workload) ReadBack(ctx context.Context) {
 	var readers sync.WaitGroup
 	for _, origin := range w.deployment.Origins {
 		readers.Go(func() {
-			readAll(origin.Name, func(upload record.Upload) error { return w.readSegments(ctx, origin.Address, upload) })
+			readAll(origin.Name, func(upload record.Upload) error {
+				return w.readSegments(ctx, origin.Address, upload, listRequiredSegments(upload, allUploads))
+			})
 		})
 	}
 	playlists := map[string][]playlistEntry{}
@@ -66,14 +70,40 @@ func Retry(ctx context.Context, function func() error) error {
 	}
 }
 
-func (w *Workload) readSegments(ctx context.Context, address string, upload record.Upload) error {
+// listRequiredSegments returns the segments of saved, without filler whose media was being uploaded before saved was acknowledged.
+// The origin can have merged the two before it numbered the entry, which then never lists that filler.
+func listRequiredSegments(saved record.Upload, uploads []record.Upload) []record.Rendition {
+	saved.Renditions, saved.Tracks = slices.Clone(saved.Renditions), slices.Clone(saved.Tracks)
+	for _, late := range uploads {
+		if late.Candidate == "" || late.Candidate != saved.Candidate || late.Time > saved.Time || len(late.Renditions) != len(saved.Renditions) || len(late.Tracks) != len(saved.Tracks) {
+			continue
+		}
+		for index, rendition := range late.Renditions {
+			if saved.Renditions[index].IsFiller && rendition.Length > 0 && !rendition.IsFiller {
+				saved.Renditions[index].Length = 0
+			}
+		}
+		for index, track := range late.Tracks {
+			if !saved.Tracks[index].HasMedia() && track.HasMedia() {
+				saved.Tracks[index].Length = 0
+			}
+		}
+	}
+	return saved.ListSegments()
+}
+
+// readSegments accepts status 410 only for a segment of upload that is not in required.
+func (w *Workload) readSegments(ctx context.Context, address string, upload record.Upload, required []record.Rendition) error {
 	for _, rendition := range upload.ListSegments() {
 		data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v3/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
 			address, rendition.Digest, upload.Channel, upload.Sequence, rendition.Length))
-		if response, isResponse := errors.AsType[*statusError](err); isResponse && (response.status == http.StatusNotFound || response.status == http.StatusGone) {
-			return fmt.Errorf("%w: %w", errWrongAnswer, err)
-		} else if err != nil {
-			return err
+		switch response, isResponse := errors.AsType[*statusError](err); {
+		case isResponse && response.status == http.StatusGone && !slices.Contains(required, rendition):
+			continue
+		case isResponse && (response.status == http.StatusNotFound || response.status == http.StatusGone):
+			return fmt.Errorf("%w for %+v: %w", errWrongAnswer, rendition, err)
+		case err != nil:
+			return fmt.Errorf("%+v: %w", rendition, err)
 		}
 		if digest := computeDigest(data); digest != rendition.Digest {
 			return fmt.Errorf("%w: digest is %s, expected %s", errWrongAnswer, digest, rendition.Digest)
