@@ -8,4 +8,4 @@
 - **Rejected.** Appending the whole segment after the short one repeats frames, which an exact takeover must not do.
 - **Cost.** The last fraction of a single locked encoder's stream is on air with the end, 12 s after it by default, instead of 5 s. Two locked encoders that end together release it at once.
 - **Limit.** A standby that first uploads after the end begins the next stream, and that segment is [missed media](bug-backlog-stays-out-of-replay.md). So it is if the short segment had no `EXT-X-ENDLIST`, because nothing then shows that the encoder has stopped.
-- **Tests.** `TestShortLastSegmentWaitsForAnUnknownLockedStandby`, `TestUnknownLockedStandbyWithALongDelayReplacesAShortSegment` and `TestShortLastSegmentWaitsOnlyForTheEnd`. `TestCommandsOfVersion7KeepTheirOutcomes` pins the previous rules.
+- **Tests.** `TestShortLastSegmentWaitsForAnUnknownLockedStandby`, `TestUnknownLockedStandbyWithALongDelayReplacesAShortSegment` and `TestShortLastSegmentWaitsOnlyForTheEnd`. `TestCommandsOfVersion7KeepTheirOutcomes` pins the previous rules. `TestWholeSegmentAfterItsAppendedBeginningIsMissedMedia` has the expected failure for a segment without that tag.

@@ -99,7 +99,7 @@ A model that wrote none of these changes read each beside its former version.
 | The stream of `TestInventedRewindNamesOnTheCDNAreRefusedAndSpareThoseInUse` lasts 3 hours instead of 10 minutes (978a7a66). | As strict. A playlist now costs what it lists, so the same names need a longer stream to exceed the budget. |
 | The tests of 31e89f08, a6bc909a, 406effa7, 6d6e5506, 4e63e077, 5a390ba6, 8d3f9d59, 63a9a81d, a8242942, 98efde8a, 0293bdd9 and d7017e24 | They are new, or as strict. Three on real processes skip on a busy machine. |
 | Campaign: a gap at a failover is left to `absence`. | As strict. The limit of 5 s still applies, and `absence` judges every such skip. |
-| Campaign: `vacancy` excuses a steering node's address while two machines are stopped. | It also excused the addresses of the other region, and no longer does. It cannot tell which of a region's edges votes. |
+| Campaign: `vacancy` excuses a steering node's address while two machines are stopped. | It also excused the addresses of the other region, and no longer does. It cannot tell which of a region's edges votes. Any fault of a shield, replica or publisher excused every vacancy, and no longer does. |
 | Campaign: a drain may fail in a region without room. | It excused any error, such as an unreachable or restarted edge. Now it excuses only viewers that remain. |
 | `test/takeover/players.py` holds SYNs for 0.45 s around a fault in mid-segment. | A narrower workload: those trials no longer meet a connection without a response. That bug has the expected failure `takeover-resets-unanswered-handshake`, and the trials between segments have no hold. |
 | The expected failures for surround Opus, the target duration and subtitles beside AES-128 | Each asks for the right result, and fails at any other symptom. |
@@ -128,5 +128,11 @@ The model did not restore the wait. No promise asks for it, and it would add 2 s
 | Campaign: pages | No `order` for the requests of hls.js | It repeats them by design. `picture` checks what is shown. |
 | `test/hosts` | A start up to 20 segments old, a minute for a read, and any skip as `late` | Its segments last 250 ms, and it shares its cores. The campaign checks the times. |
 | Benchmarks | A slow failover while no steering node is alive | The guarantees exclude it. |
+| Benchmarks | The wait of a built-in player without Content Steering while its whole region is dead. A notice that only an application's code sees counts as an answer. A viewer without an edge has no lag, and a late generator makes a run invalid. | The player has no other URL. `failover` judges a viewer without an edge. |
+| The short campaign, and tests of takeovers | A skip on a busy machine, without `-idle-machine` | The stage `timing` has that flag. |
+| The player matrix | A failure that a plain web server shows too, or its freeze plus 2 s; 7 s at a gap or restart. On DASH, 10 s at a silent edge, and no trial of ffmpeg and VLC at the faults that stop them | Those are the players' limits, which the guides list. |
+| `RandomFaults` | A second copy as missed media after a loss, once the first has expired | [The origin has forgotten the session](origin-loss.md). |
+| The encoders' oracles | More skew around a late first file. Frames that are only missed media count as saved. | [The publisher cannot see that delay](bug-estimates-discard-media.md#what-the-oracles-still-allow). |
+| Large tests of relays | No race detector | [It crashed in them](shield-tree.md). |
 
 The other changed assertions are as strict.

@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
+)
 
 func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 	w := newBenchWorkspace(t, smallScenario)
@@ -44,4 +49,15 @@ func TestIngestUsesClearTextOnlyOnALoopbackOrPrivateAddressUnlessAllowed(t *test
 			t.Errorf("%+v got the error %v", c, err)
 		}
 	}
+}
+
+// A refusal would stop the released deployments whose encoders use a private network.
+func TestIngestOnAPrivateAddressNeedsTLSOrConsent(t *testing.T) {
+	t.Setenv(clearTextVariable, "")
+	testutil.ExpectFailure(t, "private-ingest-is-clear-text", "clear text", func() error {
+		if flags := (listenFlags{address: "10.0.0.1:8080"}); flags.checkSource(newPublishCommand()) == nil {
+			return errors.New("the publisher listens on 10.0.0.1 in clear text")
+		}
+		return nil
+	})
 }

@@ -121,6 +121,12 @@ func TestWholeSegmentAfterItsAppendedBeginningIsMissedMedia(t *testing.T) {
 		testutil.RequireValue(a.Submit(origin.Context(), short))
 		time.Sleep(time.Second)
 		b.submitLabels("b1", "b2", "b3")
-		origin.requireLabels("a0 a1 b2 b3 missed b1")
+		testutil.ExpectFailure(origin, "takeover-skips-rest-of-short-segment", "^got a0 a1 b2 b3 missed b1,", func() error {
+			time.Sleep(time.Minute)
+			if actual := formatLabels(origin.listLabels(), origin.listMissed()); actual != "a0 b1 b2 b3" {
+				return fmt.Errorf("got %s, expected b1 in place of a1", actual)
+			}
+			return nil
+		})
 	})
 }

@@ -110,6 +110,7 @@ func TestBurstThatIsDatedByItsArrivalIsKept(t *testing.T) {
 func TestLaterInputWithTheSameTimestampsIsKept(t *testing.T) {
 	l := newTestLog(t)
 	l.uploadRuns(l.scheduleRun("a", 1, 10, 0, lockTo(0)), l.scheduleRun("b", 1, 12, 24*second, lockTo(0)))
+	testutil.ExpectFailure(t, "new-input-is-taken-for-standby", "^b1 is covered", func() error { return l.checkState("b1", upload.StateAppended) })
 	l.requireLabels("match", formatRun("a", 1, 10)+" | b11 b12")
 	l.requireCopies(formatRun("b", 1, 10))
 }
