@@ -87,6 +87,8 @@ type Segment struct {
 	Stall time.Duration
 	// ProgramTime is the wall-clock time of the first frame, for Options.StartTime.
 	ProgramTime time.Time
+	// LiveDistance is the media time from the first frame to the live point at the segment's arrival, as in Options.ReplayOffset.
+	LiveDistance time.Duration
 	Program
 }
 
@@ -267,7 +269,7 @@ func convertSegment(event *viewer.Event, epoch time.Time) Segment {
 		Sequence: event.Sequence, Data: event.Data, Digest: event.Digest, Container: convertContainer(event.Container),
 		InitLength: event.InitLength, Discontinuity: event.Discontinuity, Bitrate: event.Bitrate,
 		Duration: event.Duration, PlayAt: epoch.Add(event.PlayAt), StartOffset: event.StartOffset, Speed: event.Speed, Stall: event.Stall,
-		ProgramTime: event.ProgramTime, Program: convertTags(event),
+		ProgramTime: event.ProgramTime, LiveDistance: event.LiveDistance, Program: convertTags(event),
 	}
 }
 

@@ -38,5 +38,6 @@ func (f *watchFlags) selectClip(hasEnd bool) error {
 		return errors.New("--to excludes --replay-for")
 	}
 	f.options.Download, f.settings.EndTime, f.settings.ClipDuration = true, f.end.StartTime, f.options.ReplayOffset-f.end.ReplayOffset
+	f.settings.ClipOffset = f.options.ReplayOffset
 	return nil
 }

@@ -121,6 +121,8 @@ type Event struct {
 	InitLength    int
 	Discontinuity uint32
 	ProgramTime   time.Time
+	// LiveDistance is the media time from the segment's start to the end of the newest known segment.
+	LiveDistance time.Duration
 	// SkippedTags holds the encoder's tags of earlier gaps and skipped segments, in an EventSegment and its first EventPart, or in an EventEnd.
 	SkippedTags []string
 	// DefersTags says that the host must ignore the tags in Data. They follow older ones, in the SkippedTags of a later segment.

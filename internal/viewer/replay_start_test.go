@@ -30,6 +30,20 @@ func TestReplayFromAFutureDateWaitsForIt(t *testing.T) {
 	})
 }
 
+func TestSegmentStatesItsDistanceToTheLivePoint(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.config.ReplayOffset = 10*segmentDuration - second
+		s.start()
+		s.runFor(3 * second)
+		if segments := s.listEvents(EventSegment); len(segments) == 0 || segments[0].LiveDistance != 10*segmentDuration {
+			t.Errorf("expected a first segment %s before the live point, got %+v", 10*segmentDuration, segments[:min(1, len(segments))])
+		}
+		s.finish()
+	})
+}
+
 func TestReplayThatBeginsInAGapStartsAtOnce(t *testing.T) {
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {

@@ -33,9 +33,9 @@ type Settings struct {
 	// ReplayDuration is the media duration after which a replay returns to live; 0 means never.
 	ReplayDuration time.Duration
 	// EndTime, unless zero, ends playback before the first segment from that time on. ClipDuration, unless 0, ends
-	// it that much media after the end of the first segment, because the clip can start anywhere within that one.
-	EndTime      time.Time
-	ClipDuration time.Duration
+	// it that much media after the position ClipOffset before the live point, at which the stream was asked to start.
+	EndTime                  time.Time
+	ClipDuration, ClipOffset time.Duration
 	// RequestedTracks holds the names or languages that the stream has asked for.
 	RequestedTracks map[client.TrackKind]string
 
@@ -90,8 +90,8 @@ func copyEvents(ctx context.Context, stream Stream, settings Settings) error {
 			err = recorder.writePart(&event)
 		case client.Segment:
 			err = recorder.writeSegment(&event)
-			segmentCount, progress.endTime = segmentCount+1, event.ProgramTime
-			progress.addMedia(event.Duration, 1)
+			segmentCount++
+			progress.addSegment(&event, settings.ClipOffset)
 			if playedDuration += event.Duration; settings.ReplayDuration > 0 && playedDuration >= settings.ReplayDuration {
 				stream.ReturnToLive()
 			}

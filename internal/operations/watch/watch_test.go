@@ -79,6 +79,28 @@ func TestSegmentCountAndReplayDuration(t *testing.T) {
 	}
 }
 
+func TestClipWithTwoOffsetsHasExactlyTheSegmentsBetweenThem(t *testing.T) {
+	// The segments begin 12, 10, 8 and 6 s before the live point of the request.
+	for _, test := range []struct {
+		from, to, liveAdvance time.Duration
+		expected              string
+	}{
+		{12 * time.Second, 10 * time.Second, 0, "a"}, {12 * time.Second, 8 * time.Second, 0, "ab"}, {11 * time.Second, 8 * time.Second, 0, "ab"},
+		{11 * time.Second, 7 * time.Second, 0, "abc"}, {10*time.Second + time.Millisecond, 8 * time.Second, 0, "ab"}, {12 * time.Second, 8 * time.Second, time.Minute, "abc"},
+	} {
+		stream := &fakeStream{}
+		for index, data := range []string{"a", "b", "c", "d"} {
+			segment := createSegment(uint64(1+index), data)
+			segment.LiveDistance = 12*time.Second - time.Duration(index)*segment.Duration + test.liveAdvance
+			stream.events = append(stream.events, segment)
+		}
+		var media bytes.Buffer
+		if err := Run(t.Context(), stream, Settings{Events: io.Discard, Media: &media, ClipOffset: test.from, ClipDuration: test.from - test.to}); err != nil || media.String() != test.expected {
+			t.Errorf("from %v to %v: wrote %q with error %v, expected %q", test.from, test.to, &media, err, test.expected)
+		}
+	}
+}
+
 func TestClipEndsWithoutWaitingForALaterSegment(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	for _, test := range []struct {
