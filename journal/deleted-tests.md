@@ -17,7 +17,7 @@ The verdicts are that model's reading, not a person's, and no mutation confirmed
 | `TestRemoveDatesAlsoRemovesDateRanges` | `TestChromiumGetsNeitherDatesNorDateRanges` |
 | `TestReplayPlaylistOmitsTheEndOfAnEarlierStream`, `TestReplayURLOfThePreviousReleaseKeepsTheNumbersOfTheOrigin` | `TestReplayURLOfThePreviousReleaseContinuesUpToTheStreamOfItsJoin`, `TestReplayURLWithoutAStreamKeepsTheNumbersOfTheOrigin` |
 | `TestReplayKeepsItsNumbersWhenLaterEndsExpire`, `TestReplayKeepsItsNumbersWhenTheNextStreamBegins`, `TestReplayKeepsTheNextStreamWhenItReturnsToItsFirstEdge`, `TestReplayOfATrackEndsWithTheViewersRenditionPlaylist`, `TestReplayOfAnotherRenditionEndsWithTheViewersEndedPlaylist` | A replay's URL names its stream. `TestEndedReplayStaysEndedOnEveryEdgeAndOnTheCDN` requires one listing for every edge, rendition and track. |
-| `TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd`, `TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers`, `TestLongCueIsRepeatedAfterAChangeOfRendition` | Long cues are divided, not repeated: `TestBrowserGetsALongLiveCueInPieces`, `TestPiecesOfALongCueAreNotRepeatedAfterAChangeOfRendition`. |
+| `TestBrowserGetsALongLiveCueUntilItHasPassedItsEnd`, `TestLongCueIsRepeatedAfterAChangeOfRendition` | Long cues are divided, not repeated: `TestBrowserGetsALongLiveCueInPieces`, `TestPiecesOfALongCueAreNotRepeatedAfterAChangeOfRendition`. |
 | `TestPrefixDisputesCongestionOnlyWhileItTakesMedia`, `TestPrefixesWithoutATransferDisputeNewCongestionForASegmentInterval` | `TestPrefixesWithoutMediaDoNotDelayACut`, `TestManyPrefixesThatBecomeCongestedTogetherNeedNotWaitForTheOthers` |
 | `TestReadmeListsEveryScript` | `TestPageOfKnownIssuesListsEveryScript` checks both directions. |
 | `TestStandbyUploadsNothingUntilItTakesOver` | A standby now uploads candidates. `TestStandbyUploadsEachSegmentOnce` requires the same timeline. |

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,48 @@ func TestBrowserGetsALongLiveCueInPieces(t *testing.T) {
 	} {
 		if actual := addSubtitles(newWindowPlayback(c.selected), newSegment(1), cueHeader+c.saved); actual != cueHeader+c.expected {
 			t.Errorf("got %q, expected %q", actual, cueHeader+c.expected)
+		}
+	}
+}
+
+func TestLongCueIsNotRepeatedUnderOtherTimestampsOrForOtherPlayers(t *testing.T) {
+	live, replay, spliced := selection{player: hlsformat.PlayerScript}, selection{player: hlsformat.PlayerScript}, newSegment(2)
+	spliced.Discontinuity, replay.StartSequence = 1, 1
+	remappedHeader := strings.Replace(cueHeader, ":0,", ":90,", 1)
+	if remappedHeader == cueHeader {
+		t.Fatalf("the header %q has no timestamp map", cueHeader)
+	}
+	for name, c := range map[string]struct {
+		selected selection
+		next     client.Segment
+		header   string
+	}{
+		"splice":        {live, spliced, cueHeader},
+		"skip":          {live, newSegment(3), cueHeader},
+		"timestamp map": {live, newSegment(2), remappedHeader},
+		"replay":        {replay, newSegment(2), cueHeader},
+		"other player":  {selection{}, newSegment(2), cueHeader},
+	} {
+		p := newWindowPlayback(c.selected)
+		addSubtitles(p, newSegment(1), cueHeader+longCue)
+		if actual := addSubtitles(p, c.next, c.header+shortCue); actual != c.header+shortCue {
+			t.Errorf("%s: got %q, expected the saved file", name, actual)
+		}
+	}
+}
+
+// The encoder's next cue can have the times and the text of one from before a splice, and is then another cue.
+func TestLongCueAfterASpliceOrUnderAnotherTimestampMapHasAllItsPieces(t *testing.T) {
+	const pieces = "00:00:01.000 --> 00:00:03.000\nLong\n\n00:00:03.000 --> 00:00:05.000\nLong\n\n"
+	for name, c := range map[string]struct {
+		discontinuity uint32
+		header        string
+	}{"splice": {1, cueHeader}, "timestamp map": {0, strings.Replace(cueHeader, ":0,", ":900000,", 1)}} {
+		p, next := newWindowPlayback(selection{player: hlsformat.PlayerScript}), newSegment(2)
+		next.Discontinuity = c.discontinuity
+		addSubtitles(p, newSegment(1), cueHeader+longCue)
+		if actual := addSubtitles(p, next, c.header+longCue); actual != c.header+pieces {
+			t.Errorf("%s: got %q, expected %q", name, actual, c.header+pieces)
 		}
 	}
 }
