@@ -4,7 +4,7 @@ A model that tested stock players independently found two symptoms. Shaka Player
 
 **Cause.** An outage adds one segment of media time, and the clock was fixed at the join. A join during one had the outage in its delay, which dash.js counts from the clock, and Shaka Player from the last segment.
 
-**Fix.** For a script player on an edge, `availabilityStartTime` follows the media once that is two segments behind, and the delay omits the same time. DASH forbids that change, so other players, and the CDN's shared MPD, keep the fixed clock.
+**Fix.** For a script player on an edge, `availabilityStartTime` follows the media once that is two segments behind, and the delay omits the same time. DASH forbids that change, so other players keep the fixed clock.
 The joining Shaka Player then started 22 s back, did not freeze, and was 5 s behind. The live button of dash.js froze for 0 s.
 `TestClockOfAScriptPlayerFollowsTheMediaThroughAnOutage` and `shaka_dash_join_in_outage_freezes_and_stays_behind` show it.
 
@@ -28,9 +28,11 @@ Both also show without the moved clock.
 
 ## A join during an outage on the CDN
 
-The CDN's MPD keeps the clock of the join, and its delay had the stream's lateness. That lateness serves one case: after a backlog, the clock must lie within the MPD, or dash.js waits until it does.
+The CDN's MPD kept the clock of the join, and its delay had the stream's lateness. That lateness serves one case: after a backlog, the clock must lie within the MPD, or dash.js waits until it does.
 A replay lists its whole stream, and `dvr` its window, so their clocks now omit it (`TestPulledMPDWithAReplayWindowOmitsAnOutageFromItsDelay`).
-The live window has six segments, and a join cannot know whether a backlog will follow, so there either Shaka Player after an outage or dash.js after a backlog would be wrong. That stays open.
+The live window has six segments, and a join cannot know whether a backlog will follow, so there either Shaka Player after an outage or dash.js after a backlog would be wrong.
+A script player's MPD now [has the moving clock on the CDN too](bug-dash-clock-behind-backlog.md) (`TestPulledMPDOfAJoinInAnOutageHasTheUsualDelay`).
+The live Shaka Player there then froze for 0 s instead of 13.4 s, and was 6 s behind instead of 24 s. video.js was 5 s behind instead of 11 s, and dash.js was unchanged, in one run each.
 
 ## The moving clock stays open
 

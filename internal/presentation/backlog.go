@@ -129,17 +129,18 @@ func (p *Presentation) measureLateness(index int) (lateness time.Duration, isKno
 // isContinuous reports whether neither the timestamps nor the dates step from first to second.
 // After a jump to just before such a step, hls.js and Shaka Player freeze again.
 func isContinuous(first, second *media.Entry) bool {
-	return first.Discontinuity == second.Discontinuity && !hasDateStep(first, second)
+	return first.Discontinuity == second.Discontinuity && !HasDateStep(first, second)
 }
 
-func hasDateStep(first, second *media.Entry) bool {
+// HasDateStep reports whether the date of second is at least half a target duration after the end of first, the entry before it.
+func HasDateStep(first, second *media.Entry) bool {
 	return !first.ProgramTime.IsZero() && second.ProgramTime.Sub(first.ProgramTime) >= first.Duration+first.TargetDuration/2
 }
 
 // ClipDateStep makes p begin with the last entry up to lastSequence at whose discontinuity the dates step forward, if it has one.
 func (p *Presentation) ClipDateStep(lastSequence uint64) {
 	for index := len(p.Entries) - 1; index > 0; index-- {
-		if previous, entry := p.Entries[index-1], p.Entries[index]; entry.Sequence <= lastSequence && entry.Discontinuity != previous.Discontinuity && hasDateStep(previous, entry) {
+		if previous, entry := p.Entries[index-1], p.Entries[index]; entry.Sequence <= lastSequence && entry.Discontinuity != previous.Discontinuity && HasDateStep(previous, entry) {
 			p.ClipStart(entry.Start)
 			return
 		}

@@ -169,6 +169,7 @@ func (s *server) selectMPD(placed *hlsformat.Multivariant, newest *media.Entry, 
 	default:
 		selection.Kind = dashformat.Live
 	}
+	selection.HasMovingClock = player == hlsformat.PlayerScript
 	selection.SetClock(now.Add(-missedDuration), newest, age-missedDuration, position)
 	return selection
 }

@@ -65,6 +65,16 @@ func TestDASHJoinRedirectsToTheSelectedMPD(t *testing.T) {
 	}
 }
 
+func TestOnlyTheMPDOfAScriptPlayerHasAMovingClock(t *testing.T) {
+	f := startDASHFixture(t, 30, media.ContainerFMP4, "")
+	for origin, expected := range map[string]bool{"https://example.test": true, "": false} {
+		response, _ := f.sendDASHJoin("?dvr=5m", "Origin", origin)
+		if actual := testutil.RequireValue(dashformat.ParseName(path.Base(response.Header.Get("Location")))); actual.HasMovingClock != expected {
+			t.Errorf("with Origin %q, HasMovingClock is %t, expected %t", origin, actual.HasMovingClock, expected)
+		}
+	}
+}
+
 func TestDASHJoinRewindsAStreamThatHasEnded(t *testing.T) {
 	for _, earlierCount := range []int{0, 5} {
 		t.Run(strconv.Itoa(earlierCount), func(t *testing.T) {

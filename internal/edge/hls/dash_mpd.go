@@ -99,7 +99,8 @@ func (h *Handler) serveMPD(ctx context.Context, r *mediaRequest) error {
 	header["Content-Type"], header["Cache-Control"] = []string{dashformat.ContentType}, []string{"max-age=1"}
 	encoder := viewerhttp.NewTextEncoder(header, r.Request)
 	now, clockLag := time.Now(), time.Duration(0)
-	if newest := r.getNewestEntry(); r.session != nil && r.player == hlsformat.PlayerScript { // DASH forbids a change of the clock, which other players may not follow.
+	// DASH forbids a change of the clock, which other players may not follow.
+	if newest := r.getNewestEntry(); r.session != nil && r.player == hlsformat.PlayerScript || r.session == nil && r.dash.selection.HasMovingClock {
 		clockLag = r.dash.selection.MeasureClockLag(now, newest, now.Sub(h.getSavedTime(r, newest)))
 	}
 	if text.summary.HasEnded { // A clock that a backlog has advanced must not return to before the playhead.
@@ -307,7 +308,7 @@ type sessionEnvelope struct {
 // getEnvelope lists this edge, and for a player that can fail over also the ticket's other edges and the CDNs.
 func (h *Handler) getEnvelope(r *mediaRequest) *dashformat.Envelope {
 	if r.session == nil {
-		return new(dashformat.Envelope)
+		return dashformat.NewPulledEnvelope(h.options.Edge.ListCDNs().FindPuller(r.Header), time.Now())
 	}
 	isLeaving := h.options.Edge.ShouldViewersMove()
 	if known := r.session.envelope.Load(); known != nil && known.host == r.Host && known.path == r.URL.Path && known.isLeaving == isLeaving {

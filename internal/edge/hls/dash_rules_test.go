@@ -231,15 +231,12 @@ func TestPulledMPDOfAJoinInAnOutageHasTheUsualDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newDASHEncoder(8).source)
 		time.Sleep(30 * time.Second)
-		newest, selection := edge.options.Timeline.ListRecent(testChannel)[7], dashformat.Selection{Kind: dashformat.Live}
+		newest, selection := edge.options.Timeline.ListRecent(testChannel)[7], dashformat.Selection{Kind: dashformat.Live, HasMovingClock: true}
 		selection.SetClock(time.Now(), newest, 30*time.Second, newest.GetEnd()-2*newest.TargetDuration)
 		delay := parseXMLDuration(parseMPD(edge.sendPull(testChannel + "/" + selection.FormatName()).Body.String()).Delay)
-		testutil.ExpectFailure(t, "shaka-dash-join-in-outage-on-cdn", "includes the outage", func() error {
-			if delay > 4*newest.TargetDuration {
-				return fmt.Errorf("the delay of %v, which Shaka Player counts from the last segment, includes the outage", delay)
-			}
-			return nil
-		})
+		if delay > 4*newest.TargetDuration {
+			t.Errorf("the delay of %v, which Shaka Player counts from the last segment, includes the outage", delay)
+		}
 	})
 }
 
@@ -322,8 +319,30 @@ func TestClockOfAPulledMPDReachesTheLivePointAfterABacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		encoder := newDASHEncoder(8)
 		edge := startEdgeWithCDN(t, encoder.source)
-		name := startBacklogAfterJoin(edge, encoder, dashformat.Selection{Kind: dashformat.Rewind, Start: time.Minute})
-		parsed := parseMPD(edge.sendPull(testChannel + "/" + name).Body.String())
-		testutil.ExpectFailure(t, "dash-js-stays-behind-backlog-on-cdn", "the clock is -", func() error { return checkClockAtLivePoint(edge, parsed) })
+		name := startBacklogAfterJoin(edge, encoder, dashformat.Selection{Kind: dashformat.Rewind, Start: time.Minute, HasMovingClock: true})
+		testutil.RequireSuccess(t, checkClockAtLivePoint(edge, parseMPD(edge.sendPull(testChannel+"/"+name).Body.String())))
+		fixed := testutil.RequireValue(dashformat.ParseName(name))
+		fixed.HasMovingClock = false
+		if actual := parseMPD(edge.sendPull(testChannel + "/" + fixed.FormatName()).Body.String()).StartTime; actual != dashformat.FormatTime(time.UnixMilli(fixed.StartUnixMillis)) {
+			t.Errorf("the clock of another player has moved to %s", actual)
+		}
+	})
+}
+
+func TestPulledMPDHasAClockThatEveryPlayerResolves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithCDN(t, newDASHEncoder(3).source)
+		name := edge.formatMPDName(dashformat.Live, 0, 0)
+		clocks := parseMPD(edge.sendPull(testChannel + "/" + name).Body.String()).Clocks
+		expected := edge.cdn.SignBaseURL("dash.clock", time.Now().Truncate(time.Hour).Add(2*time.Hour)) + dashformat.TimeFileName
+		if len(clocks) != 1 || clocks[0].URL != expected {
+			t.Fatalf("got the clocks %v, expected only %s", clocks, expected)
+		}
+		if actual := edge.sendPull("dash.clock/" + dashformat.TimeFileName).Body.String(); actual != dashformat.FormatTime(time.Now()) {
+			t.Errorf("the clock answers %q", actual)
+		}
+		if status := edge.sendPull("dash.clock/" + name).Code; status == http.StatusOK || media.ValidateChannelName("dash.clock") == nil {
+			t.Errorf("an MPD under the clock's signature has status %d, expected a refusal for a name that no channel can have", status)
+		}
 	})
 }

@@ -144,16 +144,3 @@ func TestPulledSubtitleSegmentHasTheLateCuesOfItsTime(t *testing.T) {
 		})
 	})
 }
-
-func TestPulledMPDHasAClockThatEveryPlayerResolves(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		edge := startEdgeWithCDN(t, newDASHEncoder(3).source)
-		parsed := parseMPD(edge.sendPull(testChannel + "/" + edge.formatMPDName(dashformat.Live, 0, 0)).Body.String())
-		testutil.ExpectFailure(t, "utc-timing-is-relative-on-cdn", "is relative", func() error {
-			if len(parsed.Clocks) == 1 && parsed.Clocks[0].URL == dashformat.TimeFileName {
-				return errors.New("the only UTCTiming is relative, which Media3 and GStreamer ignore")
-			}
-			return nil
-		})
-	})
-}

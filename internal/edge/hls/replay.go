@@ -31,7 +31,9 @@ func (h *Handler) buildReplayPlaylist(ctx context.Context, r *mediaRequest, rout
 	if (newest.IsEnd || h.store.mayLackEntries()) && position >= newest.GetEnd() {
 		return playlist, errStreamLate // Steering is ahead of this edge.
 	}
-	return hlsformat.NewReplayPlaylist(history, presentation.FindStart(history, position), presentation.FindPosition(history, route.LiveEnd-1), &r.file), nil
+	playlist = hlsformat.NewReplayPlaylist(history, presentation.FindStart(history, position), presentation.FindPosition(history, route.LiveEnd-1), &r.file)
+	playlist.HadEndedAtJoin = playlist.GetLastEntry().IsEnd && playlist.GetEnd() <= route.LiveEnd
+	return playlist, nil
 }
 
 // buildNamedReplayPlaylist returns the playlist that the name of r's file selects.

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxKeptDateStep is the longest step in the dates that Shaka Player does not close at a discontinuity.
+const maxKeptDateStep = time.Second
+
 // MatchDuration adjusts one of the last two segments of p, if the earlier of p and other is also the longer one. Shaka Player cuts an ended
 // playlist to the shorter track's duration before it aligns their dates, and then waits for ever for the end that it has cut off.
 func (p *Playlist) MatchDuration(other *Playlist) {
@@ -30,10 +33,16 @@ func (p *Playlist) removeOverlaps() {
 	if len(p.Items) < 2 {
 		return
 	}
-	last, shortened := p.Items[len(p.Items)-1], p.Items[len(p.Items)-2]
-	firstTime, _ := roundInterval(p.Items[0].GetProgramTime(), 0)
-	lastTime, lastDuration := roundInterval(last.GetProgramTime(), last.Duration)
-	if overlap := p.sumDurations() - lastDuration - lastTime.Sub(firstTime); overlap > 0 && overlap < shortened.Duration/2 {
+	var overlap time.Duration
+	for index, item := range p.Items[1:] {
+		previous := p.Items[index]
+		previousTime, previousDuration := roundInterval(previous.GetProgramTime(), previous.Duration)
+		programTime, _ := roundInterval(item.GetProgramTime(), 0)
+		if step := programTime.Sub(previousTime) - previousDuration; item.Period == previous.Period || step.Abs() <= maxKeptDateStep {
+			overlap -= step
+		}
+	}
+	if shortened := p.Items[len(p.Items)-2]; overlap > 0 && overlap < shortened.Duration/2 {
 		shortened.Duration -= overlap
 	}
 }

@@ -40,3 +40,15 @@ func TestShakaPlayerReachesTheEndOfMatchedPlaylists(t *testing.T) {
 		}
 	})
 }
+
+// Shaka Player closes the step of an outage at its discontinuity, so that step must not hide the overlap of another restart.
+func TestStepAtADiscontinuityHidesNoOverlap(t *testing.T) {
+	audio := &Playlist{TargetDuration: 2 * time.Second}
+	for index, millis := range []int64{0, 1997, 16000, 18000} {
+		entry := &media.Entry{Program: media.Program{ProgramTime: time.UnixMilli(millis)}}
+		audio.Items = append(audio.Items, Item{Segment: &presentation.Segment{Entry: entry, Period: uint32(index / 2), Interval: presentation.Interval{Duration: 2 * time.Second}}})
+	}
+	if audio.MatchDuration(audio); audio.sumDurations() != 7997*time.Millisecond {
+		t.Errorf("the durations sum to %v, expected 7.997s", audio.sumDurations())
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/presentation/mpd"
+	"github.com/bolero-sports/spillway/internal/protocol/overflow"
 )
 
 // ContentType is the media type of an MPD.
@@ -24,10 +25,17 @@ const (
 	timeLayout  = "2006-01-02T15:04:05.000Z"
 )
 
+const (
+	// clockDirectory is not a valid channel name, so its signature gives access to no media.
+	clockDirectory = "dash.clock"
+	// clockURLLifetime is the least time for which that signature is valid.
+	clockURLLifetime = time.Hour
+)
+
 // Pathway is an edge or a CDN that has a viewer's files under BaseURL.
 type Pathway struct{ ID, BaseURL string }
 
-// Envelope is the text around the periods that names one viewer's pathways. The zero value has none, and suits a CDN.
+// Envelope is the text around the periods that names one viewer's pathways.
 type Envelope struct {
 	baseURLs, clocks, steering string
 	// locations has the beginning of each Location element, up to the name of the MPD.
@@ -47,6 +55,15 @@ func NewEnvelope(pathways []Pathway, steeringURL string) (e Envelope) {
 		e.steering = `<ContentSteering defaultServiceLocation="` + html.EscapeString(pathways[0].ID) + `">` + html.EscapeString(steeringURL) + "</ContentSteering>\n"
 	}
 	return e
+}
+
+// NewPulledEnvelope returns the envelope that all viewers on cdn share at now. It has no pathway, because their URLs are signed for each viewer.
+// The URL of its clock has a signature of its own. cdn is nil if a reload has just removed it.
+func NewPulledEnvelope(cdn *overflow.CDN, now time.Time) *Envelope {
+	if cdn == nil {
+		return &Envelope{clocks: formatUTCTiming("")}
+	}
+	return &Envelope{clocks: formatUTCTiming(html.EscapeString(cdn.SignBaseURL(clockDirectory, now.Truncate(clockURLLifetime).Add(2*clockURLLifetime))))}
 }
 
 // RepeatFirstLocation keeps a player that takes the last Location, as Media3 does before 1.11, on the first pathway.
@@ -126,12 +143,7 @@ func (e *Envelope) FormatPrefix(selection Selection, summary *mpd.Summary, progr
 }
 
 // FormatSuffix returns the text between the periods and Footer.
-func (e *Envelope) FormatSuffix() string {
-	if e.clocks == "" { // The URLs on a CDN are signed for each viewer, so a shared MPD can have only relative ones.
-		return formatUTCTiming("")
-	}
-	return e.clocks + e.steering
-}
+func (e *Envelope) FormatSuffix() string { return e.clocks + e.steering }
 
 // FormatTime returns an xs:dateTime.
 func FormatTime(value time.Time) string { return value.UTC().Format(timeLayout) }

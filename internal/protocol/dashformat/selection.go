@@ -31,6 +31,9 @@ const (
 // clockPrecision is that of a Selection's clock, so that the viewers on a CDN share few MPDs.
 const clockPrecision = 100 * time.Millisecond
 
+// movingClockMarker is below clockPrecision, so no Delay has it otherwise.
+const movingClockMarker = time.Millisecond
+
 const finalSuffix = "_final"
 
 // Kind is the part of a channel that an MPD lists.
@@ -61,6 +64,9 @@ type Selection struct {
 	NextPeriod uint32
 	// RenditionCount, unless 0, omits the higher renditions, except the lowest of each video codec.
 	RenditionCount int
+	// HasMovingClock lets the CDN's MPD follow MeasureClockLag, as an edge does for a script player. A pull does not show the player.
+	// In the name it adds movingClockMarker to Delay, which an edge of the previous release accepts.
+	HasMovingClock bool
 	// IsFinal makes the MPD of an ended stream static. No browser player ends a dynamic MPD. They get this name last, because dash.js requests
 	// no further segment of a static one, and Shaka Player shifts its periods unless a dynamic one has had the duration.
 	IsFinal bool
@@ -106,8 +112,11 @@ func (s *Selection) MeasureClockLag(now time.Time, newest *media.Entry, age time
 
 // FormatName returns the file name of the MPD.
 func (s *Selection) FormatName() string {
-	name := []byte(s.Kind)
-	for _, number := range [...]int64{s.StartUnixMillis, s.Delay.Milliseconds(), s.Start.Milliseconds(), s.End.Milliseconds() + int64(s.NextPeriod), int64(s.RenditionCount)} {
+	name, delay := []byte(s.Kind), s.Delay
+	if s.HasMovingClock {
+		delay += movingClockMarker
+	}
+	for _, number := range [...]int64{s.StartUnixMillis, delay.Milliseconds(), s.Start.Milliseconds(), s.End.Milliseconds() + int64(s.NextPeriod), int64(s.RenditionCount)} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}
 	if s.IsFinal {
@@ -130,6 +139,9 @@ func ParseName(name string) (*Selection, error) {
 	s := &Selection{
 		Kind: Kind(fields[0]), StartUnixMillis: numbers[0], Delay: toDuration(numbers[1]), Start: toDuration(numbers[2]),
 		RenditionCount: int(min(numbers[4], media.MaxRenditionCount)), IsFinal: isFinal,
+	}
+	if s.HasMovingClock = s.Delay%clockPrecision == movingClockMarker; s.HasMovingClock {
+		s.Delay -= movingClockMarker
 	}
 	if s.Kind == Rewind {
 		s.NextPeriod = uint32(numbers[3])

@@ -39,6 +39,8 @@
 // changes to another container, and between synthetic and real media.
 // A start inside a gap moves to the media after it. Shaka Player never ends if the earlier of audio
 // and video is also the longer, so for a script player the audio's last EXTINF then evens out their durations.
+// If the stream has ended before the join, or in a clip, a script player also gets a discontinuity at each step in the dates,
+// except with fMP4 or subtitles. The name of such a replay on the CDN is replay-FIRST-LAST-1-1.
 //
 //   - replay.m3u8?replay=OFFSET&live_end=TIME: The stream at the media time TIME minus OFFSET, and any later ones that began
 //     before TIME.

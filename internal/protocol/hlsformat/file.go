@@ -15,6 +15,9 @@ import (
 
 const initPrefix, withInitPrefix, replayPrefix, channelPrefix, clipPrefix = "init-", "with-init-", "replay-", "channel-", "clip-"
 
+// endedSuffix is File.HadEndedAtJoin in a name. An edge of the previous release reads it as an old JoinTime, and redirects to the name without it.
+const endedSuffix = "-1-1.m3u8"
+
 // Scope is what the name of a replay playlist selects.
 type Scope uint8
 
@@ -47,6 +50,8 @@ type File struct {
 	Epoch int64
 	// JoinTime, unless 0, is the Unix time of the join of a player that needs that window only to start.
 	JoinTime int64
+	// HadEndedAtJoin is as in Options. It excludes Epoch and JoinTime.
+	HadEndedAtJoin bool
 	// ClipStart and ClipEnd are whole milliseconds.
 	ClipStart, ClipEnd time.Duration
 	// RewindDuration and NextPeriod are those of a RewindPlaylist, as in Route.
@@ -94,6 +99,9 @@ func ParseFile(directory, name string) (file File, ok bool) {
 	if rest, hasPrefix := strings.CutPrefix(name, replayPrefix); hasPrefix {
 		file.Playlist, file.Scope = ReplayPlaylist, ScopeStream
 		_, _ = fmt.Sscanf(rest, "%d-%d-%d-%d", &file.Number, &file.LiveDiscontinuity, &file.Epoch, &file.JoinTime) // After an invalid number the names differ.
+		if file.Epoch == 1 && file.JoinTime == 1 {
+			file.Epoch, file.JoinTime, file.HadEndedAtJoin = 0, 0, true
+		}
 		return file, name == file.formatReplayName()
 	}
 	if name, file.IsInit = strings.CutPrefix(name, initPrefix); !file.IsInit {
@@ -237,6 +245,8 @@ func (f *File) formatReplayName() string {
 		return fmt.Sprintf("%s%d-%d.m3u8", clipPrefix, f.ClipStart.Milliseconds(), f.ClipEnd.Milliseconds())
 	case f.Scope != ScopeStream:
 		return string(ReplayPlaylist)
+	case f.HadEndedAtJoin:
+		return fmt.Sprintf("%s%d-%d%s", replayPrefix, f.Number, f.LiveDiscontinuity, endedSuffix)
 	case f.Epoch == 0:
 		return f.FormatSharedReplayName()
 	case f.JoinTime == 0:

@@ -17,6 +17,8 @@ type Options struct {
 	// HasSegmentVersions adds SegmentVersionParameter to the URI of each segment.
 	HasSegmentVersions bool
 	IsClip             bool
+	// HadEndedAtJoin is set for a replay whose player has never been listed the running stream. IsClip implies it.
+	HadEndedAtJoin bool
 	hlsplaylist.Reload
 }
 
@@ -101,6 +103,7 @@ func (p *MediaPlaylist) buildPlaylist() *hlsplaylist.Playlist {
 		}
 	}
 	p.assignTags(items)
+	p.markDateSteps(items)
 	if p.Track.TrackID == "" {
 		playlist.HeadTags = string(AppendEarlierDateRanges(nil, p.DateRangeEntries, p.Entries[0].Sequence, p.Entries[0].GetProgramTime()))
 		if p.Profile == ProfileChromium {

@@ -91,6 +91,7 @@ func (m *Multivariant) SetCDNs(cdns overflow.List, directory string, endTime tim
 // SetPlayer omits the pathways that player cannot use.
 func (m *Multivariant) SetPlayer(player Player) {
 	m.player = player
+	m.replayFile.HadEndedAtJoin = m.replayFile.HadEndedAtJoin && player.GetProfile(m.IsBlocking) == ProfileScript
 	if player.IsPinned() && m.replayFile.Scope == ScopeStream {
 		// Its playhead counts from the entry at which it really starts, even if ReplayOffset reaches further back.
 		m.ReplayOffset = m.LiveEnd - m.replayPosition

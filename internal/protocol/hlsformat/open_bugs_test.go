@@ -65,10 +65,10 @@ func TestMultivariantPlaylistFollowsTheRulesOfHLS(t *testing.T) {
 }
 
 // Shaka Player puts each segment at its date, unless a discontinuity precedes it, and ends at the sum of the durations.
-func TestShakaPlayerReachesTheEndOfAReplayWithAnOutage(t *testing.T) {
+func TestShakaPlayerReachesTheEndOfAnFMP4ReplayWithAnOutage(t *testing.T) {
 	entries := listEntriesWithAudio()
 	entries[2].ProgramTime = entries[2].ProgramTime.Add(12 * time.Second)
-	playlist := MediaPlaylist{Presentation: presentation.New(entries), Kind: ReplayPlaylist, Options: Options{Profile: ProfileScript}}
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Kind: ReplayPlaylist, Options: Options{Profile: ProfileScript, HadEndedAtJoin: true}}
 	playlist.MarkEnded()
 	text := string(playlist.Render())
 	testutil.ExpectFailure(t, "shaka-cuts-ended-replay-after-outage", `step by 12s`, func() error {

@@ -12,7 +12,8 @@ import (
 // Steering names one stream, unless it has not found the end of the first.
 func NewReplayPlaylist(history []*media.Entry, firstIndex, lastIndex int, file *File) MediaPlaylist {
 	return MediaPlaylist{
-		Presentation: presentation.SelectStreams(history, min(firstIndex, lastIndex), lastIndex), Track: file.Track, Kind: ReplayPlaylist, Options: Options{Profile: file.Profile},
+		Presentation: presentation.SelectStreams(history, min(firstIndex, lastIndex), lastIndex), Track: file.Track, Kind: ReplayPlaylist,
+		Options: Options{Profile: file.Profile, HadEndedAtJoin: file.HadEndedAtJoin},
 	}
 }
 
@@ -56,6 +57,7 @@ func (m *Multivariant) SetReplayStream(entries []*media.Entry, newest *media.Ent
 		m.Recent = nil
 	}
 	m.replayFile = File{Scope: ScopeStream, Number: uint64(first.Discontinuity), LiveDiscontinuity: first.Discontinuity}
+	m.replayFile.HadEndedAtJoin = stream.GetLastEntry().IsEnd && !excludesDateStepMarks(first)
 	m.replayPosition, m.replayStart = first.Start+first.Duration/2, max(first.Start, m.LiveEnd-m.ReplayOffset)
 	if stream.HasEnded() {
 		m.unlistedDuration = m.LiveEnd - stream.GetEnd()
