@@ -131,6 +131,11 @@ func (r *mediaRequest) clipToPlayhead(playlist *hlsformat.MediaPlaylist, route h
 	} else if r.player == hlsformat.PlayerChromium {
 		// The first reload must have a new entry too.
 		playlist.ClipEnd(r.getReplayPlayhead(position), media.MaxLiveLagSegments+1)
+		// On a long path the player is slower than that clock, and one track can be listed further than the other.
+		listedSequence := r.session.getListedSequences()[min(len(r.file.TrackID), 1)]
+		if index := slices.IndexFunc(playlist.Entries, func(entry *media.Entry) bool { return entry.Sequence == listedSequence }); index >= 0 {
+			playlist.ClipEnd(playlist.Entries[index].Start, 1+countAddedEntries(playlist.Entries[index+1:], playlist.Track, listedSequence))
+		}
 	}
 	if r.player == hlsformat.PlayerChromium {
 		r.session.replayClock.recordListing(playlist.GetLastEntry())

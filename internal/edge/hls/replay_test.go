@@ -222,6 +222,32 @@ func TestReplayOfChromiumBeginsWithAShortPlaylist(t *testing.T) {
 	})
 }
 
+// On a long path, the player's requests take longer than the media that they bring.
+func TestReplayOfChromiumAddsNoMoreFilesToEitherTrackThanItTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, audio := feedtest.NewSource(), media.Track{Name: "en", Container: media.ContainerMPEGTS}
+		for range 60 {
+			source.Append(media.Entry{
+				Channel: testChannel, Duration: feedtest.SegmentDuration, TargetDuration: feedtest.SegmentDuration, Container: media.ContainerMPEGTS,
+				Renditions: []media.Rendition{{Bitrate: testBitrates[0]}}, Program: media.Program{Tracks: []media.Track{audio}},
+			}, []byte("video"), []byte("audio"))
+		}
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket, lastSequences := edge.issueTicket(), map[string]uint64{}
+		for range 6 {
+			for _, directory := range []string{"0", presentation.FormatTrackID(&audio)} {
+				last := findLastSequence(edge.getText(ticket, directory+"/replay.m3u8?replay=116s&live_end=120s", chromiumFields...))
+				if previous, isReload := lastSequences[directory]; isReload && (last <= previous || last > previous+maxAddedFileCount) {
+					t.Fatalf("the playlist of %s has grown from %d to %d, expected 1 to %d new files", directory, previous, last, maxAddedFileCount)
+				}
+				lastSequences[directory] = last
+				edge.expectStatus(ticket, fmt.Sprintf("%s/%d.ts", directory, last-2), http.StatusOK)
+				time.Sleep(3700 * time.Millisecond)
+			}
+		}
+	})
+}
+
 func TestReplayOfChromiumFromTheOldestEntryAdvancesInRealTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestSource(20, media.ContainerMPEGTS)
