@@ -22,7 +22,7 @@ Batches were first charged like other control messages. An idle session's rate i
 
 **A second loss.** With real processes, the gateway still lost the tag of the segment before the skip: the segments after it displaced it from the playlist between two reloads. Tags that no playlist has listed now move to the first listed segment.
 
-**Cost.** Completeness, order and prompt playback together make live tags late while a backlog lasts.
+**Cost.** Completeness, order and prompt playback together make live tags late while a backlog lasts. `TestLiveTagsAreOnTimeAfterALongSkip` is expected to fail.
 
 **At the end of a stream** the remaining tags had no segment, and came with the next stream. The end now waits for the last batch, and carries them.
 `client.End.Tags` is a string, because a slice would make comparisons of that event panic.

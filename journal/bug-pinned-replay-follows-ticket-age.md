@@ -13,7 +13,7 @@ A pinned player ignores `EXT-X-START`, so its first playlist ends three entries 
 | A restart made a paused Chromium skip its whole pause, 23 to 28 s. | The next process dropped an idle session's checkpoint, with its playhead. | It keeps the playhead. | 6 and 8 s, as without a restart |
 
 A model that tested these fixes found an older one: at a round trip of 300 ms or more, Chromium's separate audio jumped 2 s ahead. The player started 6 s after its join, and skipped to the last three files of a reload.
-The playhead now counts from the request for the replay's first segment. At 400 ms the sound then stayed in step (one run). At 600 ms it still shifts, which was not traced.
+The playhead now counts from the request for the replay's first segment. At 400 ms the sound then stayed in step (one run). At 600 ms it still shifted, [for another reason](bug-chromium-replay-shifts-sound-on-long-path.md).
 
 ## The join's age
 

@@ -15,7 +15,13 @@ the HEVC variant of another pathway at a move. Shaka Player 5.3 ignores a tag wi
 |---|---|
 | A `PATHWAY-ID` that names no pathway | video.js would exclude every variant. |
 | No HEVC variant for script players | hls.js and Shaka Player decode it where the browser can. |
+| HEVC only on the first pathway | By its source, video.js would keep that variant excluded. Every player that decodes HEVC would lose its failover. |
+| A `PATHWAY-ID` from an empty `EXT-X-DEFINE` variable, which Shaka Player does not substitute there | An empty ID breaks another rule of HLS. |
 
 **Cost.** HLS allows the tag only once. Only script players on such a channel get two, and a join does not show which of them it is.
+A ladder with only HEVC has one tag, because video.js cannot play it at all.
+
+No single tag serves a mixed ladder. Shaka Player 5.3 needs the attribute (`processContentSteering_`). With it, video.js marks the other pathways' variants before it checks their codecs,
+and a move clears every exclusion with that mark (`excludeThenChangePathway_`).
 
 **Tests.** `TestEveryScriptPlayerHasContentSteering`, and those trials with `-matrix`.

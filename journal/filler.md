@@ -77,7 +77,7 @@ ffmpeg discards a keyframe while the publisher is down, so a restart across a se
 | **State the length of the filler's last video PES packet** | libavformat marks only the PES packet that is still open at the step, and now none is. It emits one PES packet for each transport packet, so the last spans two. |
 
 **Wrong guess:** that the upgrade leaves a gap, because 0.5.1 stores no keyframe for filler. The retried segment supplies one.
-`TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.
+`TestFFmpegAcceptsTheEncodersCountersAfterFiller` fails without the length, and `TestCountersContinueAfterFiller` is expected to fail. A live `ffmpeg -xerror` also passed such a restart, from 0.5.1 and from this version.
 
 ## VLC's freeze at a gap
 

@@ -154,6 +154,19 @@ func TestTagsOfASkipBeyondTheHistoryAreDelivered(t *testing.T) {
 
 func formatLongTag(sequence uint64) string { return fmt.Sprintf("#CUE:%d,%01000d\n", sequence, 0) }
 
+func TestLiveTagsAreOnTimeAfterALongSkip(t *testing.T) {
+	t.Parallel()
+	s := runLongSkip(t, 1000, 1)
+	testutil.ExpectFailure(t, "live-tags-are-late-after-long-skip", "defers its tags", func() error {
+		for _, event := range s.listEvents(EventSegment) {
+			if event.DefersTags {
+				return fmt.Errorf("the live segment %d defers its tags", event.Sequence)
+			}
+		}
+		return nil
+	})
+}
+
 func TestTagBatchesSurviveLossGapsSkipsAndFailover(t *testing.T) {
 	t.Parallel()
 	runInEachMode(t, func(t *testing.T, create func(uint64) *simulation) {

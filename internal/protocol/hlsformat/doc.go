@@ -78,7 +78,7 @@
 //
 // Chromium's own player can fail on an unchanged playlist, so its reload blocks for up to 5 minutes, and after an outage until it
 // has two new entries. If audio segments are shorter than the video's, it blocks for one entry, and only once the player has
-// requested all audio. With dvr, and with separate audio, a reload adds at most the 3 files that it takes. That player would also repeat a dated segment of under 1 s, so it gets neither dates nor date ranges,
+// requested all audio. In a replay, with dvr, and with separate audio, a reload adds at most the 3 files that it takes. That player would also repeat a dated segment of under 1 s, so it gets neither dates nor date ranges,
 // except for audio tracks whose media sequence numbers differ from each other.
 //
 // A stream is late once its newest entry is 1.5 target durations old. For script players, and built-in ones that are neither
@@ -103,7 +103,7 @@
 // BANDWIDTH is the bitrate of the largest of the last 16 segments divided by 1.1, and lies between 1 and 1.25 times the nominal
 // bitrate.
 //
-// With HEVC in MPEG-TS, a script player gets EXT-X-CONTENT-STEERING twice, although HLS allows it once: Shaka Player needs a tag
+// With HEVC beside another codec in MPEG-TS, a script player gets EXT-X-CONTENT-STEERING twice, although HLS allows it once: Shaka Player needs a tag
 // with PATHWAY-ID, and video.js a last one without it.
 //
 // Each pathway has its own EXT-X-MEDIA groups and its own URL for each variant, as Media3 requires. A single audio track in fMP4

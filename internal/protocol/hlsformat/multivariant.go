@@ -141,9 +141,11 @@ func (m *Multivariant) Render() []byte {
 
 // HasHEVCInMPEGTS reports whether a rendition has a form that video.js cannot decode in any browser.
 func (m *Multivariant) HasHEVCInMPEGTS() bool {
-	return len(m.Recent) > 0 && m.Recent[len(m.Recent)-1].Container == media.ContainerMPEGTS && slices.ContainsFunc(m.Renditions, func(rendition media.Rendition) bool {
-		return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
-	})
+	return len(m.Recent) > 0 && m.Recent[len(m.Recent)-1].Container == media.ContainerMPEGTS && slices.ContainsFunc(m.Renditions, isHEVC)
+}
+
+func isHEVC(rendition media.Rendition) bool {
+	return strings.Contains(rendition.Codecs, "hvc1") || strings.Contains(rendition.Codecs, "hev1")
 }
 
 // listVariants returns each rendition with its own audio group, and then with each further one.
@@ -230,7 +232,8 @@ func (m *Multivariant) addEdgePathways(playlist *hlsplaylist.Multivariant) {
 	playlist.HeadTags += steeringTag + `,PATHWAY-ID="` + firstPathwayID + "\"\n"
 	// With PATHWAY-ID, video.js excludes the other pathways before it checks their codecs, and a move enables all their variants.
 	// It reads the last tag, and without the attribute starts on the pathway that is listed first. Shaka Player ignores such a tag.
-	if m.player == PlayerScript && m.HasHEVCInMPEGTS() {
+	// video.js cannot play a ladder that has only HEVC, so that needs no second tag.
+	if m.player == PlayerScript && m.HasHEVCInMPEGTS() && slices.ContainsFunc(m.Renditions, func(rendition media.Rendition) bool { return !isHEVC(rendition) }) {
 		playlist.HeadTags += steeringTag + "\n"
 	}
 	for _, edge := range m.Edges {

@@ -56,8 +56,12 @@ func TestMultivariantPlaylistFollowsTheRulesOfHLS(t *testing.T) {
 		}
 		return nil
 	})
+	if count := strings.Count(text, "#EXT-X-CONTENT-STEERING"); count != 1 || !strings.Contains(text, `",PATHWAY-ID="`) {
+		t.Errorf("a ladder with only HEVC has %d steering tags, expected one with PATHWAY-ID", count)
+	}
+	playlist.Renditions = append([]media.Rendition{{Bitrate: 5e5, Codecs: "avc1.64001f", Length: 100_000}}, renditions...)
 	testutil.ExpectFailure(t, "steering-tag-is-repeated", `appears twice`, func() error {
-		if strings.Count(text, "#EXT-X-CONTENT-STEERING") == 2 {
+		if strings.Count(string(playlist.Render()), "#EXT-X-CONTENT-STEERING") == 2 {
 			return errors.New("EXT-X-CONTENT-STEERING appears twice")
 		}
 		return nil

@@ -2,6 +2,7 @@ package continuity
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,6 +149,20 @@ func TestFFmpegAcceptsTheEncodersCountersAfterFiller(t *testing.T) {
 		t.Fatal("the continuity counters do not step")
 	}
 	mediatest.ExpectContiguous(t, mediatest.DecodeFrames(t, "v", "-xerror", bodies...), 50*time.Microsecond)
+}
+
+func TestCountersContinueAfterFiller(t *testing.T) {
+	t.Parallel()
+	run := newRecording(mediatest.EncodeTrack(t, media.ContainerMPEGTS, "-f lavfi -i testsrc2=size=96x64:rate=30:duration=5.8 "+toneInput+videoOutput+audioOutput))
+	bodies, counters := runFixture(t, func(f *fixture) { f.submitLive(1, run[0], withGaps(run[1], 0), run[2]) }).listFiles(0), remux.Counters{}
+	testutil.ExpectFailure(t, "continuity-counters-step-after-filler", "step before the last file", func() error {
+		if lastIndex := len(bodies) - 1; !counters.Advance(slices.Concat(bodies[:lastIndex]...)) {
+			return errors.New("the continuity counters step before or within the filler")
+		} else if !counters.Advance(bodies[lastIndex]) {
+			return errors.New("the continuity counters step before the last file, which is the encoder's")
+		}
+		return nil
+	})
 }
 
 // ffmpeg states this layout only in the first frame of MPEG-TS.
