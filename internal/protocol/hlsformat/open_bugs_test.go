@@ -2,6 +2,7 @@ package hlsformat
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -78,6 +79,39 @@ func TestShakaPlayerReachesTheEndOfAnFMP4ReplayWithAnOutage(t *testing.T) {
 	testutil.ExpectFailure(t, "shaka-cuts-ended-replay-after-outage", `step by 12s`, func() error {
 		if strings.Contains(text, "T00:00:16.000Z\n#EXT-X-CUE-IN\n#EXTINF:2.000,\n8.m4s\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:30.000Z") {
 			return errors.New("the dates step by 12s without a discontinuity")
+		}
+		return nil
+	})
+}
+
+func TestDeltaUpdateOfAScriptPlayerOmitsSkippedDiscontinuities(t *testing.T) {
+	entries := listEntriesWithGaps()
+	for _, entry := range entries[1:] {
+		entry.Discontinuity = 1
+	}
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Kind: ReplayPlaylist, Options: Options{Profile: ProfileScript}}
+	playlist.OffersDelta, playlist.IsDelta = true, true
+	head, _, hasSkip := strings.Cut(string(playlist.Render()), "#EXT-X-SKIP:SKIPPED-SEGMENTS=3\n")
+	if !hasSkip {
+		t.Fatalf("expected 3 skipped segments in\n%s", head)
+	}
+	testutil.ExpectFailure(t, "delta-update-keeps-discontinuities", `precedes EXT-X-SKIP`, func() error {
+		if strings.Contains(head, "#EXT-X-DISCONTINUITY\n") {
+			return errors.New("the discontinuity of a skipped segment precedes EXT-X-SKIP")
+		}
+		return nil
+	})
+}
+
+func TestEndedReplayOfAScriptPlayerHasTheSavedAudioDurations(t *testing.T) {
+	entries := listEntriesWithAudio()
+	// The audio overlaps by 3 ms, as after filler.
+	entries[2].ProgramTime = entries[2].ProgramTime.Add(-3 * time.Millisecond)
+	playlist := MediaPlaylist{Presentation: presentation.New(entries), Track: presentation.Track{TrackID: presentation.FormatTrackID(&entries[0].Tracks[0])}, Kind: ReplayPlaylist, Options: Options{Profile: ProfileScript}}
+	playlist.MarkEnded()
+	testutil.ExpectFailure(t, "ended-replay-alters-audio-duration", `2 of 3 files`, func() error {
+		if count := strings.Count(string(playlist.Render()), "#EXTINF:2.000,"); count != len(entries) {
+			return fmt.Errorf("%d of %d files have their duration of 2 s", count, len(entries))
 		}
 		return nil
 	})
