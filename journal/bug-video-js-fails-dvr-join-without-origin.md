@@ -2,9 +2,9 @@
 
 **Found by** a model that tested the stock players independently.
 
-**Symptom.** All replicas were paused for 20 s. video.js that joined after 8 s failed for good 6.5 s later. dash.js, and hls.js on HLS, repeated their requests and played once the origin was back.
+**Symptom.** All replicas were paused for 20 s. video.js that joined after 8 s failed for good 4.0 to 6.5 s later, in 4 of 4 runs. dash.js, and hls.js on HLS, repeated their requests and played once the origin was back.
 
-**Cause.** An edge fetches a channel's history at the first request that needs it. Without the origin, it answers status 429 after three target durations, and video.js does not repeat the request for its first MPD.
+**Cause.** An edge fetches a channel's history at the first request that needs it. Without the origin, it answers status 429 after 4 to 6 s, and video.js does not repeat the request for its first MPD.
 Without `dvr`, the MPD took as long, and the audio arrived only with the origin's return.
 
 | Option | Why it was not built |
