@@ -336,6 +336,11 @@ func (h *Handler) findEntry(ctx context.Context, r *mediaRequest) (*media.Entry,
 	if entry := r.file.FindEntry(r.recent); entry != nil {
 		return entry, nil
 	}
+	return fetchOrRedirect(ctx, h, r, func(ctx context.Context) (*media.Entry, error) { return h.fetchEntry(ctx, r) })
+}
+
+// fetchEntry is findEntry for an entry that r.recent lacks.
+func (h *Handler) fetchEntry(ctx context.Context, r *mediaRequest) (*media.Entry, error) {
 	if r.file.IsInit {
 		history, err := h.store.listHistory(ctx, r.getNewestEntry().Channel)
 		if entry := r.file.FindEntry(history); entry != nil || err != nil {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -36,6 +37,8 @@ type mediaRequest struct {
 	hasDelivery, isAborted bool
 	// wasHeld is set by holdLateReload.
 	wasHeld bool
+	// lacksSegment is set by fetchOrRedirect.
+	lacksSegment bool
 	// observed is for the session's player model.
 	observed audience.Request
 	response responseWriter
@@ -109,8 +112,7 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	defer r.release()
 	r.Request, r.writer, r.ticket, r.file, r.dash, r.player = request, writer, ticket, path.file, path.dash, hlsformat.GetPlayer(&ticket.Ticket, request.Header)
 	file := &path.file
-	// Chromium's own player fails at a segment that is redirected to another host, and never reloads a playlist that has ended.
-	mustStay := file.Playlist == "" && r.player == hlsformat.PlayerChromium
+	mustStay := r.mustStay()
 	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.isLeftWithoutFeed(r, now) || h.lacksRoomForAdopted(request, &ticket.Ticket))
 	if shouldMove {
 		if h.redirectRequest(r) {
@@ -137,7 +139,15 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	if mustStay || isStranded {
 		s.markImmovable()
 	}
-	return h.serveAdmitted(r, file)
+	if err := h.serveAdmitted(r, file); !errors.Is(err, errRedirected) {
+		return err
+	}
+	return nil
+}
+
+// mustStay reports whether r is for a segment of Chromium's own player, which fails at one that is redirected to another host, and never reloads a playlist that has ended.
+func (r *mediaRequest) mustStay() bool {
+	return r.file.Playlist == "" && r.player == hlsformat.PlayerChromium
 }
 
 // serveAdmitted answers r, which has a session. file is a copy of r.file that never changes.

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -58,6 +59,70 @@ func TestLeavingEdgeEndsAScriptPlayersWaitForASegment(t *testing.T) {
 		})
 	}
 }
+
+func TestLeavingEdgeRedirectsAPinnedPlayerThatWaitsForASegment(t *testing.T) {
+	for name, test := range map[string]struct {
+		fields                    []string
+		isLeaving, hasRoom        bool
+		fetchDelay, expectedDelay time.Duration
+		expectedStatus            int
+	}{
+		"leaving edge":         {ffmpegFields, true, true, time.Minute, 2 * time.Second, http.StatusMovedPermanently},
+		"fetch during a drain": {ffmpegFields, true, true, 1800 * time.Millisecond, 1800 * time.Millisecond, http.StatusOK},
+		"no other edge":        {ffmpegFields, true, false, 4500 * time.Millisecond, 4500 * time.Millisecond, http.StatusOK},
+		"slow fetch":           {ffmpegFields, false, true, 2500 * time.Millisecond, 2500 * time.Millisecond, http.StatusOK},
+		"failed fetch":         {ffmpegFields, false, true, time.Minute, 6 * time.Second, http.StatusServiceUnavailable},
+		"Chromium":             {append([]string{"Origin", ""}, chromiumFields...), true, true, 2500 * time.Millisecond, 2500 * time.Millisecond, http.StatusOK},
+	} {
+		for _, path := range []string{"0/2.ts", fmt.Sprintf("0/%d.ts", 2*feed.WindowLength)} { // a replay's segment, and a live one
+			t.Run(name+"/"+path, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					source := newTestSource(2*feed.WindowLength, media.ContainerMPEGTS)
+					edge := startTestEdge(t, source, ampleCapacity)
+					edge.peer = startEdgeWithID(t, source, ampleCapacity, backupID)
+					edge.peer.isDraining.Store(!test.hasRoom)
+					synctest.Wait()
+					startTime := time.Now()
+					edge.options.Timeline = uncachedTimeline{delayedTimeline{edge.options.Timeline, startTime.Add(test.fetchDelay)}}
+					edge.redirects.timeoutTime.Store(&startTime) // It stops the search only for a segment that this edge can serve.
+					time.AfterFunc(1500*time.Millisecond, func() { edge.isDraining.Store(test.isLeaving) })
+					response := edge.expectStatus(edge.issueTicket(), path, test.expectedStatus, test.fields...)
+					if delay := time.Since(startTime).Round(100 * time.Millisecond); delay != test.expectedDelay {
+						t.Errorf("the response took %v, expected %v", delay, test.expectedDelay)
+					}
+					if test.expectedStatus == http.StatusMovedPermanently && response.Header().Get("Retry-After") != "" {
+						t.Errorf("a refusal follows the redirect: %s", response.Body)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestLeavingEdgeRedirectsAPinnedPlayerThatWaitsForAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		synctest.Wait()
+		edge.options.Timeline = disconnectedTimeline{edge.options.Timeline}
+		startTime := time.Now()
+		time.AfterFunc(500*time.Millisecond, func() { edge.isDraining.Store(true) })
+		if edge.expectStatus(edge.issueTicket(), "0/13.ts", http.StatusMovedPermanently, ffmpegFields...); time.Since(startTime) >= 2*departureCheckInterval {
+			t.Errorf("the redirect took %v, expected under %v", time.Since(startTime), 2*departureCheckInterval)
+		}
+	})
+}
+
+// disconnectedTimeline answers no lookup of an entry.
+type disconnectedTimeline struct{ Timeline }
+
+func (disconnectedTimeline) GetEntry(ctx context.Context, _ string, _ uint64) (*media.Entry, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+type uncachedTimeline struct{ Timeline }
+
+func (uncachedTimeline) PeekSegment(*media.Entry, int) []byte { return nil }
 
 // sheddingTimeline refuses every replay before readyTime.
 type sheddingTimeline delayedTimeline

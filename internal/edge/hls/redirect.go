@@ -143,7 +143,7 @@ func (h *Handler) redirectRequest(source *mediaRequest) bool {
 	r.isReplay = source.isReplay() || s != nil && s.isReplay.Load()
 	r.mayUseLastSlots = !r.isReplay && h.options.Edge.ShouldViewersMove()
 	target, isFound := h.redirects.findRedirect(r.ticket.Session)
-	if timeoutTime := h.redirects.timeoutTime.Load(); !isFound && file.Playlist == "" && s != nil && s.hasSlot() && timeoutTime != nil && time.Since(*timeoutTime) < segmentSearchInterval {
+	if timeoutTime := h.redirects.timeoutTime.Load(); !isFound && file.Playlist == "" && !source.lacksSegment && s != nil && s.hasSlot() && timeoutTime != nil && time.Since(*timeoutTime) < segmentSearchInterval {
 		return false
 	}
 	if s != nil && r.newest != nil && !isFound {
