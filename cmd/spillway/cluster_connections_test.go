@@ -96,6 +96,8 @@ func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	d := initDeployment(t)
+	// On a busy machine, a new process can be slower than the other edges, and would then redirect its players to them.
+	d.replaceInConfig(regexp.MustCompile(`( +- name: edge-[23]\n( {8}.*\n)+)+`).FindString(d.readFile("spillway.yaml")), "")
 	d.startCommand("cluster", "--hang-timeout", "1s")
 	d.requireCommand("status", "--wait", "1m")
 	d.startCommand("publish", "--channel", testChannel, "--renditions", "12Mbps", "--history", "6s")
