@@ -126,10 +126,20 @@ func (r *Replica) proposeUploads() {
 	term := r.getTerm()
 	for _, pending := range r.uploads {
 		isDue := pending.handleResult != nil && (pending.proposedTerm != term || r.tick >= pending.retryTick)
-		if isDue && r.hasFiles(pending.segments) && r.proposeCommand(&pending.command) {
+		if isDue && r.hasFiles(pending.segments) && r.proposeUpload(pending.command) {
 			pending.proposedTerm, pending.retryTick = term, r.tick+proposalRetryTicks
 		}
 	}
+}
+
+// proposeUpload is proposeCommand with the clock that timeline.State.SelectSavedAt chooses.
+func (r *Replica) proposeUpload(command timeline.Command) bool {
+	localTime, clockOffsets := r.host.GetReplicaTime(r.config.ID), []time.Duration{0}
+	for _, peer := range r.peers {
+		clockOffsets = append(clockOffsets, r.host.GetReplicaTime(peer.id).Sub(localTime))
+	}
+	command.SavedAt = r.state.SelectSavedAt(&command, clockOffsets)
+	return r.proposeCommand(&command)
 }
 
 func (r *Replica) finishUpload(commandID uint64, result upload.Result) {

@@ -28,6 +28,8 @@ type testLog struct {
 	now, retention time.Duration
 	references     map[upload.Segment]int
 	labels         map[media.Digest]string
+	// clockOffsets is the argument of SelectSavedAt.
+	clockOffsets []time.Duration
 }
 
 func newTestLog(t *testing.T) *testLog {
@@ -73,7 +75,10 @@ func (l *testLog) uploadAt(now time.Duration, entries ...upload.Entry) upload.Re
 		testutil.RequireSuccess(l, entries[index].Validate())
 	}
 	command := NewCommand(1, entries, l.retention)
-	command.SavedAt = l.getWallTime()
+	if command.SavedAt = l.getWallTime(); l.clockOffsets != nil {
+		command.Time = command.getTime()
+		command.SavedAt = l.SelectSavedAt(&command, l.clockOffsets)
+	}
 	result := l.applyCommand(command)
 	l.State = testutil.RequireValue(Decode(testutil.RequireValue(l.Clone().Encode())))
 	return result

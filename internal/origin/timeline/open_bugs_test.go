@@ -102,37 +102,3 @@ func TestLockedInputThatRestartsAtARestoreRaisesNoAlarmForSavedPictures(t *testi
 		})
 	}
 }
-
-func TestRestoreNeedsNoAgreementOfTheReplicasClocks(t *testing.T) {
-	// getState restores the log after a20, which a replica has saved whose wall clock is clockOffset ahead of the new leader's.
-	getState := func(clockOffset time.Duration, session uint64, index uint64, scheduleRuns func(l *testLog) []scheduledUpload) upload.CandidateState {
-		l := newTestLog(t)
-		l.applyCommand(NewCommand(1, nil, time.Hour))
-		l.uploadRuns(l.scheduleRun("a", 1, 5, 0, lockTo(0)))
-		restored := &testLog{T: t, State: l.Clone(), now: 46 * second, retention: l.retention, references: maps.Clone(l.references), labels: l.labels}
-		l.uploadRuns(l.scheduleRun("a", 6, 20, 0, lockTo(0)))
-		known := restored.reportLoss(l, false)
-		known.EndSavedAt = known.EndSavedAt.Add(clockOffset)
-		restored.uploadSpooledRuns(scheduleRuns(l), known)
-		return restored.GetDecision("match", upload.CandidateKey{Session: session, Index: index}).State
-	}
-	scheduleRestart := func(l *testLog) []scheduledUpload {
-		return l.scheduleRun("b", 1, 25, 44*second, lockTo(0), usePublisher('a'))
-	}
-	scheduleStandby := func(l *testLog) []scheduledUpload {
-		return slices.Concat(l.scheduleRun("b", 14, 25, 13*second, lockTo(0)), l.scheduleRun("a", 21, 30, 0, lockTo(0)))
-	}
-	for _, testCase := range []struct {
-		clockOffset  time.Duration
-		index        uint64
-		scheduleRuns func(*testLog) []scheduledUpload
-		symptom      string
-	}{{2 * time.Minute, 1, scheduleRestart, "^b1 is missed, expected appended"}, {-time.Minute, 14, scheduleStandby, "^b14 is appended, expected missed"}} {
-		testutil.ExpectFailure(t, "restore-compares-replica-clocks", testCase.symptom, func() error {
-			if actual, expected := getState(testCase.clockOffset, 'b', testCase.index, testCase.scheduleRuns), getState(0, 'b', testCase.index, testCase.scheduleRuns); actual != expected {
-				return fmt.Errorf("b%d is %s, expected %s", testCase.index, actual, expected)
-			}
-			return nil
-		})
-	}
-}

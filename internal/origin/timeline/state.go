@@ -48,7 +48,7 @@ type Command struct {
 	CommonVersion int `json:"common_version,omitempty"`
 
 	Entries []upload.Entry `json:"entries,omitempty"`
-	// SavedAt is the proposer's wall clock. It decides no outcome and no expiry.
+	// SavedAt is the proposer's wall clock, or the result of State.SelectSavedAt. It decides no expiry, and an outcome only after a loss.
 	SavedAt time.Time `json:"saved_at,omitzero"`
 	// Time is the time of the proposal, at which the ages in Entries were measured. If it is zero, SavedAt replaces it.
 	Time TimeReading `json:"time,omitzero"`

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 )
 
 // withAudio gives segment i an audio track by pattern[i-1]: 'o' has its file, 'd' defers it, 'g' has a gap, and 'x' has stopped.
+// 'l' defers its file and has the previous one, and 'p' has filler for the previous one and then its own.
 func withAudio(pattern string) func(int) func(*upload.Entry) {
 	return func(index int) func(*upload.Entry) {
 		return func(entry *upload.Entry) {
@@ -21,6 +23,11 @@ func withAudio(pattern string) func(int) func(*upload.Entry) {
 				track.Rendition = entry.Renditions[0]
 			case 'd':
 				track.IsDeferred, entry.Candidate.AudioLag = true, entry.Duration
+			case 'l':
+				track.Rendition, entry.Candidate.AudioLag = entry.Renditions[0], entry.Duration
+			case 'p':
+				track.Rendition = entry.Renditions[0]
+				track.Files = []media.File{{Length: 1, StartOffset: -entry.Duration, Duration: entry.Duration, IsFiller: true}, {Length: track.Length - 1, Duration: entry.Duration}}
 			case 'x':
 				entry.Candidate.HasStoppedTrack = true
 			}
@@ -117,5 +124,41 @@ func TestStandbysAudioIsKeptIfTheChannelHasAGapForADeferredFile(t *testing.T) {
 				testutil.RequireSuccess(t, l.checkState("a12", upload.StateAppended))
 			})
 		}
+	}
+}
+
+func TestStandbysAudioIsKeptIfTheChannelHasFillerBesideAnotherFile(t *testing.T) {
+	for _, standbyDelay := range []time.Duration{300 * millisecond, 3 * second} {
+		l := newTestLog(t)
+		l.uploadLockedAudio("oodoooodpooo", "oooooooooooo", standbyDelay)
+		testutil.ExpectFailure(t, "filler-beside-file-discards-standby-audio", "^expected a copy", func() error {
+			if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: 8}) {
+				return errors.New("expected a copy of b8")
+			}
+			return nil
+		})
+	}
+}
+
+func TestLockedTakeoverPlaysEachAudioFileOnce(t *testing.T) {
+	for symptom, patterns := range map[string][2]string{"1 2 3 4 4 5 6 7,": {"oooo", "dlllllll"}, "1 2 3 5 6 7 8,": {"dlll", "oooooooo"}} {
+		l := newTestLog(t)
+		l.uploadLockedAudio(patterns[0], patterns[1], 300*millisecond)
+		var fileIndexes []int
+		for _, entry := range l.Channels["match"].Entries {
+			label := l.labels[entry.Renditions[0].Digest]
+			switch index := int(label[1] - '0'); patterns[label[0]-'a'][index-1] {
+			case 'o':
+				fileIndexes = append(fileIndexes, index)
+			case 'l':
+				fileIndexes = append(fileIndexes, index-1)
+			}
+		}
+		testutil.ExpectFailure(t, "takeover-misaligns-late-audio", "^got the audio files "+symptom, func() error {
+			if actual := strings.Trim(fmt.Sprint(fileIndexes), "[]"); !strings.HasPrefix(actual, formatRun("", 1, 7)) {
+				return fmt.Errorf("got the audio files %s, expected each once", actual)
+			}
+			return nil
+		})
 	}
 }

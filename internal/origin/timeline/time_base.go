@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -31,4 +32,31 @@ func (s *State) ReadTime(replicaID uint64, getTime func(replicaID uint64) time.T
 
 func (c *Command) getTime() TimeReading {
 	return cmp.Or(c.Time, TimeReading{UnixNanos: c.SavedAt.UnixNano()})
+}
+
+// maxEqualClockOffset covers the error with which a replica estimates the clock of a peer.
+const maxEqualClockOffset = time.Second
+
+// SelectSavedAt returns the SavedAt with which to propose the upload command. clockOffsets has each replica's clock minus the proposer's.
+// The first candidates after a loss are compared with the SavedAt of the last lost entry, so they need the clock that has given that.
+// No clock that is still before it can have, and of the others the earliest is the likeliest.
+func (s *State) SelectSavedAt(command *Command, clockOffsets []time.Duration) time.Time {
+	first := &command.Entries[0]
+	channel := cmp.Or(s.Channels[first.Channel], &s.Retired)
+	endSavedAt := channel.LostEndSavedAt
+	if first.Known.LastSequence > channel.LastSequence {
+		endSavedAt = first.Known.EndSavedAt
+	}
+	if endSavedAt.IsZero() || !first.IsCandidate() {
+		return command.SavedAt
+	}
+	for _, offset := range slices.Sorted(slices.Values(clockOffsets)) {
+		if offset.Abs() <= maxEqualClockOffset {
+			offset = 0
+		}
+		if savedAt := command.SavedAt.Add(offset); !savedAt.Before(endSavedAt) {
+			return savedAt
+		}
+	}
+	return command.SavedAt
 }
