@@ -115,7 +115,7 @@ func checkMigration(t *testing.T, commit string) {
 	c.startReplicas()
 	c.requireStreamEverywhere(stream, 6)
 	format, _, _ := disk.CutFrame(testutil.RequireValue(os.ReadFile(filepath.Join(c.members[0].dataDirectory, "log"))))
-	if expected := "spillway origin log, version 8"; string(format) != expected {
+	if expected := "spillway origin log, version 9"; string(format) != expected {
 		t.Errorf("expected the format %q, got %q", expected, format)
 	}
 }

@@ -5,7 +5,7 @@
 //
 // The copy of a file with a corrupt inode is named DIGEST.new until the file system is repaired. Any other corrupt name here, or
 // in a spool, is succeeded by NAME.spillway-replacement. The log is a version frame and then one frame per record, each with a
-// length and a CRC-32C. The format has version 8. A replica converts an older one when it opens it, after which older programs
+// length and a CRC-32C. The format has version 9. A replica converts an older one when it opens it, after which older programs
 // refuse the directory. A replica must not run beside one of a version below 6.
 //
 // # Tests

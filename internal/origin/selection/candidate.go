@@ -22,6 +22,8 @@ type Candidate struct {
 	Tracks           Tracks
 	// MissingMask has a bit for each rendition and track that lacks the encoder's media. The Selector keeps it from version 8 on.
 	MissingMask uint64
+	// PartialMask has the bit of each track that lacks only some of its files. The Selector keeps it from version 9 on.
+	PartialMask uint64
 	// Length is the size of its segments in bytes. HasEncoderSegment is false if all of them are filler.
 	Length            int
 	HasEncoderSegment bool

@@ -40,13 +40,31 @@ func ComputeMissingMask(entry *upload.Entry) (mask uint64) {
 	return mask
 }
 
+// ComputePartialMask returns Candidate.PartialMask for entry.
+func ComputePartialMask(entry *upload.Entry) (mask uint64) {
+	for index := range entry.Tracks {
+		if track := &entry.Tracks[index]; track.HasMedia() && slices.ContainsFunc(track.Files, func(file media.File) bool { return file.Length == 0 || file.IsFiller }) {
+			mask |= 1 << (media.MaxRenditionCount + index)
+		}
+	}
+	return mask
+}
+
+func (s *Selector) getPartialMask(candidate *Candidate) uint64 {
+	if !s.IsVersion9 {
+		return 0
+	}
+	return candidate.PartialMask
+}
+
 // recordHole follows the append of candidate.
 func (s *Selector) recordHole(candidate *Candidate) {
-	if candidate.MissingMask == 0 || !candidate.hasPictures() {
+	mask := candidate.MissingMask | candidate.PartialMask
+	if mask == 0 || !candidate.hasPictures() {
 		return
 	}
-	added := Hole{candidate.CandidateKey, candidate.getStart(), candidate.MinEnd, candidate.TimestampOffset, candidate.MissingMask, candidate.SaveClock + lateSegmentTimeout}
-	if candidate.MissingMask>>media.MaxRenditionCount != 0 {
+	added := Hole{candidate.CandidateKey, candidate.getStart(), candidate.MinEnd, candidate.TimestampOffset, mask, candidate.SaveClock + lateSegmentTimeout}
+	if mask>>media.MaxRenditionCount != 0 {
 		added.Start -= candidate.AudioLead
 	}
 	if s.Holes = append(s.Holes, added); len(s.Holes) > maxHoleCount {
@@ -59,7 +77,7 @@ func (s *Selector) recordHole(candidate *Candidate) {
 // FillHole follows the late segments that have joined the entry of late.
 func (s *Selector) FillHole(late Candidate) {
 	if index := slices.IndexFunc(s.Holes, func(hole Hole) bool { return hole.Key == late.CandidateKey }); index >= 0 {
-		if s.Holes[index].MissingMask &= late.MissingMask; s.Holes[index].MissingMask == 0 {
+		if s.Holes[index].MissingMask &= late.MissingMask | s.getPartialMask(&late); s.Holes[index].MissingMask == 0 {
 			s.Holes = slices.Delete(s.Holes, index, index+1)
 		}
 	}

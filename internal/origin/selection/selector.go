@@ -39,8 +39,8 @@ type Selector struct {
 	RewoundOffset time.Duration
 	// InputFollowsJump means that those pictures were not the first of their session.
 	InputFollowsJump bool
-	// IsVersion7 and IsVersion8 are set by EnableVersion.
-	IsVersion7, IsVersion8 bool
+	// IsVersion7, IsVersion8 and IsVersion9 are set by EnableVersion.
+	IsVersion7, IsVersion8, IsVersion9 bool
 	// Spans describes the appended pictures, oldest first. IsSpanOpen means that no gap or end has followed the last.
 	Spans      []Span
 	IsSpanOpen bool
@@ -166,6 +166,7 @@ func (s *Selector) SaveCandidate(clock time.Duration, candidate Candidate) *Enco
 	} else {
 		candidate.MissingMask = 0
 	}
+	candidate.PartialMask = s.getPartialMask(&candidate)
 	s.recordRewind(session, &candidate)
 	session.narrowIntervals(&candidate, s.IsVersion7)
 	session.RecentIndexes = appendBounded(session.RecentIndexes, candidate.Index, maxRecentIndexCount)
@@ -200,7 +201,7 @@ func (s *Selector) RecordNumberedEntry(clock time.Duration, entry Candidate) *En
 		session = &EncoderSession{}
 		s.Sessions = append(s.Sessions, session)
 	}
-	entry.SaveClock, entry.MissingMask = clock, 0
+	entry.SaveClock, entry.MissingMask, entry.PartialMask = clock, 0, 0
 	s.alignCandidate(&entry, &session.Last, clock)
 	session.Last, session.IsIdle = entry, false
 	s.appendCandidate(entry, clock)
@@ -252,7 +253,7 @@ func (s *Selector) UpdateContent(merged Candidate) {
 		held = findCandidate(s.FindSession(merged.Session).Held, merged.CandidateKey)
 	}
 	held.Kind, held.Length, held.HasEncoderSegment, held.Tracks = merged.Kind, merged.Length, merged.HasEncoderSegment, merged.Tracks
-	held.MissingMask &= merged.MissingMask
+	held.MissingMask, held.PartialMask = held.MissingMask&merged.MissingMask, s.getPartialMask(&merged)
 }
 
 // IsReserved reports whether the candidate key is covered, and awaits a proof.

@@ -8,13 +8,14 @@ import "time"
 // EnableVersion switches to the rules of the command version, which never decreases.
 // Version 7 has those of proof.go and input.go, and the bounded wait for a backlog.
 // Version 8 has holes.go, awaitsAudio and rejoinInput, extends awaitsUnknownStandby, and needs a proof at the start of a stream too.
+// Version 9 has Candidate.PartialMask and hasMissingAudio.
 func (s *Selector) EnableVersion(version int) {
 	if version >= 7 && !s.IsVersion7 {
 		for _, session := range s.Sessions {
 			session.OffsetClock, session.OffsetEnd = session.Last.SaveClock, session.Last.MinEnd
 		}
 	}
-	s.IsVersion7, s.IsVersion8 = version >= 7, version >= 8
+	s.IsVersion7, s.IsVersion8, s.IsVersion9 = version >= 7, version >= 8, version >= 9
 }
 
 // selectTimestampOffset is selectInput of version 6. It returns the offset that continues last, or else the known one that fits the estimate best, or else a new one.

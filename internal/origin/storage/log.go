@@ -17,7 +17,7 @@ const (
 	logName = "log"
 	// logFormat is the payload of the first frame. Each further frame is one
 	// record. It also versions the commands, the snapshot and the directory layout.
-	logFormat = "spillway origin log, version 8"
+	logFormat = "spillway origin log, version 9"
 	// minPreallocation holds the clock steps of over 4 hours, which expire segments on a disk that other files have filled.
 	minPreallocation = 8 << 20
 )
@@ -25,7 +25,7 @@ const (
 // Each version only adds fields and commands, so an older log needs only a new first frame.
 var olderLogFormats = []string{
 	"spillway origin log, version 1", "spillway origin log, version 2", "spillway origin log, version 3", "spillway origin log, version 4",
-	"spillway origin log, version 5", "spillway origin log, version 6", "spillway origin log, version 7",
+	"spillway origin log, version 5", "spillway origin log, version 6", "spillway origin log, version 7", "spillway origin log, version 8",
 }
 
 // Log is the file of a replica's records. It is not safe for concurrent use.

@@ -240,7 +240,8 @@ func newCandidate(request *upload.Entry, now time.Duration) selection.Candidate 
 		PublisherID: request.PublisherID, Duration: request.Duration, TargetDuration: request.TargetDuration, HasEncoderSegment: request.HasEncoderSegment(), MayBeStandby: uploaded.MayBeStandby,
 		Lag: uploaded.Lag, AudioLag: max(0, uploaded.AudioLag), SpoolDelay: max(0, uploaded.SpoolDelay), EndDelay: max(0, uploaded.EndDelay),
 		HasRestoredAges: uploaded.HasRestoredAges, HasEndList: uploaded.HasEndList, HasStoppedTrack: uploaded.HasStoppedTrack, HasDiscontinuity: request.Discontinuity, Tracks: selection.DescribeTracks(request),
-		MissingMask: selection.ComputeMissingMask(request), MinEnd: now - max(0, uploaded.MaxEndAge), MaxEnd: now - max(0, uploaded.MinEndAge),
+		MissingMask: selection.ComputeMissingMask(request), PartialMask: selection.ComputePartialMask(request),
+		MinEnd: now - max(0, uploaded.MaxEndAge), MaxEnd: now - max(0, uploaded.MinEndAge),
 	}
 	for _, segment := range upload.AppendSegments(nil, request.Renditions, request.Tracks...) {
 		candidate.Length += segment.Length

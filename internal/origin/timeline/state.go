@@ -23,8 +23,8 @@ const (
 	// Version 2 shortened the lease and frees channel names. Version 3 has the rules of loss.go.
 	// Version 4 shapes gaps by a shield's upload.Outline, and accepts late segments after a takeover.
 	// Version 5 has the rules of reservation.go, gives gaps to a lost channel, and numbers renamed tracks by language.
-	// Version 6 has candidates. Versions 7 and 8 have the rules of selection.Selector.EnableVersion, which follow State.CommonVersion.
-	CommandVersion = 8
+	// Version 6 has candidates. Versions 7 to 9 have the rules of selection.Selector.EnableVersion, which follow State.CommonVersion.
+	CommandVersion = 9
 	// CandidateCommandVersion is also that of the oldest release whose replicas may run beside this one.
 	CandidateCommandVersion     = 6
 	lostTimestampCommandVersion = 8

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -103,6 +102,7 @@ func TestDelayedStandbyReplacesStoppedAudio(t *testing.T) {
 	l := newTestLog(t)
 	l.uploadLockedAudio(primary, strings.Repeat("o", len(primary)), 12*second)
 	testutil.ExpectFailure(t, "delayed-standby-leaves-audio-stopped", "^b12 is covered", func() error { return l.checkState("b12", upload.StateAppended) })
+	testutil.RequireSuccess(t, l.checkState("b15", upload.StateAppended))
 }
 
 func TestStandbysAudioIsKeptIfTheChannelHasAGapForADeferredFile(t *testing.T) {
@@ -131,12 +131,9 @@ func TestStandbysAudioIsKeptIfTheChannelHasFillerBesideAnotherFile(t *testing.T)
 	for _, standbyDelay := range []time.Duration{300 * millisecond, 3 * second} {
 		l := newTestLog(t)
 		l.uploadLockedAudio("oodoooodpooo", "oooooooooooo", standbyDelay)
-		testutil.ExpectFailure(t, "filler-beside-file-discards-standby-audio", "^expected a copy", func() error {
-			if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: 8}) {
-				return errors.New("expected a copy of b8")
-			}
-			return nil
-		})
+		if !l.hasCopy("match", upload.CandidateKey{Session: 'b', Index: 8}) {
+			t.Errorf("standby delay %v: expected a copy of b8", standbyDelay)
+		}
 	}
 }
 
