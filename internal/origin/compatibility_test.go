@@ -45,11 +45,11 @@ func startClusterFromFixture(t *testing.T, commit string) *testCluster {
 	return c
 }
 
-// These commits wrote the versions 6 and 7, each with one channel in its snapshot and one in the log after it.
+// These commits wrote the versions 6, 7 and 8, each with one channel in its snapshot and one in the log after it.
 // A channel has the entries a1 and a2, the missed b0 and the held b2. The spool has its a3.
 func TestDataDirectoriesAndSpoolsWithCandidatesOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"293b9ee2", "182b8b98"} {
+	for _, commit := range []string{"293b9ee2", "182b8b98", "a8242942"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			c, spoolDirectory := startClusterFromFixture(t, commit), t.TempDir()

@@ -73,6 +73,29 @@ func TestCommandsOfVersion7KeepTheirOutcomes(t *testing.T) {
 	checkOutcomeDigest(t, 7, "9424bcad43e9722880d8bf5392f9221f6ab403c5e8a83d7edae18eafa50a6489")
 }
 
+// The digest is that of commit a8242942. Never change it.
+func TestCommandsOfVersion8KeepTheirOutcomes(t *testing.T) {
+	t.Parallel()
+	checkOutcomeDigest(t, 8, "5a008721bed401945c8715546c079a107084697c38a99c843ee3045ae972bb95")
+}
+
+func TestCommandsOfVersion8KeepTheirOutcomesWithSeparateAudio(t *testing.T) {
+	t.Parallel()
+	replayLog := func(primary string, standbyDelay time.Duration) *testLog {
+		l := newTestLog(t)
+		uploads := slices.Concat(l.scheduleRun("a", 1, len(primary), 0, withAudio(primary), lockTo(0)), l.scheduleRun("b", 1, len(primary), standbyDelay, withAudio("oooooooooooooooo"), lockTo(0)))
+		slices.SortStableFunc(uploads, func(x, y scheduledUpload) int { return cmp.Compare(x.time, y.time) })
+		for _, next := range uploads {
+			l.advanceTo(next.time)
+			l.applyCommand(Command{ID: 1, Version: 8, CommonVersion: 8, Entries: []upload.Entry{next.entry}, SavedAt: l.getWallTime(), Retention: l.retention})
+		}
+		l.advanceTo(l.now + 15*second)
+		return l
+	}
+	replayLog("ooooooodxxxxxxxx", 12*second).requireLabels("match", formatRun("a", 1, 16))
+	replayLog("oodoooodpooo", 3*second).requireCopies("")
+}
+
 // checkOutcomeDigest hashes the decisions, the entries, and the selection after every tenth upload. Fields that are zero are left out, as in a snapshot.
 func checkOutcomeDigest(t *testing.T, version int, expectedDigest string) {
 	digest := sha256.New()
@@ -105,10 +128,10 @@ func TestUpgradeInMidStreamDecidesOnEveryCandidate(t *testing.T) {
 		uploads := l.drawUploads(seed)
 		for index, now := range slices.Sorted(maps.Keys(uploads)) {
 			l.advanceTo(now)
-			version := min(CommandVersion, CandidateCommandVersion+index/60)
+			version := min(CommandVersion, CandidateCommandVersion+index/60+index/150)
 			l.applyCommand(Command{ID: 1, Version: version, CommonVersion: version, Entries: []upload.Entry{uploads[now]}, SavedAt: l.getWallTime(), Retention: l.retention})
 		}
-		if l.advanceTo(l.now + 2*time.Minute); len(l.Selections["match"].Held) > 0 || !l.Selections["match"].IsVersion8 {
+		if l.advanceTo(l.now + 2*time.Minute); len(l.Selections["match"].Held) > 0 || !l.Selections["match"].IsVersion9 {
 			t.Errorf("seed %d: expected the current rules and no undecided candidate, got %+v", seed, l.Selections["match"])
 		}
 	}
