@@ -46,6 +46,7 @@ func (r *Replica) writeRecord(record *Record) {
 
 func (r *Replica) submitRecord(record *Record) {
 	r.unsynced = append(r.unsynced, unsyncedRecord{submitTick: r.tick, term: record.GetTerm()})
+	r.submittedCommitIndex = record.GetCommit()
 	r.host.WriteRecord(record)
 }
 
@@ -120,7 +121,7 @@ func (r *Replica) storeEntries(request *raftpb.Message) []*raftpb.Message {
 		r.installSnapshot(record.GetSnapshot())
 	}
 	r.extendTail(record.GetEntries())
-	// A new commit index alone is not worth a sync, unless it completes a suspension; the next record carries it.
+	// A new commit index alone is not worth a sync, unless it completes a suspension, or applyEntries needs it; the next record carries it.
 	if hasNewVote || suspendedID != r.log.getSuspendedID() || record.GetSnapshot() != nil || len(record.GetEntries()) > 0 {
 		r.submitRecord(record)
 	}
@@ -177,6 +178,10 @@ func (r *Replica) applyEntries(entryCount uint64) {
 	}
 	r.tail = r.tail[entryCount:]
 	r.releaseTailEntries(committed)
+	// A restore turns the entries after a backup's commit index into gaps, so that index cannot wait for the next clock step.
+	if len(saved) > 0 && r.submittedCommitIndex < r.appliedIndex {
+		r.submitRecord(r.log.newRecord())
+	}
 	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), saved)
 	for _, result := range results {
 		r.finishUpload(result.commandID, result.Result)

@@ -27,6 +27,8 @@ type Replica struct {
 	unsynced      []unsyncedRecord
 	lastSyncTicks uint64
 	syncedTerm    uint64
+	// submittedCommitIndex is that of the latest record that the host has received.
+	submittedCommitIndex uint64
 	// node and state are nil in PhasePolling.
 	node  *raft.RawNode
 	state *timeline.State

@@ -1,0 +1,10 @@
+# A restore turned the backups' last segment into a gap
+
+- **Found by** a model that tested the operator's tools independently.
+- **Symptom.** All three replicas were backed up just after the acknowledgement of segment 4. Each backup had its files, but after the restore it was a gap, in 2 of 2 runs. With backups 1.3 s later it stayed.
+- **Cause.** A new commit index reached the disk only with the next record, usually a clock step up to 500 ms later. After a loss, the entries beyond the commit index must become gaps, because [a lost branch may have given their numbers to another publisher](origin-loss.md#a-lost-takeover).
+- **Fix.** A replica writes its commit index as soon as it has applied a command that saves an entry. The rule for gaps and the log's format are unchanged. The same run now keeps frames 0 to 199.
+- **Rejected on paper.** Keeping an entry that all backups hold: that proves no commit once one backup is missing, and needs a new exchange in the recovery. Acknowledging only after that write: it adds a sync to every upload, and covers only one of the three disks.
+- **Cost.** One more record for each batch of saves. No acknowledgement and no feed waits for it, but the next append can. `BenchmarkBacklog/small` took 2.39, 2.12 and 2.10 s against 2.18, 2.08 and 2.08 s, alternately on 3 cores of a shared machine. A slow disk was not measured.
+- **Bound.** A backup that precedes that write, which follows the acknowledgement by one message and any sync in progress, still lacks the segment, like one that was saved after it.
+- **Test.** `TestRestoreKeepsTheSegmentThatPrecedesTheBackups`.
