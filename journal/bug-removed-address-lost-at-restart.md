@@ -8,3 +8,11 @@ A machine that was down during the removal has no such time. The field is option
 
 The address returns after the 10 s for which a restarted successor waits for an owner.
 `TestRestartedAgentResumesOnlyARecentlyKeptRemovedAddress` fails without the change.
+
+## A clean stop erased the record
+
+A model that tested the operator's tools independently found that this held only for SIGKILL. After SIGTERM, nobody held the address again in 2 of 7 joint restarts and 2 of 4 rolling ones.
+A stopped node retires its agent, which then deleted the owner from the state file if it ran one more step before the supervisor's exit.
+
+A retired agent now leaves the record as a kill would, and its time expires as above. The address stayed in one rolling restart, and returned after 12 s in one joint restart.
+`TestRetiredAgentKeepsTheRecordOfARemovedAddress` fails without the change.

@@ -145,7 +145,10 @@ func (m *member) findOwner() config.Node {
 	if owner.Name != "" && current.owners[m.address].Name == "" {
 		retentionTime = time.Now()
 	}
-	m.store.setOwner(m.address, owner, retentionTime)
+	// A clean stop retires the agent, and the next one needs the record.
+	if !current.isRetired {
+		m.store.setOwner(m.address, owner, retentionTime)
+	}
 	if current != m.appliedPlan || !m.canServe(owner) {
 		// The operator may have repaired takeover.command.
 		m.appliedPlan, m.route.returnTime, m.certificateFault = current, 0, ""

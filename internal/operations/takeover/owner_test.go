@@ -83,3 +83,18 @@ func TestRestartedAgentResumesOnlyARecentlyKeptRemovedAddress(t *testing.T) {
 		agent.Close()
 	}
 }
+
+func TestRetiredAgentKeepsTheRecordOfARemovedAddress(t *testing.T) {
+	address := netip.MustParseAddr("192.0.2.104")
+	store := testutil.RequireValue(openStateStore(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer store.directory.Close()
+	store.setOwner(address, config.Node{Name: "edge-4"}, time.Now())
+	agent := &Agent{store: store, startTime: time.Now()}
+	agent.plan.Store(&plan{isRetired: true})
+	if owner := newMember(agent, address, nil).findOwner(); owner.Name != "" {
+		t.Errorf("the retired agent serves the address of %s", owner.Name)
+	}
+	if owner, retentionTime := store.getOwner(address), store.retentionTimes[address]; owner.Name != "edge-4" || retentionTime.IsZero() {
+		t.Errorf("got the owner %q and the retention time %v, expected those from before the stop", owner.Name, retentionTime)
+	}
+}
