@@ -27,7 +27,7 @@ The connection then looks like one that [a paused machine has accepted](unanswer
 The rule runs only for resets.
 
 A model that tested this fix found that, in a region of two machines, 2 to 11 of 600 connections then hung at each stop, because nobody could take over.
-The rule now needs two other machines (`TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors`). If all supervisors are killed together, such a connection still waits for its client's timeout.
+The rule now needs [a quorum of other machines](bug-backlog-reset-ignores-quorum.md). If all supervisors are killed together, such a connection still waits for its client's timeout.
 
 ## Tests
 

@@ -141,6 +141,7 @@ func (e *endpoint) buildState(next *order) (state dataplane.State) {
 			state.Replicas = append(state.Replicas, replica.HardwareAddress)
 		}
 	}
+	state.WithholdsBacklogResets = next.CanFailOver && len(state.Replicas) > 0
 	return state
 }
 

@@ -28,6 +28,8 @@ type State struct {
 	IsReturning bool
 	// Replicas get a copy of each SYN-ACK, and the first openingReplicaCount also of the client's packets until the server's first write.
 	Replicas []HardwareAddress
+	// WithholdsBacklogResets drops the resets of a closed listener's backlog. Unless a replica continues those connections, their clients wait for a timeout.
+	WithholdsBacklogResets bool
 	// HoldsOrphans sends the packets of unknown connections to CaptureOrphans, instead of resetting them.
 	HoldsOrphans bool
 	// PassesCloses suspends tcprepair.SetCloseWithheld.
@@ -132,6 +134,9 @@ func (b *Binding) SetState(state State) error {
 	}
 	if !slices.Equal(state.Replicas, previous.Replicas) {
 		b.addMirrors(state.Replicas)
+	}
+	if state.WithholdsBacklogResets != previous.WithholdsBacklogResets {
+		b.addBacklogRule(state.WithholdsBacklogResets)
 	}
 	if state.HoldsOrphans != previous.HoldsOrphans {
 		b.addOrphanRules(state.HoldsOrphans)

@@ -36,8 +36,6 @@ const (
 	maxOpeningCount, openingLifetime = 1 << 16, 2 * time.Second
 	// openingReplicaCount lets a handshake continue after one further death. Each replica costs the server a ClientHello's length.
 	openingReplicaCount = 2
-	// minSuccessorCount other machines are the smallest quorum for a takeover.
-	minSuccessorCount = 2
 )
 
 func (b *Binding) addRule(chain string, statements ...statement) {
@@ -173,13 +171,17 @@ func (b *Binding) addOpeningRules() {
 	b.addRule(openingInboundChain, loadAddressAndPort(family.source, sourcePort), lookUpValue(b.openings), copyPacket)
 }
 
+// addBacklogRule replaces the rule for the resets of connections that no process has accepted.
+func (b *Binding) addBacklogRule(withholdsResets bool) {
+	if b.flushChains(backlogChain); withholdsResets {
+		b.addRule(backlogChain, applyVerdict(expr.VerdictDrop))
+	}
+}
+
 // addMirrors replaces the rules that copy packets to the replicas. A kernel accepts connections, and acknowledges their first bytes,
 // while its supervisor is paused too.
 func (b *Binding) addMirrors(replicas []HardwareAddress) {
-	b.flushChains(mirrorChain, openingMirrorChain, backlogChain)
-	if len(replicas) >= minSuccessorCount { // Otherwise nobody would continue the connection, and its client would wait for a timeout.
-		b.addRule(backlogChain, applyVerdict(expr.VerdictDrop))
-	}
+	b.flushChains(mirrorChain, openingMirrorChain)
 	for index, replica := range replicas {
 		header := slices.Concat(replica[:], b.link.HardwareAddress[:], encodeUint16(mirrorEtherType))
 		mirror := slices.Concat(ethernetHeader.loadInto(savedRegister), ethernetHeader.setValue(header), b.sendCopy(), ethernetHeader.storeFrom(savedRegister))

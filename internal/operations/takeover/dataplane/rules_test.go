@@ -14,12 +14,12 @@ import (
 
 func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 	for _, testCase := range []struct {
-		replicas []HardwareAddress
-		timeout  time.Duration
-		expected error
+		withholdsResets bool
+		timeout         time.Duration
+		expected        error
 	}{
-		{[]HardwareAddress{{2, 1}}, 10 * time.Second, syscall.ECONNRESET},
-		{[]HardwareAddress{{2, 1}, {2, 2}}, 300 * time.Millisecond, os.ErrDeadlineExceeded},
+		{false, 10 * time.Second, syscall.ECONNRESET},
+		{true, 300 * time.Millisecond, os.ErrDeadlineExceeded},
 	} {
 		router, machine := createMachine(t)
 		var listener net.Listener
@@ -27,7 +27,7 @@ func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 			binding := testutil.RequireValue(NewBinding(testutil.RequireValue(ReadInterfaces(lan.InterfaceName)).Link, "edge-1", testAddress, true))
 			t.Cleanup(func() { testutil.RequireSuccess(t, machine.CallInside(binding.Close)) })
 			listener, err = net.Listen("tcp", testAddress.String())
-			return errors.Join(err, binding.SetState(State{IsHolder: true, Expiry: time.Now().Add(time.Hour), Replicas: testCase.replicas}))
+			return errors.Join(err, binding.SetState(State{IsHolder: true, Expiry: time.Now().Add(time.Hour), WithholdsBacklogResets: testCase.withholdsResets}))
 		}))
 		var connection net.Conn
 		testutil.RequireSuccess(t, router.CallInside(func() (err error) {
@@ -37,7 +37,7 @@ func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 		testutil.RequireSuccess(t, errors.Join(listener.Close(), connection.SetDeadline(time.Now().Add(testCase.timeout))))
 		_, err := connection.Read(make([]byte, 1))
 		if connection.Close(); !errors.Is(err, testCase.expected) {
-			t.Errorf("with %d replicas, got %v, expected %v", len(testCase.replicas), err, testCase.expected)
+			t.Errorf("with WithholdsBacklogResets %t, got %v, expected %v", testCase.withholdsResets, err, testCase.expected)
 		}
 	}
 }

@@ -51,7 +51,9 @@ type Duty struct {
 	IsReturning bool
 	// HasSuccessor is set if this machine is the holder, and the others that answer could take the address from it.
 	HasSuccessor bool
-	// SuccessorHeadroom is the sum of Health.Headroom over those others. If successors are draining too, it is an equal part, or what they leave if that is more.
+	// CanFailOver is set if the address is known to stay served without this machine. On the holder it equals HasSuccessor.
+	CanFailOver bool
+	// SuccessorHeadroom is the sum of Health.Headroom over the holder's successors. If successors are draining too, it is an equal part, or what they leave if that is more.
 	SuccessorHeadroom int
 	// HasRemoteViewers is set if this machine is the holder, and another states Health.HasViewers.
 	HasRemoteViewers bool
@@ -163,10 +165,15 @@ func (p *Participant) GetDuty(now time.Duration) (duty Duty) {
 		holder.id, claim = p.id, &p.claim
 		duty = Duty{Holder: p.id, IsServing: true, Expiry: p.expiry}
 		duty.HasSuccessor = len(p.listCandidates()) > 0 && claim.Membership.hasQuorum(func(id ID) bool { return id != p.id && p.hasAnswered(now, id) })
+		duty.CanFailOver = duty.HasSuccessor
 		duty.SuccessorHeadroom, duty.HasRemoteViewers = p.summarizeSuccessors(now)
 	} else {
 		duty.Expiry = holder.expiry + gracePeriod
 		duty.IsServing = now < duty.Expiry && claim.Assignment.hasServer(p.id)
+		// Of the voters that answer the holder, a claim names only the candidates.
+		duty.CanFailOver = duty.IsServing && claim.Membership.hasQuorum(func(id ID) bool {
+			return id != p.id && (id == holder.id || slices.Contains(p.listCandidates(), id))
+		})
 		if now < holder.expiry && holder.id != p.id {
 			duty.Holder = holder.id
 		}

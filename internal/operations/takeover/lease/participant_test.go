@@ -3,6 +3,7 @@ package lease
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestDrainingNodesShareTheHeadroomOfTheirSuccessors(t *testing.T) {
@@ -48,5 +49,41 @@ func TestReplyOfThePreviousVersionStatesNoDrain(t *testing.T) {
 	}
 	if _, err := ParseMessage(data[:len(data)-6]); err == nil {
 		t.Error("a truncated reply was accepted")
+	}
+}
+
+func TestServerCanFailOverOnlyIfTheOthersAreAQuorum(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		successorCount, witnessCount int
+		deadID                       ID
+		expected                     bool
+	}{
+		"two machines":              {1, 0, 0, false},
+		"three machines":            {2, 0, 0, true},
+		"one successor and a voter": {1, 1, 0, true},
+		"dead successor among four": {3, 0, 4, false},
+		"dead successor among five": {4, 0, 4, true},
+		"dead owner among four":     {3, 0, ownerID, false},
+		"dead owner among five":     {4, 0, ownerID, true},
+		"dead owner among three":    {2, 0, ownerID, false},
+	} {
+		s := newSimulator(1, testCase.successorCount, testCase.witnessCount)
+		s.runFor(10 * time.Second)
+		if testCase.deadID != 0 {
+			s.killMachine(testCase.deadID)
+		}
+		s.runFor(3 * time.Second)
+		servingCount := 0
+		for _, m := range s.machines {
+			if m.participant == nil || !m.duty.IsServing {
+				continue
+			}
+			if servingCount++; m.duty.CanFailOver != testCase.expected {
+				t.Errorf("%s: machine %d has CanFailOver %t, and the holder is %d", name, m.id, m.duty.CanFailOver, m.duty.Holder)
+			}
+		}
+		if servingCount == 0 {
+			t.Errorf("%s: no machine serves the address", name)
+		}
 	}
 }
