@@ -153,7 +153,7 @@ func (e *Environment) serveReadiness(writer http.ResponseWriter, request *http.R
 func (e *Environment) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 	status := Status{
 		Name: e.Name, Role: e.Role, Region: e.Region,
-		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.addressStatus.Load(),
+		Version: telemetry.GetVersion(), IsReady: true, StartTime: e.startTime, ServiceAddress: e.supervisor.getAddressStatus(),
 		Warning: cmp.Or(e.state.Load().getWarning(), e.getAddressWarning()),
 	}
 	current := e.state.Load()

@@ -45,7 +45,7 @@ func (e *Environment) SetHandover(isDraining, keepsShares, releasesAddress bool)
 
 // CheckServiceAddress returns an error if the node has a service address that does not lead to it.
 func (e *Environment) CheckServiceAddress() error {
-	switch status := e.supervisor.addressStatus.Load(); {
+	switch status := e.supervisor.getAddressStatus(); {
 	case status == nil:
 		return nil
 	case status.Holder != e.Name && status.Fault != "":
@@ -61,7 +61,7 @@ func (e *Environment) CheckServiceAddress() error {
 
 // GetAddressStatus returns nil for a node without a service address. The caller must not modify the result.
 func (e *Environment) GetAddressStatus() *loadreport.AddressStatus {
-	return e.supervisor.addressStatus.Load()
+	return e.supervisor.getAddressStatus()
 }
 
 // getAddressWarning returns "" unless the service addresses need the operator's attention.
@@ -101,15 +101,9 @@ func (e *Environment) OnAddressChange(callback func()) { e.supervisor.addressCal
 func (l *supervisorLink) receiveNotices(observeWrite func(byteCount int)) {
 	for {
 		var notice supervision.Notice
-		socket, err := l.channel.ReceiveMessage(&notice)
+		socket, err := l.receiveNotice(&notice)
 		if err != nil {
 			return
-		}
-		if notice.Addresses != nil {
-			l.addressStatus.Store(notice.Addresses)
-			if callback := l.addressCallback.Load(); callback != nil {
-				(*callback)()
-			}
 		}
 		if notice.SentLength > 0 {
 			observeWrite(notice.SentLength)

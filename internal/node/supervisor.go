@@ -27,6 +27,7 @@ type supervisorLink struct {
 	adopted            *adoptedListener
 	orphans            orphanLink
 	addressStatus      atomic.Pointer[loadreport.AddressStatus]
+	silence            silenceDetector
 	returnedClients    *expiring.Map[netip.Addr, struct{}]
 	addressCallback    atomic.Pointer[func()]
 	headroomSource     atomic.Pointer[func() (headroom, leavingCount int)]
@@ -78,6 +79,7 @@ func (e *Environment) sendHeartbeats(timer *timerfd.Timer) {
 			}
 		}
 		_ = e.supervisor.channel.SendMessage(heartbeat, nil) // It fails while the supervisor is paused.
+		e.supervisor.countHeartbeat()
 	}
 }
 
