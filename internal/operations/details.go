@@ -59,6 +59,10 @@ func summarizeDetails(status NodeStatus) string {
 
 func summarizeOrigin(status *origin.Status) string {
 	summary := fmt.Sprintf("%s, term %d, index %d, channels %d", DescribeReplicaState(status), status.Term, status.AppliedIndex, status.ChannelCount)
+	// A polling replica has applied nothing of its log, and must not look empty.
+	if status.Phase == replica.PhasePolling {
+		summary = fmt.Sprintf("%s, term %d, index %d, not yet applied", DescribeReplicaState(status), status.Term, status.LastIndex)
+	}
 	if status.Suspended != "" {
 		summary += ", suspended " + status.Suspended
 	}

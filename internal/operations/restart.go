@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,11 @@ func (c *Client) RecoverWithout(ctx context.Context, deployment *config.Config, 
 	if err != nil {
 		return err
 	}
-	return RequireAllReady(c.CollectReadyStatuses(ctx, remaining, timeout))
+	statuses := c.CollectReadyStatuses(ctx, remaining, timeout)
+	if index := slices.IndexFunc(statuses, func(status NodeStatus) bool { return !status.IsReady }); index >= 0 {
+		return fmt.Errorf("%w: %s", RequireAllReady(statuses), cmp.Or(statuses[index].Error, statuses[index].NotReadyReason))
+	}
+	return nil
 }
 
 // restartSequentially restarts targets, which are of one region. A node whose work its own region can take over shares

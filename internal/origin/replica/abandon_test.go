@@ -259,6 +259,14 @@ func TestSecondLossyRecoveryKeepsTheNewerBranch(t *testing.T) {
 	if s.runFor(10 * time.Second); len(b.archives) > 0 || !b.process.replica.GetStatus().HasLogConflict {
 		t.Errorf("expected the survivor to keep its log and report the conflict, got %d archives", len(b.archives))
 	}
+	if !c.process.replica.GetStatus().HasLogConflict {
+		t.Error("expected the running replica of the older branch to report the conflict too")
+	}
 	a.startProcess()
 	s.requireConvergence()
+	for _, machine := range s.machines {
+		if machine.process.replica.GetStatus().HasLogConflict {
+			t.Errorf("replica %d still reports the conflict", machine.id)
+		}
+	}
 }

@@ -146,6 +146,8 @@ type Report struct {
 	IsLinkLossy bool
 	// CopyTicks holds, by the source's ID - 1, the duration of the latest recent copy of a file, or of a running one if that is longer.
 	CopyTicks [Count]uint64
+	// HasLogConflict is set while the sender is polling, and waits because two logs conflict.
+	HasLogConflict bool
 }
 
 // IsCompatible is false for a sender that would acknowledge an entry without storing the fields and files that it does not know.

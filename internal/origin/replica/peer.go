@@ -93,6 +93,7 @@ func (r *Replica) newReport() Report {
 		CommandVersion:   timeline.CommandVersion,
 		IsLinkLossy:      r.isLinkLossy(),
 		CopyTicks:        r.files.copies.listCopyTicks(r.tick),
+		HasLogConflict:   r.phase == PhasePolling && r.recovery.hasLogConflict,
 	}
 }
 

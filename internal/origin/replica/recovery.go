@@ -27,13 +27,17 @@ type recovery struct {
 	logRequestTick  uint64
 	isArchiving     bool
 	isComplete      bool
+	// hasLogConflict is from the poll of the latest tick.
+	hasLogConflict bool
 }
 
 func (r *Replica) tickPolling() {
 	if r.recovery.isArchiving {
 		return
 	}
-	switch outcome, sources := r.evaluatePoll(); {
+	outcome, sources := r.evaluatePoll()
+	r.recovery.hasLogConflict = outcome == pollAmbiguous
+	switch {
 	case outcome == pollComplete && r.tick >= r.recovery.logRequestTick:
 		r.requestLog(sources)
 	case outcome == pollForeign && len(r.unsynced) == 0:

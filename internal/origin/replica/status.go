@@ -73,6 +73,10 @@ func (r *Replica) GetStatus() Status {
 		status.HasLogConflict = outcome == pollAmbiguous
 	}
 	for _, peer := range r.peers {
+		// Only a polling replica compares whole lineages, and the wrong log can be that of a running one.
+		if r.phase != PhasePolling && status.LeaderID == 0 && peer.isReachable && peer.report.HasLogConflict {
+			status.HasLogConflict = true
+		}
 		isAwaited := r.phase == PhasePolling && !peer.isReachable && r.isAnswerRequired(peer, r.newReport())
 		status.Peers = append(status.Peers, PeerStatus{peer.id, peer.isReachable, peer.report.Phase, isAwaited})
 	}
