@@ -11,7 +11,8 @@ func (c *checker) checkAudio(session *record.Session) {
 	if session.Audio == "" {
 		return
 	}
-	for _, event := range listEvents(session, record.EventSegment) {
+	segments := listEvents(session, record.EventSegment)
+	for index, event := range segments {
 		var sentDigests []string
 		var hasGap bool
 		for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
@@ -26,7 +27,7 @@ func (c *checker) checkAudio(session *record.Session) {
 		case hasGap && event.AudioDigest == "", !hasGap && len(sentDigests) == 0:
 			// A viewer whose language the entry lacks gets the default track.
 		case session.MultiplexesAudio:
-			c.compareSamples(Audio, session, event, event.AudioDigest, sentDigests)
+			c.compareSamples(Audio, session, event, c.getUntrimmedDigest(session, segments, index), sentDigests)
 		default:
 			c.CaseCounts[Audio]++
 			if !slices.Contains(sentDigests, event.AudioDigest) {
@@ -35,6 +36,28 @@ func (c *checker) checkAudio(session *record.Session) {
 			}
 		}
 	}
+}
+
+// getUntrimmedDigest returns the AudioDigest of segments[index]. After a join or a skip, a gateway omits the files that lie
+// mostly before the entry. If the samples are exactly those of the other files, it returns the digest of all.
+func (c *checker) getUntrimmedDigest(session *record.Session, segments []record.Event, index int) string {
+	event := segments[index]
+	isGateway := session.Host == record.HostGateway || session.Host == record.HostMobile
+	if !isGateway || event.AudioDigest == "" || index > 0 && segments[index-1].Sequence+1 == event.Sequence {
+		return event.AudioDigest
+	}
+	for _, track := range c.timeline.sentTracks[entryKey{session.Channel, event.Sequence}] {
+		length := 0
+		for _, file := range track.Files {
+			if file.StartOffset+file.Duration/2 >= 0 {
+				length += file.Length
+			}
+		}
+		if track.Language == session.Audio && c.run.SampleDigests[record.FormatSuffixKey(track.Digest, length)] == event.AudioDigest {
+			return c.run.SampleDigests[track.Digest]
+		}
+	}
+	return event.AudioDigest
 }
 
 // compareSamples requires that sampleDigest is that of a segment in sentDigests. It has no case if no client read the saved one in that form.

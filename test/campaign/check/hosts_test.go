@@ -282,3 +282,24 @@ func TestCasesAreCountedForEachHost(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayOmitsOnlyTheAudioThatPrecedesItsFirstSegment(t *testing.T) {
+	const frame = 64 * time.Millisecond
+	deliverSuffix := func(host record.Host, index, length int) func(*record.Record) {
+		return applyAll(multiplexAudio, func(run *record.Record) {
+			run.Uploads[index].Tracks[1].Files = []record.TrackFile{
+				{Length: 100, StartOffset: -80 * time.Millisecond, Duration: frame},
+				{Length: 200, StartOffset: -16 * time.Millisecond, Duration: frame},
+				{Length: 4000, StartOffset: 48 * time.Millisecond, Duration: 30 * frame},
+			}
+			key := record.FormatSuffixKey("es", length)
+			run.Sessions[0].Host, run.Sessions[0].Events[index].AudioDigest, run.SampleDigests[key] = host, "suffix", "suffix"
+		})
+	}
+	runRecordCases(t, []recordCase{
+		{"without the preceding file", deliverSuffix(record.HostGateway, 0, 4200), nil},
+		{"without a file of its own", deliverSuffix(record.HostGateway, 0, 4000), []string{check.Audio}},
+		{"after a played segment", deliverSuffix(record.HostGateway, 3, 4200), []string{check.Audio}},
+		{"without a gateway", deliverSuffix("", 0, 4200), []string{check.Audio}},
+	})
+}

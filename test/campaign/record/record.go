@@ -56,6 +56,7 @@ type Record struct {
 	// Failures are unexpected process exits, recoveries that timed out, and ffmpeg's decoding errors.
 	Failures []Failure
 	// SampleDigests maps the digest of an fMP4 segment with one track to the digest of its samples.
+	// For audio, it also has a FormatSuffixKey for each suffix that follows a fragment.
 	SampleDigests map[string]string `json:",omitempty"`
 	// StartTimestamps maps the digest of a clear video segment to the timestamp of its first frame.
 	StartTimestamps map[string]time.Duration `json:",omitempty"`
@@ -132,8 +133,20 @@ type Track struct {
 	IsEmbedded bool `json:"embedded,omitempty"`
 	// IsDeferred means that other entries carry the media for this one's time.
 	IsDeferred bool `json:"deferred,omitempty"`
+	// Files divides the end of the segment into the encoder's files. It can be empty for one file.
+	Files []TrackFile `json:",omitempty"`
 	Rendition
 }
+
+// TrackFile is one file of a Track. StartOffset counts from the start of the entry.
+type TrackFile struct {
+	Length      int
+	StartOffset time.Duration `json:"start_offset"`
+	Duration    time.Duration
+}
+
+// FormatSuffixKey returns the key in Record.SampleDigests for the last length bytes of the segment with digest.
+func FormatSuffixKey(digest string, length int) string { return fmt.Sprintf("%s/%d", digest, length) }
 
 // HasMedia reports whether t is not a gap, filler, deferred or empty subtitles.
 func (t Track) HasMedia() bool {

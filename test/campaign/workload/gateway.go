@@ -160,6 +160,9 @@ func (p *loopbackPlayer) finishSession() {
 			index := slices.IndexFunc(p.output, func(output record.Event) bool {
 				return output.Detail == event.Digest && output.Sequence == event.Sequence
 			})
+			if index < 0 && p.session.MultiplexesAudio {
+				index = p.findTrimmedSegment(event.Sequence)
+			}
 			if index >= describedCount {
 				output := p.output[index]
 				event.Time, event.Digest, event.AudioDigest = output.Time, output.Digest, output.AudioDigest
@@ -176,4 +179,17 @@ func (p *loopbackPlayer) finishSession() {
 	}
 	p.session.Events, p.session.End = slices.Concat(p.output[:describedCount], notices), p.workload.recorder.GetTime()
 	slices.SortStableFunc(p.session.Events, func(a, b record.Event) int { return cmp.Compare(a.Time, b.Time) })
+}
+
+// findTrimmedSegment returns the index in output of the segment with sequence, if it follows a join or a skip and no callback has
+// its digest, or -1. The gateway multiplexes such a segment again without the audio files that precede it.
+func (p *loopbackPlayer) findTrimmedSegment(sequence uint64) int {
+	index := slices.IndexFunc(p.output, func(output record.Event) bool {
+		return output.Type == record.EventSegment && output.Sequence == sequence
+	})
+	if index < 0 || index > 0 && p.output[index-1].Type == record.EventSegment && p.output[index-1].Sequence+1 == sequence ||
+		slices.ContainsFunc(p.callbacks, func(event record.Event) bool { return event.Digest == p.output[index].Detail }) {
+		return -1
+	}
+	return index
 }

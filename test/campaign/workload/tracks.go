@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -58,17 +59,45 @@ func computeSampleDigests(data []byte) (videoDigest, audioDigest string) {
 
 // recordSamples adds a segment in its saved form to record.Record.SampleDigests, and returns its digest.
 func (w *Workload) recordSamples(data []byte) string {
-	digest, sampleDigest := computeDigest(data), cmp.Or(computeSampleDigests(data))
+	videoDigest, audioDigest := computeSampleDigests(data)
+	digest := computeDigest(data)
+	sampleDigests := map[string]string{digest: cmp.Or(videoDigest, audioDigest)}
+	if videoDigest == "" {
+		for length, suffixDigest := range computeSuffixDigests(data) {
+			sampleDigests[record.FormatSuffixKey(digest, length)] = suffixDigest
+		}
+	}
 	w.recorder.Update(func(run *record.Record) {
 		if run.SampleDigests == nil {
 			run.SampleDigests = map[string]string{}
 		}
-		// An error message must not become the expected value.
-		if len(sampleDigest) == len(digest) {
-			run.SampleDigests[digest] = sampleDigest
+		for key, sampleDigest := range sampleDigests {
+			// An error message must not become the expected value.
+			if len(sampleDigest) == len(digest) {
+				run.SampleDigests[key] = sampleDigest
+			}
 		}
 	})
 	return digest
+}
+
+// computeSuffixDigests maps the number of bytes after each fragment of an audio segment to the digest of their samples.
+func computeSuffixDigests(data []byte) map[int]string {
+	const headerLength = 8
+	digests, initSection := map[int]string{}, []byte(nil)
+	for rest := data; len(rest) >= headerLength; {
+		size, boxType := int(binary.BigEndian.Uint32(rest)), string(rest[4:headerLength])
+		if size < headerLength || size >= len(rest) {
+			break
+		}
+		switch rest = rest[size:]; boxType {
+		case "moov":
+			initSection = data[:len(data)-len(rest)]
+		case "mdat":
+			_, digests[len(rest)] = computeSampleDigests(slices.Concat(initSection, rest))
+		}
+	}
+	return digests
 }
 
 // computeTrackDigests returns record.Event.Digest and AudioDigest.
