@@ -282,11 +282,26 @@ export class HLSSource {
   async #findMedia(timeline, audioTimeline, time) {
     const [firstURL, ...otherURLs] = listVariants(this.#multivariant);
     let start = { ...findPlayableStart(timeline, time), variantURL: firstURL };
+    const timelines = new Map([[firstURL, timeline]]);
     // Another rendition may have a segment that the lowest lacks.
     for (const variantURL of this.#isLive ? [] : otherURLs) {
-      const other = start.time > time || isFiller(start.fragment) ? findPlayableStart((await this.#fetchTimeline(variantURL)) ?? timeline, time) : start;
+      if (start.time <= time && !isFiller(start.fragment)) {
+        break;
+      }
+      const otherTimeline = (await this.#fetchTimeline(variantURL)) ?? timeline;
+      timelines.set(variantURL, otherTimeline);
+      const other = findPlayableStart(otherTimeline, time);
       const replacesFiller = other.time === start.time && isFiller(start.fragment) && !isFiller(other.fragment);
       start = (time <= other.time && other.time < start.time) || replacesFiller ? { ...other, variantURL } : start;
+    }
+    // The engine skips filler to the next media of its own rendition, which another can precede.
+    const findNextSequence = (/** @type {MediaPlaylist} */ { fragments }) => fragments.find((fragment) => fragment.sn > start.fragment.sn && !lacksMedia(fragment))?.sn ?? Infinity;
+    const nextSequence = Math.min(...Array.from(timelines.values(), findNextSequence));
+    if (isFiller(start.fragment) && nextSequence < findNextSequence(timelines.get(start.variantURL) ?? timeline)) {
+      const next = timeline.fragments.find(({ sn, cc }) => sn === nextSequence && cc === start.fragment.cc);
+      if (next && next.start > time) {
+        return this.#findMedia(timeline, audioTimeline, next.start);
+      }
     }
     const audioTime = audioTimeline ? convertTime(timeline, audioTimeline, start.time) : 0;
     const soundTime = start.time + (audioTimeline ? findGapEnd([audioTimeline], audioTime) - audioTime : 0);

@@ -25,17 +25,24 @@ test("silent filler interrupts a track only if there is another", () => {
   assert.deepEqual([isInterrupted(filler, media, true), isInterrupted(filler, media, false), isInterrupted(filler, filler, true)], [true, false, false]);
 });
 
-test("a replay starts in another rendition if only the lowest has filler at its position", async (t) => {
-  const { deployment, startPlayer, waitUntil, instances } = createLibraryEnvironment(t);
-  const fetchFile = deployment.fetch.bind(deployment);
-  deployment.fetch = async (url, init) => {
-    const response = await fetchFile(url, init);
-    const addVariant = (variant) => variant + variant.replace("BANDWIDTH=1", "BANDWIDTH=2").replace("/0/", "/1/");
-    return String(url).includes("index.m3u8") ? new Response((await response.text()).replace(/#EXT-X-STREAM-INF.*\n.*\n/g, addVariant)) : response;
-  };
-  deployment.getTags = (sequence, directory) => (directory === "0" && sequence >= 75 && sequence <= 85 ? "#EXT-X-SPILLWAY-FILLER\n" : "");
-  startPlayer({ replaySeconds: 40 });
-  await waitUntil(() => instances.length > 0);
-  const segmentPaths = deployment.requests.map(({ pathname }) => pathname.split("/").slice(-2).join("/")).filter((path) => path.endsWith(".ts"));
-  assert.deepEqual(segmentPaths, ["1/81.ts"]);
-});
+for (const [name, lastFillerSequences, expectedPath] of [
+  ["in another rendition if only the lowest has filler at its position", [85, 0], "1/81.ts"],
+  ["at the first media of any rendition after the filler at its position", [83, 81], "1/82.ts"],
+  ["in the filler at its position if that ends everywhere at once", [82, 82], "0/81.ts"],
+  ["in the filler at its position if that ends first in the lowest rendition", [81, 83], "0/81.ts"],
+]) {
+  test(`a replay starts ${name}`, async (t) => {
+    const { deployment, startPlayer, waitUntil, instances } = createLibraryEnvironment(t);
+    const fetchFile = deployment.fetch.bind(deployment);
+    deployment.fetch = async (url, init) => {
+      const response = await fetchFile(url, init);
+      const addVariant = (variant) => variant + variant.replace("BANDWIDTH=1", "BANDWIDTH=2").replace("/0/", "/1/");
+      return String(url).includes("index.m3u8") ? new Response((await response.text()).replace(/#EXT-X-STREAM-INF.*\n.*\n/g, addVariant)) : response;
+    };
+    deployment.getTags = (sequence, directory) => (sequence >= 75 && sequence <= lastFillerSequences[Number(directory)] ? "#EXT-X-SPILLWAY-FILLER\n" : "");
+    startPlayer({ replaySeconds: 40 });
+    await waitUntil(() => instances.length > 0);
+    const segmentPaths = deployment.requests.map(({ pathname }) => pathname.split("/").slice(-2).join("/")).filter((path) => path.endsWith(".ts"));
+    assert.deepEqual(segmentPaths, [expectedPath]);
+  });
+}
