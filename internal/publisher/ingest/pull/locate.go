@@ -71,10 +71,10 @@ func (l *locator) locateByContent() (location, error) {
 	anchorIndex, newestIndex := l.findAnchorIndex(), len(l.playlist.segments)-1
 	anchor := &l.Records[anchorIndex]
 	continueAfter := func(index int) location {
-		if index += len(l.Records) - anchorIndex; index <= newestIndex+1 {
+		if index += len(l.Records) - anchorIndex; index <= len(l.playlist.segments) {
 			return continueAt(index)
 		}
-		return location{}
+		return location{lag: l.measureFrom(len(l.Records) - (index - len(l.playlist.segments)))}
 	}
 	namedIndex := l.playlist.findName(anchor.Name, anchor.Sequence)
 	if namedIndex >= 0 {
@@ -98,6 +98,9 @@ func (l *locator) locateByContent() (location, error) {
 			return continueAfter(index), nil
 		}
 	}
+	if index := l.findGapIndex(anchorIndex); index >= 0 {
+		return continueAfter(index), nil
+	}
 	for recordIndex, passed := range slices.Backward(l.Records) {
 		if isNamed := passed.Name == l.playlist.segments[newestIndex].name; l.isSameMedia(recordIndex, newestIndex, newest, isNamed) {
 			return location{lag: l.measureFrom(recordIndex + 1)}, nil
@@ -105,6 +108,9 @@ func (l *locator) locateByContent() (location, error) {
 	}
 	if hole, isFound := l.locateHoleByTime(anchorIndex, newestIndex, newest); isFound {
 		return hole, nil
+	}
+	if found, isFound := l.locateAcrossGaps(anchorIndex, newestIndex, newest); isFound && namedIndex < 0 {
+		return found, nil
 	}
 	return l.classifyUnknown(namedIndex >= 0), nil
 }
@@ -127,13 +133,17 @@ func (l *locator) isSameMedia(recordIndex, index int, found content, isNamed boo
 	case !isTimed && !isNamed:
 		return found.Digest == passed.Digest && recordIndex == l.findAnchorIndex()
 	default:
-		// Another encoder or packager has other bytes for the same time. So has a restarted one, but that reaches the time late.
-		lag := l.measureLag(recordIndex, index)
-		if l.host != l.Host {
-			return lag.Abs() <= maxBackupLagCount*l.playlist.targetDuration
-		}
-		return lag <= l.playlist.targetDuration*5/4
+		return l.isPlausibleLag(l.measureLag(recordIndex, index))
 	}
+}
+
+// isPlausibleLag reports whether a playlist that is lag behind real time can continue the history.
+// Another encoder or packager has other bytes for the same time. So has a restarted one, but that reaches the time late.
+func (l *locator) isPlausibleLag(lag time.Duration) bool {
+	if l.host != l.Host {
+		return lag.Abs() <= maxBackupLagCount*l.playlist.targetDuration
+	}
+	return lag <= l.playlist.targetDuration*5/4
 }
 
 // measureLag returns how far the playlist is behind real time, if the segment at index is the record at recordIndex.

@@ -212,7 +212,7 @@ func (f *offer) locate(l *locator) (nextIndex int, isProven bool, err error) {
 	case f.passed.IsEnded || found.verdict >= verdictUnknown:
 	case found.verdict == verdictBehind:
 		// Dates can also show that another encoder is behind.
-		if !isTimed || (offset+found.lag).Abs() <= playlist.targetDuration {
+		if gapDuration := l.measureFrom(l.findAnchorIndex() + 1); !isTimed || (offset+found.lag-gapDuration).Abs() <= playlist.targetDuration {
 			f.lag = found.lag
 			return len(playlist.segments), isProven, nil
 		}
