@@ -214,8 +214,11 @@ func (p *playback) readPlaylist(request *http.Request, name string) ([]byte, *ht
 // getFailure returns why the playback does not have the playlist with name, or nil.
 func (p *playback) getFailure(name string) *httpError {
 	switch {
-	case errors.Is(p.err, errFormatChanged) && p.IsReplay() && p.hasUnfetchedFiles(name):
-		return nil // A replay is read ahead of the player, which first gets all that precedes the change.
+	case errors.Is(p.err, errFormatChanged) && p.IsReplay() && p.getEntryCount() > 0 && !p.hasFinalReload[name]:
+		// A replay is read ahead of the player, which first gets all that precedes the change. libavformat
+		// requests each file one segment early, and discards that response if the next reload fails.
+		p.hasFinalReload[name] = !p.hasUnfetchedFiles(name)
+		return nil
 	case auth.IsDenial(p.err):
 		denial, _ := errors.AsType[client.DenialError](p.err)
 		return &httpError{status: http.StatusForbidden, message: p.err.Error(), denial: denial}

@@ -64,6 +64,8 @@ type playback struct {
 	window  *localhls.Window
 	// fetchedCounts holds the media sequence number after the newest file that the player has requested, by playlist.
 	fetchedCounts map[string]uint64
+	// hasFinalReload marks each playlist of a replay that was served once more after a change of format and the request for its last file.
+	hasFinalReload map[string]bool
 	// fetchedEntryCount counts the entries up to the newest whose video or audio the player has requested. A player can take only the sound.
 	fetchedEntryCount uint64
 	converter         converter
@@ -101,7 +103,7 @@ func newWindow(selected selection) *localhls.Window {
 func startPlayback(g *Gateway, selected selection) *playback {
 	p := &playback{
 		gateway: g, selection: selected, changed: sync.NewCond(&g.mutex), window: newWindow(selected), fetchedCounts: map[string]uint64{},
-		trackNames: map[client.TrackKind]string{},
+		hasFinalReload: map[string]bool{}, trackNames: map[client.TrackKind]string{},
 	}
 	options := g.options.Stream
 	options.Parts, options.AdjustSpeed, options.SeparateAudio = false, false, false

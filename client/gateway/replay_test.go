@@ -19,6 +19,8 @@ func TestReplayGetsAllSegmentsBeforeAChangeOfFormat(t *testing.T) {
 		f.expectFile("index.m3u8?replay=1m", http.StatusOK, "")
 		f.expectFile("0/media.m3u8?_HLS_msn=1", http.StatusOK, "1.ts\n")
 		f.expectFile("0/1.ts", http.StatusOK, "media 1")
+		// ffmpeg reloads between its request for the last file and its first read of that response.
+		f.expectFile("0/media.m3u8", http.StatusOK, "1.ts\n")
 		f.expectFile("0/media.m3u8", http.StatusGone, "now needs a playlist")
 	})
 	t.Run("after its end", func(t *testing.T) {
