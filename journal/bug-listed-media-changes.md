@@ -9,3 +9,7 @@
 | A `dvr` playlist followed a change from fMP4 to MPEG-TS, and players froze or jumped. | Only replays counted that change as the end of a stream. | Replays, `dvr` playlists and MPDs share `listStreamEnds`. | `TestRewindPlaylistEndsAtAChangeOfContainer` |
 
 Withholding an undecided entry needs no session, and all edges would agree. It was not built: in the same case a viewer would get only gaps for about 12 s more, while media was there. With the session's record, another edge can still mark an entry differently, under its own URL.
+
+**The finder's script for the `dvr` MPD** waited for `mediaPresentationDuration` in a session that requests no segment. [A dynamic MPD now has that only after the request for its last segment](dash.md), so its set-up timed out.
+`dash_dvr_mpd_moves_to_next_stream` also accepts the last period's `duration` as the end, and is otherwise the same. It shows the bug on 0.6.0, and passes now.
+Stating the duration to every session without a segment's request was rejected: a rewound Shaka Player has such a session after a failover, and would freeze.
