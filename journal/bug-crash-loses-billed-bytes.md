@@ -28,3 +28,13 @@ A model that tested the fix of the double bill at a restart found two regression
 - **Limits.** A connection with `Connection: close`, or one that has passed to net/http, still lingers, and a crash loses its socket queue.
   If a crash is followed by a downgrade to 0.6.0 and then an upgrade under the same supervisor, that upgrade bills the socket queues twice, as each restart of 0.6.0 does.
 - **Tests.** `TestOnlyACleanExitAdvancesTheCountedOffsets`, `TestBytesThatACrashedProcessHasQueuedAreCounted`, `TestIdleTimeoutStartsAgainWhileTheTransportDrains` and `TestConnectionDrainsWhileItsViewerAcknowledges`.
+
+## What remains
+
+A model that tested these fixes independently found two more cases. Both are open, and no fix was attempted.
+
+- **A second crash during one download.** With crashes at 11 and 45 s and records every 10 s, downloads that spanned both were billed 34 to 67%, against 96 to 100% with one crash.
+  A continued response whose session is not admitted again has no periodic record: `ReportUncountedBytes` reports once, at the connection's end. A fix needs an open record without a slot, with its own intervals.
+  Test: `TestContinuedResponseWithoutASessionIsReportedBeforeItsEnd`.
+- **A download that is abandoned after a restart** was billed 204%. A clean exit counts the socket's queue in advance, and its record is final. The excess is at most that queue.
+  Leaving the queue to the next process would lose it whenever none follows. Test: `TestDownloadThatIsAbandonedAfterACleanExitCountsOnlyItsSentBytes`.

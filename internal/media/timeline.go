@@ -158,6 +158,9 @@ func RoundTargetDuration(nominal time.Duration) time.Duration {
 	return max(time.Second, (nominal - tolerance + time.Second - 1).Truncate(time.Second))
 }
 
+// EndDuration is that of the entry that ends a stream, which is not played.
+const EndDuration = time.Millisecond
+
 // RemainderDuration is that of an entry for which IsRemainder holds.
 const RemainderDuration = time.Millisecond
 

@@ -61,6 +61,14 @@ func (l *livePoint) observeStatus(sentAt, queueDelay time.Duration, status *wire
 	l.targetDuration, l.isOverdue, l.hasEnded = status.TargetDuration, status.NewestAge > status.TargetDuration, status.Ended
 }
 
+// getMediaEnd returns newestEnd without the entry that ends a stream.
+func (l *livePoint) getMediaEnd() time.Duration {
+	if l.hasEnded {
+		return l.newestEnd - media.EndDuration
+	}
+	return l.newestEnd
+}
+
 func (l *livePoint) isKnown() bool { return l.newestSequence != 0 }
 
 // getOffset returns the local time at which timeline position 0 would have been due.

@@ -242,7 +242,7 @@ func (p *playhead) describeSegment(segment *wire.Announcement) Event {
 		Sequence: segment.Sequence, Duration: segment.Duration, Length: segment.Length, Bitrate: segment.Bitrate,
 		Speed:     p.getMedia(segment.Sequence).getSpeed(),
 		Container: segment.Container, InitLength: segment.InitLength, Discontinuity: segment.Discontinuity,
-		ProgramTime: time.UnixMilli(segment.ProgramTime).UTC(), LiveDistance: max(0, p.live.newestEnd-segment.Start),
+		ProgramTime: time.UnixMilli(segment.ProgramTime).UTC(), LiveDistance: max(0, p.live.getMediaEnd()-segment.Start),
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/wire"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
@@ -42,6 +44,15 @@ func TestSegmentStatesItsDistanceToTheLivePoint(t *testing.T) {
 		}
 		s.finish()
 	})
+}
+
+func TestDistanceToTheLivePointExcludesTheEndOfAStream(t *testing.T) {
+	t.Parallel()
+	var p playhead
+	p.live.observeStatus(0, 0, &wire.Status{NewestSequence: 21, NewestEnd: 40*second + media.EndDuration, TargetDuration: 2 * second, Ended: true})
+	if event := p.describeSegment(&wire.Announcement{Sequence: 15, Start: 28 * second, Duration: 2 * second}); event.LiveDistance != 12*second {
+		t.Errorf("LiveDistance is %s, expected 12s", event.LiveDistance)
+	}
 }
 
 func TestReplayThatBeginsInAGapStartsAtOnce(t *testing.T) {

@@ -113,7 +113,8 @@ func (h *Handler) serveMedia(writer http.ResponseWriter, request *http.Request, 
 	r.Request, r.writer, r.ticket, r.file, r.dash, r.player = request, writer, ticket, path.file, path.dash, hlsformat.GetPlayer(&ticket.Ticket, request.Header)
 	file := &path.file
 	mustStay := r.mustStay()
-	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.isLeftWithoutFeed(r, now) || h.lacksRoomForAdopted(request, &ticket.Ticket))
+	shouldMove := !mustStay && (h.options.Edge.ShouldViewersMove() && r.player.IsPinned() || h.isLeftWithoutFeed(r, now) ||
+		h.isListedElsewhere(r) || h.lacksRoomForAdopted(request, &ticket.Ticket))
 	if shouldMove {
 		if h.redirectRequest(r) {
 			return nil

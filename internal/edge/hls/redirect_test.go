@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 var ffmpegFields = []string{"User-Agent", "Lavf/59", "Origin", ""}
@@ -249,4 +251,57 @@ func TestPinnedPlayerWithoutAnotherEdgePlaysBeyondTheDeadlineOfADrain(t *testing
 			edge.expectStatus(edge.issueTicket(), "0/live.m3u8", http.StatusServiceUnavailable, ffmpegFields...)
 		})
 	}
+}
+
+func TestChromiumKeepsReloadingFromTheOtherEdgeAfterACancelledDrain(t *testing.T) {
+	for _, name := range []string{"0/live.m3u8", "0/replay.m3u8?replay=24s&live_end=24s"} {
+		synctest.Test(t, func(t *testing.T) {
+			edge := startEdgeWithPeer(t, ampleCapacity)
+			ticket, ffmpegTicket := edge.issueTicket(), edge.issueTicket()
+			edge.expectStatus(ticket, name, http.StatusOK, chromiumFields...)
+			edge.isDraining.Store(true)
+			edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+			edge.expectStatus(ffmpegTicket, name, http.StatusMovedPermanently, ffmpegFields...)
+			edge.isDraining.Store(false)
+			edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+			edge.expectStatus(ticket, "0/3.ts", http.StatusOK, chromiumFields...)
+			edge.expectStatus(ffmpegTicket, name, http.StatusOK, ffmpegFields...)
+			edge.expectStatus(edge.issueTicket(), name, http.StatusOK, chromiumFields...)
+
+			// The other edge leaves too, and its redirect ends the first one.
+			edge.peer.isDraining.Store(true)
+			time.Sleep(2 * time.Second)
+			separator := map[bool]string{false: "?", true: "&"}[strings.Contains(name, "?")]
+			edge.expectStatus(ticket, name+separator+moveCountParameter+"=2", http.StatusOK, chromiumFields...)
+			edge.expectStatus(ticket, name, http.StatusOK, chromiumFields...)
+		})
+	}
+}
+
+// See journal/bug-chromium-replay-restarts-after-cancelled-drain.md.
+func TestChromiumThatNoOtherEdgeTakesContinuesAfterItsLastPlaylist(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name = "0/replay.m3u8?replay=24s&live_end=24s"
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, name, http.StatusOK, chromiumFields...)
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+		edge.isDraining.Store(true)
+		var listed string
+		for range 6 {
+			time.Sleep(2 * time.Second)
+			response := edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+			_, target, _ := strings.Cut(response.Header().Get("Location"), ticket+"/")
+			listed = edge.peer.getText(ticket, target, chromiumFields...)
+		}
+		edge.isDraining.Store(false)
+		edge.peer.isDraining.Store(true)
+		text := edge.getText(ticket, name+"&"+moveCountParameter+"=2", chromiumFields...)
+		testutil.ExpectFailure(t, "returned-chromium-gets-stale-playlist", "after the other edge", func() error {
+			if count, expected := strings.Count(text, "#EXTINF"), strings.Count(listed, "#EXTINF"); count < expected {
+				return fmt.Errorf("the playlist has %d segments, after the other edge has listed %d", count, expected)
+			}
+			return nil
+		})
+	})
 }

@@ -16,11 +16,7 @@ import (
 	"github.com/bolero-sports/spillway/internal/publisher"
 )
 
-const (
-	// endDuration is that of the entry that ends a stream, which is not played.
-	endDuration      = time.Millisecond
-	maxSegmentLength = media.MaxSegmentLength - bundle.MaxHeaderLength
-)
+const maxSegmentLength = media.MaxSegmentLength - bundle.MaxHeaderLength
 
 // submittedSlot is what a late rendition needs to know about its entry.
 type submittedSlot struct {
@@ -241,7 +237,7 @@ func (a *assembler) submitEnd(now time.Time) {
 // newEndSubmission returns the entry that ends a stream with the tracks of header.
 func newEndSubmission(header *publisher.Submission, programTime time.Time) *publisher.Submission {
 	end := newGapSubmission(header)
-	end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = endDuration, false, programTime, "", true
+	end.Duration, end.Discontinuity, end.ProgramTime, end.Tags, end.IsEnd = media.EndDuration, false, programTime, "", true
 	return end
 }
 

@@ -3,6 +3,7 @@ package viewerhttp
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -118,4 +119,19 @@ func TestConnectionDrainsWhileItsViewerAcknowledges(t *testing.T) {
 	if testutil.RequireValue(io.ReadAll(response.viewer)); response.connection.IsDraining() {
 		t.Error("a connection without unsent bytes is draining")
 	}
+}
+
+// See journal/bug-crash-loses-billed-bytes.md.
+func TestDownloadThatIsAbandonedAfterACleanExitCountsOnlyItsSentBytes(t *testing.T) {
+	t.Parallel()
+	response := requestUnsentResponse(t, func(*viewerConnection) {})
+	response.connection.lingering.releaseAll()
+	testutil.WaitUntil(t, "the descriptor is closed", response.isReleased)
+	_ = response.viewer.NetConn().Close()
+	testutil.ExpectFailure(t, "restart-bills-abandoned-download", "has read nothing", func() error {
+		if length := response.sentBytes.Load(); length > unsentBodyLength/2 {
+			return fmt.Errorf("%d bytes are counted for a viewer that has read nothing of %d", length, unsentBodyLength)
+		}
+		return nil
+	})
 }

@@ -1,10 +1,13 @@
 package viewerhttp
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestBytesThatAFormerProcessHasQueuedAreNotCountedAgain(t *testing.T) {
@@ -34,5 +37,23 @@ func TestBytesThatACrashedProcessHasQueuedAreCounted(t *testing.T) {
 		if expected := expectedPacketCount * (1000 + packetHeaderLength); counter.Load() != expected {
 			t.Errorf("counted %d bytes with uncountedLength = %d, expected %d", counter.Load(), uncountedLength, expected)
 		}
+	}
+}
+
+// A crash is the absence of any further call. See journal/bug-crash-loses-billed-bytes.md.
+func TestContinuedResponseWithoutASessionIsReportedBeforeItsEnd(t *testing.T) {
+	var a account
+	var reportedLength int64
+	a.sentBytes.continuesResponse, a.sentBytes.reportUncounted = true, func(byteCount int64) { reportedLength += byteCount }
+	a.reconcileCharges(&unix.TCPInfo{Snd_mss: 1000, Bytes_sent: 100_000, Bytes_acked: 100_000, Segs_out: 100})
+	const expected = 100 * (1000 + packetHeaderLength)
+	testutil.ExpectFailure(t, "second-crash-loses-continued-bytes", "before the connection's end", func() error {
+		if reportedLength == 0 {
+			return fmt.Errorf("none of %d bytes is reported before the connection's end", expected)
+		}
+		return nil
+	})
+	if a.reportUncountedBytes(); reportedLength != expected {
+		t.Errorf("%d bytes are reported at the end, expected %d", reportedLength, expected)
 	}
 }
