@@ -159,10 +159,12 @@ func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
 	case goesBack && (isMarked || isBehind || part.start < last.end-last.duration+min(tolerance, last.duration/2) && part.start < last.end-minAudioSpan):
 		// Timestamps can restart without a mark, as those of a source that the encoder copies.
 		part.period++
-	case isBehind && isMarked && s.period == 1 && (!s.assembler.aligner.hasPeriod(0) || isNear(part.start, s.periodStart, part.duration)),
-		isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
-		// The track follows the splice at which the publisher has started, or has missed a whole period.
+	case isBehind && isMarked && s.period == 1 && (!s.assembler.aligner.hasPeriod(0) || isNear(part.start, s.periodStart, part.duration)):
+		// The track follows the splice at which the publisher has started.
 		part.period = s.period
+	case isBehind && sequence > last.sequence+1 && !isNear(part.start, last.end, part.duration) && s.assembler.aligner.isNearEnd(*part):
+		// The track has missed all periods before that of the last slot. Audio opens no slot, so s.period can be a later one.
+		part.period = max(last.period, s.assembler.aligner.period)
 	}
 	part.isSplice = isMarked && segment.listing.isDiscontinuity
 	if part.hasSkippedTimes = isMarked; isListed && !isMarked {
