@@ -67,7 +67,7 @@ func (s *Selector) findSubstitute(session *EncoderSession, clock time.Duration) 
 			return (held.Index == other.Held[0].Index || held.getStart() < next.MinEnd-tolerance) && (!held.hasPictures() || !held.Tracks.isBetterThan(next.Tracks))
 		})
 		if last := &other.Last; isBetter && !other.IsRewound && other.IsLive(clock) && last.hasPictures() && last.LiveTracks.isBetterThan(next.Tracks) &&
-			(last.MinEnd > next.MinEnd-maxMediaWait || s.hasMissingAudio(last)) && !skipsPictures {
+			last.MinEnd > next.MinEnd-maxMediaWait && !skipsPictures {
 			return other
 		}
 	}
@@ -116,13 +116,4 @@ func (s *Selector) awaitsAudio(active *EncoderSession, clock time.Duration) bool
 	return active.Held[0].AwaitsAudio && active.IsLive(clock) && slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
 		return other != active && other.IsLive(clock) && other.Last.hasPictures() && !other.Last.lacksAudio()
 	})
-}
-
-// hasMissingAudio reports whether candidate has more audio than the timeline has had since its frames.
-func (s *Selector) hasMissingAudio(candidate *Candidate) bool {
-	if !s.IsVersion9 || !s.IsSpanOpen || candidate.lacksAudio() || candidate.isBacklog() || !candidate.isAlignedWith(&s.NewestPictures) {
-		return false
-	}
-	span := &s.Spans[len(s.Spans)-1]
-	return span.AudioCount < candidate.LiveTracks.AudioCount && span.Start <= candidate.getStart()+maxTimestampError
 }

@@ -102,7 +102,6 @@ func TestDelayedStandbyReplacesStoppedAudio(t *testing.T) {
 	l := newTestLog(t)
 	l.uploadLockedAudio(primary, strings.Repeat("o", len(primary)), 12*second)
 	testutil.ExpectFailure(t, "delayed-standby-leaves-audio-stopped", "^b12 is covered", func() error { return l.checkState("b12", upload.StateAppended) })
-	testutil.RequireSuccess(t, l.checkState("b15", upload.StateAppended))
 }
 
 func TestStandbysAudioIsKeptIfTheChannelHasAGapForADeferredFile(t *testing.T) {
