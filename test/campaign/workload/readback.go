@@ -15,6 +15,9 @@ import (
 // readbackTimeout limits the retries of all requests of one ReadBack.
 const readbackTimeout = 60 * time.Second
 
+// orphanTimeout exceeds the 10 s for which a replica still serves a file that no entry lists. Tests shorten it.
+var orphanTimeout = 30 * time.Second
+
 // errWrongAnswer marks a response that denies or changes a saved segment. No retry excuses it.
 var errWrongAnswer = errors.New("wrong answer")
 
@@ -37,9 +40,15 @@ func (w *Workload) ReadBack(ctx context.Context) {
 	}
 	var readers sync.WaitGroup
 	for _, origin := range w.deployment.Origins {
+		var peerAddresses []string
+		for _, peer := range w.deployment.Origins {
+			if peer.Name != origin.Name {
+				peerAddresses = append(peerAddresses, peer.Address)
+			}
+		}
 		readers.Go(func() {
 			readAll(origin.Name, func(upload record.Upload) error {
-				return w.readSegments(ctx, origin.Address, upload, listRequiredSegments(upload, allUploads))
+				return w.readSegments(ctx, origin.Address, peerAddresses, upload, findReplacements(upload, allUploads))
 			})
 		})
 	}
@@ -70,43 +79,85 @@ func Retry(ctx context.Context, function func() error) error {
 	}
 }
 
-// listRequiredSegments returns the segments of saved, without filler whose media was being uploaded before saved was acknowledged.
+// findReplacements maps each filler of saved to the media that was being uploaded for it before saved was acknowledged.
 // The origin can have merged the two before it numbered the entry, which then never lists that filler.
-func listRequiredSegments(saved record.Upload, uploads []record.Upload) []record.Rendition {
-	saved.Renditions, saved.Tracks = slices.Clone(saved.Renditions), slices.Clone(saved.Tracks)
+func findReplacements(saved record.Upload, uploads []record.Upload) map[record.Rendition]record.Rendition {
+	replacements := map[record.Rendition]record.Rendition{}
+	remaining := record.Upload{Renditions: slices.Clone(saved.Renditions), Tracks: slices.Clone(saved.Tracks)}
 	for _, late := range uploads {
 		if late.Candidate == "" || late.Candidate != saved.Candidate || late.Time > saved.Time || len(late.Renditions) != len(saved.Renditions) || len(late.Tracks) != len(saved.Tracks) {
 			continue
 		}
 		for index, rendition := range late.Renditions {
 			if saved.Renditions[index].IsFiller && rendition.Length > 0 && !rendition.IsFiller {
-				saved.Renditions[index].Length = 0
+				replacements[saved.Renditions[index]], remaining.Renditions[index].Length = rendition, 0
 			}
 		}
 		for index, track := range late.Tracks {
 			if !saved.Tracks[index].HasMedia() && track.HasMedia() {
-				saved.Tracks[index].Length = 0
+				replacements[saved.Tracks[index].Rendition], remaining.Tracks[index].Length = track.Rendition, 0
 			}
 		}
 	}
-	return saved.ListSegments()
+	for _, segment := range remaining.ListSegments() { // Two tracks can have equal filler.
+		delete(replacements, segment)
+	}
+	return replacements
 }
 
-// readSegments accepts status 410 only for a segment of upload that is not in required.
-func (w *Workload) readSegments(ctx context.Context, address string, upload record.Upload, required []record.Rendition) error {
-	for _, rendition := range upload.ListSegments() {
-		data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v3/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
-			address, rendition.Digest, upload.Channel, upload.Sequence, rendition.Length))
-		switch response, isResponse := errors.AsType[*statusError](err); {
-		case isResponse && response.status == http.StatusGone && !slices.Contains(required, rendition):
-			continue
-		case isResponse && (response.status == http.StatusNotFound || response.status == http.StatusGone):
-			return fmt.Errorf("%w for %+v: %w", errWrongAnswer, rendition, err)
-		case err != nil:
-			return fmt.Errorf("%+v: %w", rendition, err)
+// fetchSegment returns errWrongAnswer if the replica at address denies segment or has other bytes for it.
+func (w *Workload) fetchSegment(ctx context.Context, address string, upload record.Upload, segment record.Rendition) ([]byte, error) {
+	data, _, err := fetchURL(ctx, w.adminClient, fmt.Sprintf("https://%s/feed/v3/segments/%s?channel=%s&sequence=%d&length=%d&priority=replay",
+		address, segment.Digest, upload.Channel, upload.Sequence, segment.Length))
+	switch {
+	case hasStatus(err, http.StatusNotFound) || hasStatus(err, http.StatusGone):
+		return nil, fmt.Errorf("%w for %+v: %w", errWrongAnswer, segment, err)
+	case err != nil:
+		return nil, fmt.Errorf("%+v: %w", segment, err)
+	case computeDigest(data) != segment.Digest:
+		return nil, fmt.Errorf("%w: digest is %s, expected %s", errWrongAnswer, computeDigest(data), segment.Digest)
+	}
+	return data, nil
+}
+
+func hasStatus(err error, status int) bool {
+	response, isResponse := errors.AsType[*statusError](err)
+	return isResponse && response.status == status
+}
+
+// checkMergedFiller follows status 410 for filler. It requires that the replica at address serves replacement, and that no peer serves filler beyond orphanTimeout.
+// A peer that does not answer fails its own readback.
+func (w *Workload) checkMergedFiller(ctx context.Context, address string, peerAddresses []string, upload record.Upload, filler, replacement record.Rendition) error {
+	if _, err := w.fetchSegment(ctx, address, upload, replacement); err != nil {
+		return fmt.Errorf("replacement of %+v: %w", filler, err)
+	}
+	retryContext, cancel := context.WithTimeout(ctx, orphanTimeout)
+	defer cancel()
+	err := Retry(retryContext, func() error {
+		for _, peerAddress := range peerAddresses {
+			if _, err := w.fetchSegment(ctx, peerAddress, upload, filler); err == nil {
+				return fmt.Errorf("status 410 for %+v, which %s serves", filler, peerAddress)
+			}
 		}
-		if digest := computeDigest(data); digest != rendition.Digest {
-			return fmt.Errorf("%w: digest is %s, expected %s", errWrongAnswer, digest, rendition.Digest)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errWrongAnswer, err)
+	}
+	return nil
+}
+
+// readSegments accepts status 410 only for a key of replacements that passes checkMergedFiller.
+func (w *Workload) readSegments(ctx context.Context, address string, peerAddresses []string, upload record.Upload, replacements map[record.Rendition]record.Rendition) error {
+	for _, rendition := range upload.ListSegments() {
+		data, err := w.fetchSegment(ctx, address, upload, rendition)
+		if replacement, isReplaced := replacements[rendition]; isReplaced && hasStatus(err, http.StatusGone) {
+			if err = w.checkMergedFiller(ctx, address, peerAddresses, upload, rendition, replacement); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return err
 		}
 		if timestamp, isFound := parseStartTimestamp(ctx, data); isFound {
 			w.recorder.Update(func(run *record.Record) { run.StartTimestamps[rendition.Digest] = timestamp })
