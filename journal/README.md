@@ -366,6 +366,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [With a backup, a gap in one track of a pull lost later segments and delayed all tracks](bug-pull-waits-at-gaps.md)
 - [A segment that was over 10 s late found no gap](bug-segment-over-10-seconds-late.md)
 - [Four rules decided whether a key encrypts whole files](bug-whole-file-encryption-rules.md)
+- [A gap made a pull take a locked backup for another encoder](bug-pull-gap-hides-locked-backup.md)
 
 ### Bugs: origin and publisher
 
@@ -490,6 +491,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A standby's end in a pause of the input ended a running stream](bug-standby-end-in-pause-ends-stream.md)
 - [A standby's file was discarded although the channel had only filler for it](bug-standby-rendition-is-discarded.md)
 - [One entry had no sound before a standby replaced stopped audio](bug-stopped-audio-leaves-silent-entry.md)
+- [A standby's audio is discarded if the channel has filler beside another file](bug-filler-beside-file-discards-standby-audio.md)
+- [A restore that follows a wipe ends every session again (open)](bug-restore-after-wipe-ends-sessions.md)
+- [After a restore, the selection compared the wall clocks of two replicas](bug-restore-compares-replica-clocks.md)
+- [A restore turned the backups' last segment into a gap](bug-restore-drops-last-backed-up-segment.md)
 
 ### Bugs: edges, shields and steering
 
@@ -569,6 +574,24 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [With one shield, viewers stay on an edge whose feed is narrow](bug-single-shield-hides-slow-feed.md)
 - [Successors took a takeover for a lack of capacity, and its viewers for newcomers](bug-successors-misjudge-a-takeover.md)
 - [A mass rewind makes a healthy edge leave as slow](bug-rewind-makes-edge-slow.md)
+- [Audio that passed a splice first put two renditions into different periods](bug-audio-ahead-splits-renditions.md)
+- [The reset of a backlog depended on the number of successors, not on their quorum](bug-backlog-reset-ignores-quorum.md)
+- [`BANDWIDTH` can be below the peak bitrate (open)](bug-bandwidth-below-peak.md)
+- [The campaign expected a skipped segment's audio from a gateway](bug-campaign-expects-audio-of-skipped-segment.md)
+- [A clip with two offsets had one segment too many](bug-clip-has-surplus-segment.md)
+- [Only the replica with the right log reported a conflict, and it looked empty](bug-conflict-reported-by-one-replica.md)
+- [`TestConnectionsSurviveTheEdgesProcess` failed on a busy machine](bug-connection-test-leaves-slow-edge.md)
+- [A cut-off edge held a pinned player's request, and then answered 503](bug-cut-off-edge-fails-pending-segment.md)
+- [After a change to a leader whose clock is ahead, punctual entries become gaps](bug-leader-clock-skips-punctual-entries.md)
+- [At filler with separate audio, the browser player can freeze for 3 s](bug-page-freezes-at-filler.md)
+- [The nodes of a paused supervisor stayed ready without their addresses](bug-paused-supervisor-leaves-node-ready.md)
+- [The campaign asked the origin for filler that no entry had listed](bug-readback-asks-for-unlisted-filler.md)
+- [A restart or takeover cuts some responses (open)](bug-responses-without-checkpoints.md)
+- [The browser player's seek into filler skipped media of another rendition](bug-seek-into-filler-skips-media.md)
+- [A takeover repeats or omits an audio file if one encoder's audio is late](bug-takeover-misaligns-late-audio.md)
+- [A UDP join shows its claims, and tickets have no forward secrecy (open)](bug-udp-join-is-readable.md)
+- [The campaign's upgrade reported its own restart of the encoders](bug-upgrade-campaign-omits-encoder-restart.md)
+- [Media3 and GStreamer had no clock on the CDN](bug-utc-timing-on-cdn.md)
 
 ### Bugs: replays
 
@@ -608,6 +631,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Shaka Player cuts an ended replay that has an encoder's outage (open)](bug-shaka-cuts-ended-replay-after-outage.md)
 - [Shaka Player never ended a replay with an encoder's restart](bug-shaka-never-ends-replay-after-filler.md)
 - [Loss on a wide path lowers the limit of replays and repairs](bug-loss-lowers-background-limit.md)
+- [A replay in Chromium's own player returned to its start after a cancelled drain](bug-chromium-replay-restarts-after-cancelled-drain.md)
+- [Chromium's own player shifted the sound of a replay on a long path](bug-chromium-replay-shifts-sound-on-long-path.md)
 
 ### Bugs: stock players
 
@@ -696,6 +721,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Shaka Player had no Content Steering with HEVC in MPEG-TS](bug-shaka-has-no-steering-with-hevc.md)
 - [Shaka Player loaded its initialization section from a silent edge](bug-shaka-loads-init-section-from-failed-edge.md)
 - [Synthetic segments were part of the real stream after them](bug-synthetic-segments-precede-real-stream.md)
+- [On DASH, ffmpeg repeats a live stream's short last segment and never exits](bug-ffmpeg-misses-end-of-live-dash.md)
+- [video.js fails a DASH join with `dvr` while the origin is unavailable (open)](bug-video-js-fails-dvr-join-without-origin.md)
 
 ### Bugs: CDNs
 

@@ -28,7 +28,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
-// clearTextVariable is no flag, so that it can be set before an upgrade and stay after a rollback.
+// clearTextVariable allows ingest without TLS on a public or unspecified address. Set it to 1 only if a firewall or a TLS proxy keeps
+// others from that address; see journal/bug-ingest-token-in-clear-text.md.
+// It is no flag, so that it can be set before an upgrade and stay after a rollback.
 const clearTextVariable = "SPILLWAY_CLEAR_TEXT_INGEST"
 
 // listenFlags describe the server that receives from encoders, and the pulls from origins.

@@ -139,12 +139,19 @@ func expectSymptom(t *testing.T, name, path string, environment []string, argume
 	})
 }
 
+// scheduleKnownIssue runs the scripts of testdata/limits one at a time, before the others, because each needs up to 8 idle cores.
+func scheduleKnownIssue(t *testing.T, path string) {
+	if filepath.Base(filepath.Dir(path)) != "limits" {
+		t.Parallel()
+	}
+}
+
 func TestKnownIssues(t *testing.T) {
 	environment := buildEnvironment(t)
 	for name, path := range listScripts(t) {
 		if symptom, _ := readSymptom(t, path); symptom != "" {
 			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+				scheduleKnownIssue(t, path)
 				expectSymptom(t, name, path, environment)
 			})
 		}
@@ -157,7 +164,7 @@ func TestControlsOfKnownIssues(t *testing.T) {
 		symptom, _ := readSymptom(t, path)
 		if symptom != "" && bytes.Contains(bytes.ToLower(testutil.RequireValue(os.ReadFile(path))), []byte("control")) {
 			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+				scheduleKnownIssue(t, path)
 				testutil.RequireSuccess(t, reproduceBug(t, path, environment, "--control"))
 			})
 		}
