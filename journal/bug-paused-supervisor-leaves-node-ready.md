@@ -7,4 +7,5 @@
 - **Neighbouring cases.** Heartbeats are counted, not time, so a pause of the whole machine shows no silence. Nothing counts while the node itself is busy with a notice. The supervisor of 293b9ee2 sends no traffic notices, so the count starts with the first one that states traffic.
 - **Rejected on paper.** The lease's expiry in each notice: exact, but it wakes every node at each renewal, and a late notice would fence an edge that holds its address.
 - **Bound.** The status is wrong for up to about 2 s after the lease has expired.
+- **Cost.** While the supervisors of all edges are paused, [native joins are refused](bug-paused-supervisors-refuse-native-joins.md).
 - **Test.** `TestNodeIsFencedWhileItsSupervisorIsSilent`.

@@ -13,7 +13,7 @@ import (
 const maxDiskSilence = 3 * time.Second
 
 var errLogConflict = errors.New("publishing and replay are down: two replicas hold different logs, and neither is known to be foreign; " +
-	"restart the one with the wrong data_directory on an empty one")
+	"start the third replica if it is absent; otherwise move the wrong data_directory aside, and restart that replica on an empty one")
 
 // checkReadiness returns nil if the replica is part of a quorum and can store a segment.
 func (s *server) checkReadiness() (err error) {

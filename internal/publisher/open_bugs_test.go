@@ -78,11 +78,11 @@ func TestLockedStandbyEndsTheStreamOfAPrimaryThatFailsAtTheLastFrame(t *testing.
 
 func TestStandbyEndsTheStreamOfAFailedPrimary(t *testing.T) {
 	t.Parallel()
-	for isPrimaryCut, timeout := range map[bool]time.Duration{false: 2 * time.Second, true: 53 * time.Second} {
+	for _, isPrimaryCut := range []bool{false, true} {
 		runWithStoppedStandby(t, 4, func(origin *simulatedOrigin, a, b *simulatedPublisher) {
 			a.setLinkCut(isPrimaryCut)
 			b.submitBurst("end")
-			time.Sleep(timeout)
+			time.Sleep(53 * time.Second)
 			testutil.ExpectFailure(origin, "crashed-encoder-leaves-stream-open", "^got a0 a1 a2 a3,", func() error { return origin.checkLabels("a0 a1 a2 a3 end") })
 		})
 	}

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -39,8 +38,8 @@ func TestTakeoverWaitsForBlockedUploads(t *testing.T) {
 		}
 		source.channel.blockedUploadCount.Store(1)
 		source.pushUploads(uploads, scheduleStandby(t))
-		if labels := source.formatLabels("v"); !strings.Contains(labels, "|q") {
-			t.Errorf("got %s, expected a takeover", labels)
+		if labels, expected := source.formatLabels("v"), "|p0 p1 p2 p3 |q3 q4 q5 q6 q7 q8 q9 q10 q11 q12 q13 q14 |p15"; labels != expected {
+			t.Errorf("got %s, expected %s", labels, expected)
 		}
 	})
 }

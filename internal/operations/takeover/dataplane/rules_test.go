@@ -14,12 +14,13 @@ import (
 
 func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 	for _, testCase := range []struct {
+		replicas        []HardwareAddress
 		withholdsResets bool
 		timeout         time.Duration
 		expected        error
 	}{
-		{false, 10 * time.Second, syscall.ECONNRESET},
-		{true, 300 * time.Millisecond, os.ErrDeadlineExceeded},
+		{[]HardwareAddress{{2, 1}}, false, 10 * time.Second, syscall.ECONNRESET},
+		{[]HardwareAddress{{2, 1}, {2, 2}}, true, 300 * time.Millisecond, os.ErrDeadlineExceeded},
 	} {
 		router, machine := createMachine(t)
 		var listener net.Listener
@@ -27,7 +28,10 @@ func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 			binding := testutil.RequireValue(NewBinding(testutil.RequireValue(ReadInterfaces(lan.InterfaceName)).Link, "edge-1", testAddress, true))
 			t.Cleanup(func() { testutil.RequireSuccess(t, machine.CallInside(binding.Close)) })
 			listener, err = net.Listen("tcp", testAddress.String())
-			return errors.Join(err, binding.SetState(State{IsHolder: true, Expiry: time.Now().Add(time.Hour), WithholdsBacklogResets: testCase.withholdsResets}))
+			state := State{IsHolder: true, Expiry: time.Now().Add(time.Hour), Replicas: []HardwareAddress{{2, 3}}, WithholdsBacklogResets: testCase.withholdsResets}
+			err = errors.Join(err, binding.SetState(state))
+			state.Replicas = testCase.replicas // A change of the replicas alone must keep the rule.
+			return errors.Join(err, binding.SetState(state))
 		}))
 		var connection net.Conn
 		testutil.RequireSuccess(t, router.CallInside(func() (err error) {

@@ -1,9 +1,12 @@
 package lease
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
+
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestDrainingNodesShareTheHeadroomOfTheirSuccessors(t *testing.T) {
@@ -85,5 +88,28 @@ func TestServerCanFailOverOnlyIfTheOthersAreAQuorum(t *testing.T) {
 		if servingCount == 0 {
 			t.Errorf("%s: no machine serves the address", name)
 		}
+	}
+}
+
+func TestServerOfAShareCanFailOverWithVotersThatAreNoCandidates(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		witnessCount int
+		removeOwner  func(s *simulator)
+	}{
+		"drained owner":            {0, func(s *simulator) { s.machines[ownerID].health = Health{} }},
+		"dead owner and a witness": {1, func(s *simulator) { s.killMachine(ownerID) }},
+	} {
+		s := newSimulator(1, 3, testCase.witnessCount)
+		s.runFor(10 * time.Second)
+		testCase.removeOwner(s)
+		s.runFor(10 * time.Second)
+		testutil.ExpectFailure(t, "share-server-resets-backlog", "has a share without CanFailOver", func() error {
+			for _, m := range s.machines {
+				if m.participant != nil && m.duty.IsServing && m.duty.Holder != m.id && !m.duty.CanFailOver {
+					return fmt.Errorf("%s: machine %d has a share without CanFailOver, although three other voters answer", name, m.id)
+				}
+			}
+			return nil
+		})
 	}
 }
