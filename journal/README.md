@@ -367,6 +367,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A segment that was over 10 s late found no gap](bug-segment-over-10-seconds-late.md)
 - [Four rules decided whether a key encrypts whole files](bug-whole-file-encryption-rules.md)
 - [A gap made a pull take a locked backup for another encoder](bug-pull-gap-hides-locked-backup.md)
+- [A gap on a locked backup rewinds an undated pull to an earlier copy of an advertisement](bug-pull-rewinds-to-earlier-advertisement.md)
 
 ### Bugs: origin and publisher
 
@@ -592,6 +593,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A UDP join shows its claims, and tickets have no forward secrecy (open)](bug-udp-join-is-readable.md)
 - [The campaign's upgrade reported its own restart of the encoders](bug-upgrade-campaign-omits-encoder-restart.md)
 - [Media3 and GStreamer had no clock on the CDN](bug-utc-timing-on-cdn.md)
+- [Native joins are refused while the supervisors of all edges are paused](bug-paused-supervisors-refuse-native-joins.md)
+- [A machine that serves a share resets its backlog, although the others are a quorum](bug-share-server-resets-backlog.md)
 
 ### Bugs: replays
 

@@ -4,10 +4,13 @@
 - **Symptom.** A drain redirected a replay of a running fMP4 stream, and was cancelled 10 s later. After 6 s more, 4 of 10 players stepped back 24 s to their first frame, without an error.
 - **Cause.** That player sends each reload to its first edge, which stopped redirecting at the cancel. It continued from what it had listed before the drain, so its playlists ended before those of the other edge.
   Rewind playlists and live ones with separate audio depend on the previous playlist too, and a redirect also ended when a cut-off edge recovered or a full one had room again.
-- **Fix.** While an edge has a redirect for that player, it redirects its reloads, whatever has caused the first one. Advancing the first edge's `replayClock` instead would have left the last listed and requested entries stale.
+- **Fix.** While an edge has a redirect for that player, it redirects the reloads of its replay, whatever has caused the first one. Advancing the first edge's `replayClock` instead would have left the last listed and requested entries stale.
 - **Result.** None of 15 players stepped back.
 - **Cost.** Such a viewer depends on both edges until it leaves, as during the drain, and counts as pinned to the first.
+- **Undone for live playlists.** The first version kept redirecting those too. A model that tested it independently applied a second fault 14 s after the cancel. At a drain of the other edge, 4 of 4 live players
+  with separate audio froze for 11 to 14 s, and at its crash 7 of 7 players froze or failed. Before the fix, none did. Live players therefore return at the cancel, and can stall for 2 s then.
+  A replay keeps that cost: it froze for 10 to 14 s at the other edge's drain or the first one's restart, and can fail at the other's crash. We judged a step back of 24 s after a plain cancel to be worse.
 - **Open.** The first edge still lists from its old state if it has to take the player back, because no other edge has room (`TestChromiumThatNoOtherEdgeTakesContinuesAfterItsLastPlaylist`, expected to fail).
   With two edges, and a drain of the second 4 s after the cancel, none of 5 replays stepped back (before: 3). Of 5 live players with separate audio, 2 stalled for 5.6 s (before: 4 for 2 s, at the cancel).
   The first edge's restart, or a pause that outlasts the redirect, also ends the redirect. Neither was tried.
-- **Test.** `TestChromiumKeepsReloadingFromTheOtherEdgeAfterACancelledDrain`.
+- **Test.** `TestChromiumKeepsReloadingAReplayFromTheOtherEdgeAfterACancelledDrain`.

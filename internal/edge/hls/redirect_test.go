@@ -253,8 +253,9 @@ func TestPinnedPlayerWithoutAnotherEdgePlaysBeyondTheDeadlineOfADrain(t *testing
 	}
 }
 
-func TestChromiumKeepsReloadingFromTheOtherEdgeAfterACancelledDrain(t *testing.T) {
-	for _, name := range []string{"0/live.m3u8", "0/replay.m3u8?replay=24s&live_end=24s"} {
+func TestChromiumKeepsReloadingAReplayFromTheOtherEdgeAfterACancelledDrain(t *testing.T) {
+	// A live player returns, because a stale first edge would freeze it at the other edge's next fault.
+	for name, statusAfterCancel := range map[string]int{"0/live.m3u8": http.StatusOK, "0/replay.m3u8?replay=24s&live_end=24s": http.StatusMovedPermanently} {
 		synctest.Test(t, func(t *testing.T) {
 			edge := startEdgeWithPeer(t, ampleCapacity)
 			ticket, ffmpegTicket := edge.issueTicket(), edge.issueTicket()
@@ -263,7 +264,7 @@ func TestChromiumKeepsReloadingFromTheOtherEdgeAfterACancelledDrain(t *testing.T
 			edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
 			edge.expectStatus(ffmpegTicket, name, http.StatusMovedPermanently, ffmpegFields...)
 			edge.isDraining.Store(false)
-			edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+			edge.expectStatus(ticket, name, statusAfterCancel, chromiumFields...)
 			edge.expectStatus(ticket, "0/3.ts", http.StatusOK, chromiumFields...)
 			edge.expectStatus(ffmpegTicket, name, http.StatusOK, ffmpegFields...)
 			edge.expectStatus(edge.issueTicket(), name, http.StatusOK, chromiumFields...)
