@@ -18,7 +18,7 @@
   | The same from 15 s, second advertisement at segment 13 | 18 | 18 | 1 |
   | Simulated cases of 30 (failed tracks, start, second advertisement) that lose a segment that the origin lists after the outage | 12 | not run | 0 |
 
-  With both changes, the first 132 of the package's 341 tests passed and none failed. The rest have no result.
+  With both changes, neither expected failure shows the bug. Of the package's about 340 tests, 297 passed and no other failed before a timeout of 4 minutes on two busy cores. The rest have no result.
 - **Why it is open.** Every push passes through this code too. The attempt came after the release's freeze, and has had no independent test, no real push and no player.
   If all video fails, the attempt also omits the missed time instead of listing filler: the later saves were 10 to 12 s behind their position in the source, against about 2 s.
 - **A related loss,** seen only in simulation and not changed by 1. If an origin omits `EXT-X-DISCONTINUITY-SEQUENCE` and the video misses only an advertisement's end, the video begins a new session,
