@@ -206,6 +206,7 @@ An entry describes the code of its time. [The manual](../README.md#documentation
 
 ## Audits and reviews
 
+- [The audit of the fixes after 0.6.0](audit-after-0.6.0.md)
 - [The audit of 0.6.0](audit-release.md)
 - [A review of the last changes of 0.6.0](release-review.md)
 - [The reproduction scripts of earlier bugs, on 0.6.0](reproduction-scripts.md)
@@ -368,6 +369,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Four rules decided whether a key encrypts whole files](bug-whole-file-encryption-rules.md)
 - [A gap made a pull take a locked backup for another encoder](bug-pull-gap-hides-locked-backup.md)
 - [A gap on a locked backup rewinds an undated pull to an earlier copy of an advertisement](bug-pull-rewinds-to-earlier-advertisement.md)
+- [An undated pull loses audio after a move at a splice](bug-pull-loses-audio-after-move-at-splice.md)
 
 ### Bugs: origin and publisher
 
@@ -595,6 +597,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Media3 and GStreamer had no clock on the CDN](bug-utc-timing-on-cdn.md)
 - [Native joins are refused while the supervisors of all edges are paused](bug-paused-supervisors-refuse-native-joins.md)
 - [A machine that serves a share resets its backlog, although the others are a quorum](bug-share-server-resets-backlog.md)
+- [A few HLS joins go to another region although their own has room (open)](bug-joins-go-to-another-region.md)
+- [A pull loses tracks after an outage across advertisements (open)](bug-missed-advertisement-loses-tracks.md)
 
 ### Bugs: replays
 

@@ -10,3 +10,15 @@ Open.
   That repaired the test and all 4 channels. Of 36 channels with fixed gaps, 9 lost the rewind. Two gained one filler segment in one rendition, as with dates, where the rewind had by chance supplied a segment that neither server had.
   108 channels with random gaps varied too much between runs to exclude small regressions, and the pull's tests were not repeated often enough before the release.
 - **Test.** `TestPullContinuesAtABackupsGapInARepeatedAdvertisement`.
+
+## The attempt on real processes
+
+A model that tested it independently confirmed the repair, and found three regressions in two runs each, so it is not in the product.
+
+| Case | With the attempt | Without |
+|---|---|---|
+| A backup leads by 5 s and has a gap after the second copy, and the primary fails in the programme | 4 and 7 of 8 channels got up to 20 s of filler | None |
+| A gap follows a repeated slate of one segment | 4 of 8 channels lost one or two segments in all tracks | None |
+| Five old gaps, and 0.5 s per download | Saves up to 9.8 s late | 4.0 s |
+
+A fix needs evidence that the last segment itself repeats. That model also saw once, on both builds and without any gap, that a backup which leads by over half the distance between the copies is located at the later one, which drops up to 8 s.
