@@ -10,7 +10,7 @@ So the edge decides as it would have without the queue. An update from after an 
 
 **Failed attempt.** Subtracting the last heartbeat's queueing delay from the age, up to `loadreport.IsolationAge`. That guesses what the queued heartbeats say, and took an outage for a slow link in 2 of 50 runs of the second test below.
 
-**Cost.** Such a transfer counts one queueing delay late, or not at all if the edge replaces its timeline stream meanwhile.
+**Cost.** Such a transfer counts one queueing delay late. If the edge replaces its timeline stream meanwhile, it is [measured again](bug-replaced-feed-hides-slow-link.md).
 
 **Tests.** `TestSlowLinkIsDetectedAlthoughItMakesTheTimelineStale` failed in all of 1,000 runs before, and in none of 4,000 after. The first test is unchanged, and passed 8,000 times.
 `TestLossOfOriginWithDelayedHeartbeatsIsNotDetectedAsSlowFetches` covers an outage.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
+	"github.com/bolero-sports/spillway/internal/distribution/relay"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
@@ -78,4 +79,26 @@ func TestLossOfOriginWithDelayedHeartbeatsIsNotDetectedAsSlowFetches(t *testing.
 			}
 		})
 	}
+}
+
+// The heartbeat that would resolve a pending transfer is lost with its feed, and those of the next feed are too late to tell.
+func TestSlowLinkIsDetectedAlthoughTheFeedIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startShields()
+		setTimelineLink := f.proxyTimeline(nearShields[0])
+		edge := f.startRelay("edge", false, listUpstreams(relay.TierNear, nearShields[0]))
+		time.Sleep(3 * time.Second)
+		entry := f.appendEntries(1)[0]
+		setTimelineLink(blocked)
+		f.network.SetLink("edge", nearShields[0], feedtest.Link{ChunkDelay: 250 * time.Millisecond})
+		edge.PrefetchSegment(entry, len(bitrates)-1)
+		if time.Sleep(time.Second); edge.HasSlowFetches(time.Now()) {
+			t.Fatal("HasSlowFetches is true while the timeline is stale, expected false")
+		}
+		setTimelineLink(feedtest.Link{})
+		if time.Sleep(4 * time.Second); !edge.HasSlowFetches(time.Now()) {
+			t.Error("HasSlowFetches is false after a transfer of over 3 s over a slow link, expected true")
+		}
+	})
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -72,11 +73,16 @@ func (f segmentFetch) runAttempt(ctx context.Context, upstream *upstream, onProg
 	// A progress response can arrive after a cancelled fetch has returned, and restart the timer.
 	var hasReturned atomic.Bool
 	defer hasReturned.Store(true)
-	slowTimer := time.AfterFunc(slowTransferTime, func() {
-		if !hasReturned.Load() && f.request.Priority == Live { // An upstream may queue a replay.
-			f.relay.recordSlowTransfer(upstream, f.request)
+	var slowTimer *time.Timer
+	slowTimer = time.AfterFunc(math.MaxInt64, func() {
+		if hasReturned.Load() || f.request.Priority != Live { // An upstream may queue a replay.
+			return
+		}
+		if isConclusive := f.relay.recordSlowTransfer(upstream, f.request); !isConclusive && f.relay.waitWhileStale(ctx) == nil {
+			slowTimer.Reset(slowTransferTime) // The new measurement excludes the outage, if there was one.
 		}
 	})
+	slowTimer.Reset(slowTransferTime) // The callback reads slowTimer, so it must start after the assignment.
 	defer slowTimer.Stop()
 	upstream.cancelProbe(f.request)
 	var transferID uint64

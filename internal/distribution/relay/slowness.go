@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/protocol/loadreport"
+	"github.com/bolero-sports/spillway/internal/system/wait"
 )
 
 // See journal/lossy-edge.md for these values.
@@ -71,14 +72,26 @@ func (r *Relay) recordStalledFetch() {
 }
 
 // recordSlowTransfer ignores a transfer during an outage of the origin or across its end, because an upstream that has lost the origin waits without saying so.
-func (r *Relay) recordSlowTransfer(source *upstream, request feed.SegmentRequest) {
+// It returns false if the timeline is stale. The transfer may then never count, because the update that would resolve it can be lost with its feed.
+func (r *Relay) recordSlowTransfer(source *upstream, request feed.SegmentRequest) (isConclusive bool) {
 	transfer := &slowTransfer{request, time.Now()}
 	if !r.GetStatus().IsStale(transfer.slowTime) {
 		source.markSlow(transfer)
-	} else if slices.ContainsFunc(r.getUpstreams(), (*upstream).hasRecentUpdate) {
+		return true
+	}
+	if slices.ContainsFunc(r.getUpstreams(), (*upstream).hasRecentUpdate) {
 		// A slow link also delays the confirmation. Without any update, this node may have been paused instead.
 		source.pendingTransfer.CompareAndSwap(nil, transfer)
 	}
+	return false
+}
+
+// waitWhileStale returns nil once the timeline is not stale, or the error of ctx.
+func (r *Relay) waitWhileStale(ctx context.Context) (err error) {
+	for err == nil && r.GetStatus().IsStale(time.Now()) {
+		err = wait.Sleep(ctx, feed.ProgressInterval)
+	}
+	return err
 }
 
 // resolvePendingTransfers counts each pending transfer at whose slowTime the timeline was stale only because the update with status was queued.
