@@ -28,8 +28,9 @@ import (
 	"github.com/bolero-sports/spillway/internal/transport/tlsserver"
 )
 
-// clearTextVariable allows ingest without TLS on a public or unspecified address. Set it to 1 only if a firewall or a TLS proxy keeps
-// others from that address; see journal/bug-ingest-token-in-clear-text.md.
+// clearTextVariable allows ingest without TLS on a public or unspecified address. It is off because anyone on the path could read the
+// ingest token and replace the stream. Set it to 1 only if a firewall or a TLS proxy keeps others from that address;
+// see journal/bug-ingest-token-in-clear-text.md.
 // It is no flag, so that it can be set before an upgrade and stay after a rollback.
 const clearTextVariable = "SPILLWAY_CLEAR_TEXT_INGEST"
 

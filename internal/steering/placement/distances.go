@@ -60,6 +60,9 @@ func (p *Placer) HandleSummaryRequest(now time.Duration, region string) {
 	if r := p.findRemote(region); r != nil {
 		if p.extendInterest(r, &r.requesterEndTime, now+summaryTimeout); r.rtt == 0 {
 			p.scheduleDistanceProbe(r, 0)
+			if len(p.regions) <= minNeighborCount {
+				r.hasBeenFetched = false // A summary replaces the probe, so that is due.
+			}
 		}
 	}
 }

@@ -145,6 +145,18 @@ func TestRegionThatStartsLateIsProbedAfterItsFirstRequest(t *testing.T) {
 	f.expectNeighbors("0")
 }
 
+func TestSmallFleetFetchesARegionThatStartsLateAfterItsFirstRequest(t *testing.T) {
+	for regionCount := 1; regionCount <= 3; regionCount++ {
+		f, lastName := newPolledFleet(t, regionCount), strconv.Itoa(regionCount-1)
+		f.firstAliveRank = regionCount
+		f.runFor(time.Second)
+		f.firstAliveRank--
+		f.placer.HandleSummaryRequest(f.now, lastName)
+		f.runFor(placement.TickInterval)
+		f.expectNeighbors(lastName)
+	}
+}
+
 func TestRegionIsCutOffTogetherWithItsParents(t *testing.T) {
 	for _, isParentCutOff := range []bool{false, true} {
 		placer := placement.NewPlacer(placement.Settings{SteeringSettings: config.NewDefault().Steering, NodeCount: 1, HasParents: true}, 1)
