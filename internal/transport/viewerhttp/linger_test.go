@@ -89,6 +89,9 @@ func TestResetDoesNotWaitForUnsentBytes(t *testing.T) {
 	t.Parallel()
 	response := requestUnsentResponse(t, func(connection *viewerConnection) { checkpoint.ResetOnClose(connection) })
 	testutil.WaitUntil(t, "the descriptor is closed", response.isReleased)
+	// isReleased is true just before the system call closes the descriptor, and a read in between would receive the whole body.
+	viewerSocket := testutil.RequireValue(response.viewer.NetConn().(syscall.Conn).SyscallConn())
+	testutil.WaitUntil(t, "the viewer has received the reset", func() bool { return rawsocket.GetTCPInfo(viewerSocket).State == unix.BPF_TCP_CLOSE })
 	if _, err := io.ReadAll(response.viewer); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the read has ended with %v, expected a reset", err)
 	}
