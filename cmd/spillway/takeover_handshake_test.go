@@ -93,18 +93,14 @@ func TestTakeoverContinuesConnectionsBeforeTheirHandshake(t *testing.T) {
 			if machineFaults[name](d, 1); name == "pause" {
 				d.waitUntilStopped("edge-1", "steering-1")
 			}
-			// The kernel of a paused machine acknowledges each ClientHello. Behind a dead link, no replica gets a copy of it.
+			// The kernel of a paused machine acknowledges each ClientHello. Behind a dead link, no replica gets a copy of it, and the client retransmits it.
 			errs := make([]error, len(connections))
 			var group sync.WaitGroup
 			for index, connection := range connections {
 				group.Go(func() { errs[index] = sendFirstRequest(connection) })
 			}
 			group.Wait()
-			if name == "pause" {
-				d.requireUnlessStarved(errors.Join(errs...))
-			} else {
-				testutil.ExpectFailure(t, "takeover-resets-unanswered-handshake", "reset by peer|broken pipe", func() error { return errors.Join(errs...) })
-			}
+			d.requireUnlessStarved(errors.Join(errs...))
 			testutil.ExpectFailure(t, "takeover-resets-unanswered-handshake", "reset by peer|broken pipe", func() error { return sendFirstRequest(established) })
 		})
 	}

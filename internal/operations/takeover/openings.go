@@ -21,6 +21,8 @@ const (
 	// A datagramOpening is a connection's record, its tcprepair.Parameters, a 16-bit offset and the client's bytes from there.
 	openingHeaderLength = recordLength + 4 + 2
 	maxFragmentLength   = maxDatagramLength - 1 - tagLength - openingHeaderLength
+	// acknowledgmentFlag in the offset of a datagramOpening without bytes makes the rest its opening.acknowledgedLength. Earlier versions ignore that datagram.
+	acknowledgmentFlag = 1 << 15
 )
 
 // opening is the start of a connection on another machine. While its client has received no byte, any machine can answer the
@@ -32,6 +34,9 @@ type opening struct {
 	parameters tcprepair.Parameters
 	// fragments holds the client's bytes by their offset. The former kernel may have acknowledged them, so the client may never repeat them.
 	fragments []fragment
+	// acknowledgedLength is the number of the client's bytes that the former kernel has acknowledged. It is valid if hasAcknowledgedLength.
+	acknowledgedLength    uint32
+	hasAcknowledgedLength bool
 }
 
 type fragment struct {
@@ -49,10 +54,15 @@ func (o *opening) assembleInput() (input []byte) {
 	return input
 }
 
-// hasInputBefore reports whether every byte that the client has sent before sequence is known. A copy can be lost after the former
-// kernel has acknowledged the original, and the handshake would then wait for bytes that the client never repeats.
-func (o *opening) hasInputBefore(sequence uint32) bool {
-	return sequence-o.ClientSequence <= uint32(len(o.assembleInput()))
+// canRecoverInputBefore reports whether every byte that the client has sent before sequence is known, or unacknowledged and thus retransmitted.
+// A copy can be lost after the former kernel has acknowledged the original, and the handshake would then wait for bytes that the client never repeats.
+func (o *opening) canRecoverInputBefore(sequence uint32) bool {
+	inputLength := uint32(len(o.assembleInput()))
+	return sequence-o.ClientSequence <= inputLength || o.hasAcknowledgedLength && o.acknowledgedLength <= inputLength
+}
+
+func (o *opening) recordAcknowledgedLength(length uint32) {
+	o.acknowledgedLength, o.hasAcknowledgedLength = max(o.acknowledgedLength, min(length, dataplane.MaxOpeningLength+1)), true
 }
 
 // addFragment does not retain data, and leaves the copies of o unchanged.
@@ -69,6 +79,9 @@ func (o *opening) encodeDatagrams() (payloads [][]byte) {
 	input := o.assembleInput()
 	for offset := 0; offset == 0 || offset < len(input); offset += maxFragmentLength {
 		payloads = append(payloads, slices.Concat(header, binary.BigEndian.AppendUint16(nil, uint16(offset)), input[offset:min(offset+maxFragmentLength, len(input))]))
+	}
+	if o.hasAcknowledgedLength {
+		payloads = append(payloads, binary.BigEndian.AppendUint16(header, acknowledgmentFlag|uint16(o.acknowledgedLength)))
 	}
 	return payloads
 }
@@ -98,6 +111,7 @@ func (t *openingTable) addPacket(packet *dataplane.Packet) {
 		}
 		known.Connection, known.isAccepted = connection, true
 		known.parameters.AddServerOptions(packet.Header)
+		known.recordAcknowledgedLength(0)
 	case packet.Flags&tcprepair.FlagSYN != 0:
 		if connection.ClientSequence = packet.Sequence + 1; isKnown && known.ClientSequence == connection.ClientSequence {
 			return
@@ -105,8 +119,12 @@ func (t *openingTable) addPacket(packet *dataplane.Packet) {
 		known = opening{Connection: connection, parameters: tcprepair.ParseClientOptions(packet.Header)}
 	case isKnown && len(packet.Payload) > 0:
 		known.addFragment(packet.Sequence-known.ClientSequence, packet.Payload)
-	default:
-		return
+	default: // The packet may be the server's acknowledgment, whose addresses are reversed.
+		key = newConnectionKey(dataplane.Connection{Server: packet.Client.Addr(), Client: packet.Server})
+		if known, _ = t.openings.GetValue(key); !known.isAccepted {
+			return
+		}
+		known.recordAcknowledgedLength(packet.Acknowledgment - known.ClientSequence)
 	}
 	t.openings.SetValue(key, known)
 }
@@ -124,7 +142,11 @@ func (t *openingTable) addDatagram(payload []byte) {
 		known = opening{Connection: connection, isAccepted: true}
 		_, _ = binary.Decode(payload[recordLength:], binary.BigEndian, &known.parameters) // The length suffices.
 	}
-	known.addFragment(uint32(binary.BigEndian.Uint16(payload[openingHeaderLength-2:])), payload[openingHeaderLength:])
+	if offset := uint32(binary.BigEndian.Uint16(payload[openingHeaderLength-2:])); offset&acknowledgmentFlag != 0 {
+		known.recordAcknowledgedLength(offset &^ acknowledgmentFlag)
+	} else {
+		known.addFragment(offset, payload[openingHeaderLength:])
+	}
 	t.openings.SetValue(key, known)
 }
 

@@ -45,6 +45,12 @@ func (t *openingTable) addData(offset int, data []byte) {
 	})
 }
 
+func (t *openingTable) addAcknowledgment(length int) {
+	t.addPacket(&dataplane.Packet{Segment: tcprepair.Segment{
+		Server: testClient, Client: testServer, Sequence: testServerSequence, Acknowledgment: testClientSequence + uint32(length), Flags: tcprepair.FlagACK,
+	}})
+}
+
 func TestOpeningReachesAnotherServerDespiteReordering(t *testing.T) {
 	hello, replica, server := bytes.Repeat([]byte("0123456"), 400), newOpeningTable(), newOpeningTable()
 	replica.addSYN()
@@ -90,7 +96,51 @@ func TestOpeningWithALostCopyIsIncomplete(t *testing.T) {
 	table.addSYN()
 	table.addSYNACK()
 	table.addData(0, make([]byte, 1280))
-	if found, _ := table.findOpening(unansweredConnection); !found.hasInputBefore(sequence+1280) || found.hasInputBefore(sequence+1281) {
+	table.addAcknowledgment(2000)
+	if found, _ := table.findOpening(unansweredConnection); !found.canRecoverInputBefore(sequence+1280) || found.canRecoverInputBefore(sequence+1281) {
 		t.Error("expected exactly the 1280 copied bytes to be known")
+	}
+}
+
+func TestOpeningNeedsACopyOfOnlyTheAcknowledgedBytes(t *testing.T) {
+	const helloLength = 2000
+	for _, testCase := range []struct {
+		copiedLength        int
+		acknowledgedLengths []int
+		expected            bool
+	}{
+		{0, nil, true}, {1500, nil, true}, {1500, []int{1500}, true}, {helloLength, []int{helloLength}, true},
+		{0, []int{1}, false}, {1500, []int{helloLength, 1500}, false}, {1500, []int{1 << 16}, false},
+	} {
+		replica := newOpeningTable()
+		replica.addSYN()
+		replica.addSYNACK()
+		replica.addData(0, make([]byte, testCase.copiedLength))
+		for _, length := range testCase.acknowledgedLengths {
+			replica.addAcknowledgment(length)
+		}
+		replica.addSYNACK()
+		canRecoverInput := func(table *openingTable) bool {
+			found, isUnanswered := table.findOpening(unansweredConnection)
+			return isUnanswered && found.canRecoverInputBefore(found.ClientSequence+helloLength)
+		}
+		found, _ := replica.findOpening(unansweredConnection)
+		payloads := found.encodeDatagrams()
+		// The last iteration loses no datagram.
+		for lostIndex := range len(payloads) + 1 {
+			server := newOpeningTable()
+			for index, payload := range payloads {
+				if index != lostIndex {
+					server.addDatagram(payload)
+				}
+			}
+			shared, _ := server.findOpening(unansweredConnection)
+			if len(shared.assembleInput()) < int(found.acknowledgedLength) && canRecoverInput(server) {
+				t.Errorf("%+v: without datagram %d, the server would wait for acknowledged bytes", testCase, lostIndex)
+			}
+			if lostIndex == len(payloads) && (canRecoverInput(replica) != testCase.expected || canRecoverInput(server) != testCase.expected) {
+				t.Errorf("%+v: got %t on the replica and %t on another server", testCase, canRecoverInput(replica), canRecoverInput(server))
+			}
+		}
 	}
 }

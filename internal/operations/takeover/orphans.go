@@ -99,6 +99,10 @@ func (o *orphanResolver) reportOrphans(ctx context.Context, capture *dataplane.C
 		segment := packet.Segment
 		switch action := o.filter.selectAction(time.Now(), &segment); {
 		case action == orphanProbe:
+			// The probe must not acknowledge a ClientHello that only the client still has.
+			if found, isUnanswered := o.findOpening(&segment); isUnanswered {
+				segment.Sequence = found.ClientSequence
+			}
 			o.sender.SendSegment(segment.Client.Addr(), segment.BuildProbe())
 		case action == orphanIgnore:
 		case o.continueOpening(ctx, &segment):
@@ -112,10 +116,14 @@ func (o *orphanResolver) reportOrphans(ctx context.Context, capture *dataplane.C
 	})
 }
 
+func (o *orphanResolver) findOpening(orphan *tcprepair.Segment) (found opening, isUnanswered bool) {
+	return o.member.openings.findOpening(dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client, ServerSequence: orphan.Acknowledgment})
+}
+
 // continueOpening passes the node a connection whose client has received nothing, like a new one. It returns false for any other.
 func (o *orphanResolver) continueOpening(ctx context.Context, orphan *tcprepair.Segment) bool {
-	found, isUnanswered := o.member.openings.findOpening(dataplane.Connection{Server: orphan.Server.Addr(), Client: orphan.Client, ServerSequence: orphan.Acknowledgment})
-	if !isUnanswered || !found.hasInputBefore(orphan.Sequence) || orphan.HoleLength > 0 || orphan.Flags&tcprepair.FlagFIN != 0 {
+	found, isUnanswered := o.findOpening(orphan)
+	if !isUnanswered || !found.canRecoverInputBefore(orphan.Sequence) || orphan.HoleLength > 0 || orphan.Flags&tcprepair.FlagFIN != 0 {
 		return false
 	}
 	start := *orphan

@@ -26,7 +26,7 @@ type State struct {
 	// Servers holds the destination of each bucket's packets, or zero for this machine. IsReturning exempts new connections.
 	Servers     [lease.BucketCount]HardwareAddress
 	IsReturning bool
-	// Replicas get a copy of each SYN-ACK, and the first openingReplicaCount also of the client's packets until the server's first write.
+	// Replicas get a copy of each SYN-ACK, and the first openingReplicaCount also of the client's packets and their acknowledgments until the server's first write.
 	Replicas []HardwareAddress
 	// WithholdsBacklogResets drops the resets of a closed listener's backlog. Unless a replica continues those connections, their clients wait for a timeout.
 	WithholdsBacklogResets bool

@@ -46,7 +46,7 @@ type Packet struct {
 	Header, Payload []byte
 }
 
-// IsFromServer reports whether p is a SYN-ACK. A Capture has no other packet of a server.
+// IsFromServer reports whether p is a SYN-ACK. Only its addresses tell a server's other packets, which CaptureMirrors returns, from a client's.
 func (p *Packet) IsFromServer() bool {
 	return p.Flags&tcprepair.FlagSYN != 0 && p.Flags&tcprepair.FlagACK != 0
 }

@@ -102,10 +102,12 @@ func matchEtherType(value uint16) statement {
 
 func matchProtocol(protocol byte) statement { return matchMetadata(expr.MetaKeyL4PROTO, protocol) }
 
-func matchTCPFlag(flag byte) statement {
+func matchTCPFlag(flag byte) statement { return matchMaskedTCPFlags(flag, flag) }
+
+func matchMaskedTCPFlags(mask, flags byte) statement {
 	return append(tcpFlags.loadInto(valueRegister),
-		&expr.Bitwise{SourceRegister: valueRegister, DestRegister: valueRegister, Len: 1, Mask: []byte{flag}, Xor: []byte{0}},
-		&expr.Cmp{Register: valueRegister, Data: []byte{flag}})
+		&expr.Bitwise{SourceRegister: valueRegister, DestRegister: valueRegister, Len: 1, Mask: []byte{mask}, Xor: []byte{0}},
+		&expr.Cmp{Register: valueRegister, Data: []byte{flags}})
 }
 
 // lookUpValue matches if set has the key in valueRegister, and replaces that with the value of a map.

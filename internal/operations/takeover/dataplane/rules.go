@@ -154,12 +154,14 @@ func (b *Binding) sendCopy() statement {
 	return append(sendCopy(b.link), &expr.Objref{Type: unix.NFT_OBJECT_COUNTER, Name: b.copies.Name})
 }
 
-// addOpeningRules copies a client's packets from its SYN to the server's first write, and withholds the kernel's own resets in that time.
+// addOpeningRules copies a client's packets and their acknowledgments, from its SYN to the server's first write, and withholds the kernel's own resets in that time.
 func (b *Binding) addOpeningRules() {
 	family := getFamily(b.address.Addr())
 	loadRecipient, copyPacket := loadAddressAndPort(family.destination, destinationPort), slices.Concat(limitRate(maxCopyRate), jumpToChain(openingMirrorChain))
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagSYN), loadRecipient, changeSet(b.openings, unix.NFT_DYNSET_OP_UPDATE))
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagPSH), loadRecipient, changeSet(b.openings, dynsetDelete))
+	b.addRule(outboundChain, matchMaskedTCPFlags(tcprepair.FlagSYN|tcprepair.FlagRST|tcprepair.FlagPSH|tcprepair.FlagACK, tcprepair.FlagACK),
+		loadRecipient, lookUpValue(b.openings), copyPacket)
 	// Only a socket that a process has accepted has a user. The kernel resets the others when a killed supervisor's listener closes,
 	// and a successor can continue them.
 	b.addRule(outboundChain, matchTCPFlag(tcprepair.FlagRST), loadRecipient, lookUpValue(b.openings), jumpToChain(openingResetChain))

@@ -45,3 +45,42 @@ func TestResetOfAListenersBacklogIsWithheldOnlyForSuccessors(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaGetsTheAcknowledgmentOfAClientsFirstBytes(t *testing.T) {
+	const helloLength = 100
+	router, machine := createMachine(t)
+	var replica *Link
+	var mirrors *Capture
+	testutil.RequireSuccess(t, router.CallInside(func() (err error) {
+		replica = testutil.RequireValue(ReadInterfaces(lan.InterfaceName)).Link
+		mirrors, err = replica.CaptureMirrors()
+		return err
+	}))
+	defer mirrors.Close()
+	defer time.AfterFunc(time.Minute, func() { mirrors.Close() }).Stop()
+	state := State{IsHolder: true, Expiry: time.Now().Add(time.Hour), Replicas: []HardwareAddress{replica.HardwareAddress}}
+	testutil.RequireSuccess(t, callWithBinding(machine, state, func() error {
+		defer testutil.RequireValue(net.Listen("tcp", testAddress.String())).Close()
+		var connection net.Conn
+		if err := router.CallInside(func() (err error) {
+			if connection, err = net.DialTimeout("tcp", testAddress.String(), time.Minute); err == nil {
+				_, err = connection.Write(make([]byte, helloLength))
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		defer connection.Close()
+		var firstSequence uint32
+		err := errors.New("the replica got no copy of the server's acknowledgment")
+		mirrors.ReadPackets(func(packet *Packet) {
+			if packet.IsFromServer() {
+				firstSequence = packet.Acknowledgment
+			} else if packet.Client == testAddress && packet.Acknowledgment-firstSequence == helloLength {
+				err = nil
+				go mirrors.Close()
+			}
+		})
+		return err
+	}))
+}
