@@ -8,7 +8,7 @@ A built-in player takes the reset for a failure of its pathway, and leaves the s
 | State | Lasts | Now |
 |---|---|---|
 | The machine's processes are stopped, but its kernel has acknowledged the ClientHello. | The lease, 750 ms | Continued, if the copy is complete |
-| The client has the SYN-ACK, and its ClientHello is unanswered. | One round trip | Reset, [see below](#a-lost-copy) |
+| The client has the SYN-ACK, and its ClientHello is unanswered. | One round trip | [Continued](bug-unacknowledged-client-hello-is-reset.md) |
 | The client has the server's handshake, but no response. | One round trip, or a blocked reload | Reset |
 
 ## The first two states
@@ -35,8 +35,8 @@ The first version also continued a connection without a copy of its ClientHello,
 In four of five runs of `broadcast.yaml`, a connection that the paused kernel had acknowledged then hung for 8 to 10 s. In a small surge, 12 of 30 logged connections had no copy, and 9 viewers had violations.
 The others had arrived as two packets. So the likely cause is that the emulated link merges the two, and that a kernel cannot segment a frame of the mirror's EtherType. That is not verified, and could affect network cards with GRO too.
 
-A successor cannot tell a lost copy from an unacknowledged ClientHello, so it now resets both. The same surge then had no violation, and no timeout.
-Mirroring the server's acknowledgments would tell them apart, and is untried. The trial with real players above preceded this change.
+A successor could not tell a lost copy from an unacknowledged ClientHello, so it reset both. The same surge then had no violation, and no timeout.
+The trial with real players above preceded this change. [Copies of the server's acknowledgments](bug-unacknowledged-client-hello-is-reset.md) now tell them apart.
 
 ## Why the third state remains
 
