@@ -8,10 +8,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/prometheus/procfs"
 
 	"github.com/bolero-sports/spillway/internal/testutil"
@@ -45,11 +47,31 @@ func (d *linkDeployment) waitUntilStopped(nodeNames ...string) {
 	}
 }
 
+// waitForReplicas waits until machine 1 copies the first packets of each connection to two others. A node is ready before that:
+// its replicas are the successors that were ready at the latest renewal of its lease.
+func (d *linkDeployment) waitForReplicas(nodeNames ...string) {
+	for _, nodeName := range nodeNames {
+		node, _ := d.config.FindNode(nodeName)
+		for _, address := range node.ServiceAddresses.List() {
+			table := &nftables.Table{Family: nftables.TableFamilyNetdev, Name: "spillway-address/" + nodeName + "/" + strings.ReplaceAll(address.String(), ":", "_")}
+			testutil.WaitUntil(d.t, table.Name+" has two replicas", func() bool {
+				var rules []*nftables.Rule
+				err := d.machines[1].CallInside(func() (err error) {
+					rules, err = new(nftables.Conn).GetRules(table, &nftables.Chain{Name: "openings_mirror"})
+					return err
+				})
+				return err == nil && len(rules) == 2
+			})
+		}
+	}
+}
+
 // The kernel resets the backlog of a listener that closes. A kill takes some milliseconds, in which connections enter that backlog.
 func TestTakeoverContinuesConnectionsInTheBacklogOfAKilledMachine(t *testing.T) {
 	const connectionCount = 4
 	d := startLinkDeployment(t, 3, 100)
 	d.startViewers(2, "edge-1")
+	d.waitForReplicas("edge-1")
 	machineFaults["pause"](d, 1)
 	d.waitUntilStopped("edge-1")
 	errs := make([]error, 2*connectionCount)
@@ -78,6 +100,7 @@ func TestTakeoverContinuesConnectionsBeforeTheirHandshake(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := startLinkDeployment(t, 6, 100)
 			d.startViewers(2, "edge-1")
+			d.waitForReplicas("edge-1", "steering-1")
 			openConnection := func(index int, nodeName string) *tls.Conn {
 				connection := testutil.RequireValue(d.dialNode(t.Context(), index, nodeName))
 				testutil.RequireSuccess(t, connection.SetDeadline(time.Now().Add(time.Minute)))
