@@ -52,7 +52,8 @@ type Options struct {
 	NetworkHint string
 	// ReplayOffset is how far behind the live point playback starts; 0 plays live.
 	ReplayOffset time.Duration
-	// StartTime starts a replay at that time on the channel's wall clock instead. Playback waits for a time that has not come yet.
+	// StartTime starts a replay at that time on the channel's wall clock instead. Playback waits for a time that has not come yet,
+	// and reports StreamLate with ErrSourceLate every 4.5 s meanwhile.
 	StartTime time.Time
 	// StartSequence starts a replay at the segment with that sequence number instead.
 	StartSequence uint64

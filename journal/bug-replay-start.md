@@ -8,5 +8,8 @@
 - **Fix.** All three are in the viewer, so `watch`, the gateway and the `client` package share them. It discards segments that end before its date, and a gap takes no time before the first picture.
   Every skip of entries that exist has its tags delivered.
 - **Caused by the fix**, and found by a model that tested it: the wait for a date counted as a late stream, and a clip whose stream ended first was an empty success. Both are fixed (`TestClipAfterTheEndOfItsStreamIsAnError`).
+- **Caused by that correction**, and found by another model that tested the clients: the wait had no event at all, 19.6 s for a date 20 s ahead, against the promise of one every 5 s.
+  A discarded segment no longer postpones the notice, whose cause is `ErrSourceLate` also during that segment's transfer. A wait of under 4.5 s still has none (`TestReplayFromTheNextSegmentsDateHasNoNotice`).
+  The first test had required that silence, and had omitted the simulation's check of the promise. A new kind of event would have been exact, but old applications would ignore it.
 - **Not changed.** A gap in a replay that is playing still takes its duration.
 - **Tests.** `TestReplayFromAFutureDateWaitsForIt`, `TestReplayThatBeginsInAGapStartsAtOnce`, `TestReturnToLiveDeliversTheSkippedTags`.

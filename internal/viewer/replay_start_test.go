@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -22,13 +23,31 @@ func TestReplayFromAFutureDateWaitsForIt(t *testing.T) {
 				t.Errorf("expected the segment %d first, got%s", expectedSequence, formatEvents(events))
 			}
 		}
-		s.expectCounts(map[EventKind]int{EventStreamLate: 0})
 		if len(s.listEvents(EventSegment)) < 4 || s.getTotalStall() > 0 {
 			t.Errorf("expected smooth playback, got%s", formatEvents(s.events))
 		}
-		if s.viewer.Stop(s.now); s.bufferCount != 0 {
-			t.Errorf("%d buffers were not released", s.bufferCount)
+		notices := s.listEvents(EventStreamLate)
+		if len(notices) == 0 || notices[0].Time > startTime+5*second {
+			t.Errorf("expected a notice within 5 s, got%s", formatEvents(s.events))
 		}
+		for _, notice := range notices {
+			if !errors.Is(notice.Err, ErrSourceLate) || notice.Sequence > expectedSequence {
+				t.Errorf("expected notices only with ErrSourceLate and before the first segment, got %+v", notice)
+			}
+		}
+		s.finish()
+	})
+}
+
+func TestReplayFromTheNextSegmentsDateHasNoNotice(t *testing.T) {
+	t.Parallel()
+	runInEachMode(t, func(_ *testing.T, create func(uint64) *simulation) {
+		s := create(1)
+		s.config.StartTime = testEpoch.Add(startTime)
+		s.start()
+		s.runFor(15 * second)
+		s.expectCounts(map[EventKind]int{EventStreamLate: 0})
+		s.finish()
 	})
 }
 

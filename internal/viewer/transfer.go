@@ -177,7 +177,6 @@ func (v *Viewer) deliverMedia(now time.Duration) {
 		}
 		if p.precedesStartTime(&segment.Announcement) {
 			p.moveToSequence(segment.Sequence + 1)
-			p.lastEventTime = now // The stream is not late.
 			continue
 		}
 		p.deliverSegment(now, &segment.Announcement, v.receiver.Take(segment))

@@ -181,8 +181,9 @@ func (v *Viewer) HandleTimeout(now time.Duration) {
 
 // reportWaiting tells an application that has had no event for a while what the viewer is waiting for.
 func (v *Viewer) reportWaiting(now time.Duration) {
+	next := v.receiver.Find(v.playhead.nextSequence)
 	switch hasEdge := v.isEdgeAnswering(); {
-	case hasEdge && v.playhead.isWaitingForSource():
+	case hasEdge && (v.playhead.isWaitingForSource() || next != nil && v.playhead.precedesStartTime(&next.Announcement)):
 		v.playhead.reportLate(now, ErrSourceLate)
 	case hasEdge:
 		v.playhead.reportLate(now, ErrTransferSlow)
