@@ -128,10 +128,11 @@ func (h *Handler) isLeftWithoutFeed(r *mediaRequest, now time.Time) bool {
 	return false
 }
 
-// isListedElsewhere reports whether r is a reload of a replay in Chromium's own player that this edge has been redirecting. That continues when its cause
+// isListedElsewhere reports whether r is a reload of a replay or rewind playlist in Chromium's own player that this edge has been redirecting. That continues when its cause
 // has ended, because each playlist of that player depends on the previous one, which only the other edge knows.
 func (h *Handler) isListedElsewhere(r *mediaRequest) bool {
-	return r.player == hlsformat.PlayerChromium && r.file.Playlist == hlsformat.ReplayPlaylist && !h.isHandingOver() && h.redirects.hasRedirectFor(r.ticket.Session, r.Request)
+	hasPosition := r.file.Playlist == hlsformat.ReplayPlaylist || r.file.Playlist == hlsformat.RewindPlaylist
+	return r.player == hlsformat.PlayerChromium && hasPosition && !h.isHandingOver() && h.redirects.hasRedirectFor(r.ticket.Session, r.Request)
 }
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
