@@ -48,7 +48,7 @@ func (c *originClient) monitorHealth(ctx context.Context) {
 func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 	suspicionDelay := minSuspicionDelay
 	for {
-		startTime := time.Now()
+		startTime, wasFailed := time.Now(), c.getHealth(replicaIndex) == failed
 		err := c.probeReplica(ctx, replicaIndex, suspicionDelay)
 		switch {
 		case err == nil:
@@ -57,6 +57,10 @@ func (c *originClient) monitorReplica(ctx context.Context, replicaIndex int) {
 		case errors.Is(err, context.DeadlineExceeded) && c.isReceiving(replicaIndex):
 			c.reportHealth(replicaIndex, suspected, err)
 		case ctx.Err() == nil:
+			// A firewall that has lost the probes' connections has lost the idle ones too, and each would cost an upload responseTimeout.
+			if errors.Is(err, context.DeadlineExceeded) && !wasFailed && !c.hasHealthyReplica() {
+				c.httpClient.CloseIdleConnections()
+			}
 			c.reportHealth(replicaIndex, failed, err)
 		}
 		if wait.Sleep(ctx, probeInterval) != nil {
@@ -100,6 +104,15 @@ func (c *originClient) reportHealth(replicaIndex int, state health, cause error)
 
 func (c *originClient) getHealth(replicaIndex int) health {
 	return health(c.healthStates[replicaIndex].Load())
+}
+
+func (c *originClient) hasHealthyReplica() bool {
+	for replicaIndex := range c.addresses {
+		if c.getHealth(replicaIndex) == healthy {
+			return true
+		}
+	}
+	return false
 }
 
 // outageTracker measures the last time in which no replica has answered.
