@@ -90,7 +90,7 @@ func (l *queuedListener) enqueueConnections() {
 		})
 		if excess := l.addConnection(connection, l.getMaxCount()); excess != nil {
 			l.queues.surplusGate.RefusalCount.Add(1)
-			_ = excess.Close() // The refusal has no caller to report to.
+			_ = excess.Conn.Conn.Close() // It has left l.queues, and the refusal has no caller to report to.
 		}
 		if acceptedCount%refusalsPerRound == 0 {
 			yielder.YieldProcessor()
@@ -99,7 +99,7 @@ func (l *queuedListener) enqueueConnections() {
 }
 
 // addConnection returns when there is room for another connection. It makes room
-// by returning the oldest surplus one for closing, so that a flood from few addresses cannot block the others.
+// by removing the oldest surplus one and returning it for closing, so that a flood from few addresses cannot block the others.
 func (l *queuedListener) addConnection(connection *queuedConn, maxCount int) (excess *queuedConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -107,6 +107,8 @@ func (l *queuedListener) addConnection(connection *queuedConn, maxCount int) (ex
 	for q := &l.queues; q.waitingCount > 0 && q.totalCount >= maxCount; l.dequeued.Wait() {
 		if q.waitingCount > minWaitingCount {
 			if excess = q.takeConnection(q.surplusGate); excess != nil {
+				// Until its removal it counts as active, so a concurrent passage would raise its client's peakCount.
+				l.serveGate(q.removeConnection(excess))
 				break
 			}
 		}

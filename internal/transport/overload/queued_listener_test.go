@@ -186,3 +186,19 @@ func TestRequestsPassInTheOrderOfTheirPriorities(t *testing.T) {
 		t.Errorf("usage = %+v, expected 5 requests and no WasBusy", usage)
 	}
 }
+
+func TestRefusedConnectionDoesNotRaiseTheNeededCount(t *testing.T) {
+	var needed, surplus Gate
+	// No goroutine serves the gates, so the test decides when each connection passes.
+	l := &queuedListener{isServed: map[*Gate]bool{&needed: true, &surplus: true}, queues: connectionQueues{
+		selectGate: func(_, _ netip.Addr, _ bool) *Gate { return &needed }, surplusGate: &surplus,
+		queues: map[*Gate][]*queuedConn{}, clients: map[endpoints]*clientConnections{},
+	}}
+	for l.addConnection(&queuedConn{}, 2*minWaitingCount) == nil {
+	}
+	// A needed connection passes before the refused one has closed.
+	l.queues.recordPassage(l.queues.takeConnection(&needed))
+	if count := l.queues.clients[endpoints{}].peakCount; count != neededConnectionCount {
+		t.Errorf("peakCount is %d, expected %d", count, neededConnectionCount)
+	}
+}
