@@ -31,10 +31,7 @@ A model that tested the fix of the double bill at a restart found two regression
 
 ## What remains
 
-A model that tested these fixes independently found two more cases. Both are open, and no fix was attempted.
+A model that tested these fixes independently found two more cases. [A second crash during one download](bug-second-crash-loses-continued-bytes.md) is fixed, and this one is open.
 
-- **A second crash during one download.** With crashes at 11 and 45 s and records every 10 s, downloads that spanned both were billed 34 to 67%, against 96 to 100% with one crash.
-  A continued response whose session is not admitted again has no periodic record: `ReportUncountedBytes` reports once, at the connection's end. A fix needs an open record without a slot, with its own intervals.
-  Test: `TestContinuedResponseWithoutASessionIsReportedBeforeItsEnd`.
 - **A download that is abandoned after a restart** was billed 204%. A clean exit counts the socket's queue in advance, and its record is final. The excess is at most that queue.
   Leaving the queue to the next process would lose it whenever none follows. Test: `TestDownloadThatIsAbandonedAfterACleanExitCountsOnlyItsSentBytes`.

@@ -58,12 +58,30 @@ func newRecord(openTime time.Duration, ticket *auth.Ticket, player wire.PlayerKi
 	return record
 }
 
-// RecordUnadmitted writes the only record of a stock player whose response the edge has finished without admitting it. It counts in no figure.
-func (c *Collector) RecordUnadmitted(openTime, now time.Duration, ticket *auth.Ticket, sentBytes int64) {
-	s := Session{collector: c, openTime: openTime, record: newRecord(openTime, ticket, wire.PlayerHLS)}
-	s.record.Transport, s.record.Reason, s.record.EndReason = "hls", wire.ReasonFailover, "not_admitted"
-	s.SentBytes.Store(sentBytes)
-	s.offerRecord(now)
+// UnadmittedResponse has the records of a stock player whose response the edge finishes without admitting it.
+// It counts in no figure, and is not safe for concurrent use.
+type UnadmittedResponse struct{ session Session }
+
+// OpenUnadmittedResponse writes no record.
+func (c *Collector) OpenUnadmittedResponse(now time.Duration, ticket *auth.Ticket) *UnadmittedResponse {
+	r := &UnadmittedResponse{Session{collector: c, openTime: now, record: newRecord(now, ticket, wire.PlayerHLS)}}
+	r.session.record.Transport, r.session.record.Reason = "hls", wire.ReasonFailover
+	return r
+}
+
+// RecordBytes reports whether it has written a record with newBytes more, as it does once in each Collector.RecordInterval, and
+// with isLast. A response without any bytes gets no record.
+func (r *UnadmittedResponse) RecordBytes(now time.Duration, newBytes int64, isLast bool) (isRecorded bool) {
+	s := &r.session
+	sequence := s.record.Sequence
+	s.SentBytes.Store(s.record.SentBytes + newBytes)
+	if !isLast {
+		s.RecordProgress(now)
+	} else if s.SentBytes.Load() > 0 {
+		s.record.EndReason = "not_admitted"
+		s.offerRecord(now)
+	}
+	return s.record.Sequence > sequence
 }
 
 // SetClient takes the latest transport, and the first user agent and CMCD session ID.

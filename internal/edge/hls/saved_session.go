@@ -117,9 +117,9 @@ func (h *Handler) RestoreSession(request *http.Request, state []byte) {
 		h.bindConnection(request, s, new(audience.ParseCMCD(request)))
 		return
 	}
-	ticket, openTime := inherited.ticket, h.options.Edge.GetTime()
-	viewerhttp.ReportUncountedBytes(request, func(byteCount int64) {
-		h.options.Edge.GetAudience().RecordUnadmitted(openTime, h.options.Edge.GetTime(), &ticket, byteCount)
+	response := h.options.Edge.GetAudience().OpenUnadmittedResponse(h.options.Edge.GetTime(), &inherited.ticket)
+	viewerhttp.ReportUncountedBytes(request, func(byteCount int64, isLast bool) bool {
+		return response.RecordBytes(h.options.Edge.GetTime(), byteCount, isLast)
 	})
 }
 

@@ -25,9 +25,10 @@ func CountSentBytes(request *http.Request, counter *atomic.Int64) {
 	connection.account.sentBytes.extraHeaderLength = wire.GetIPOverhead(GetRemoteAddress(request).Addr()) - wire.IPOverhead
 }
 
-// ReportUncountedBytes makes a connection that finishes another process's response call report when it ends, with the bytes that no
-// counter of CountSentBytes has got. It does nothing for any other connection. report must not block.
-func ReportUncountedBytes(request *http.Request, report func(byteCount int64)) {
+// ReportUncountedBytes makes a connection that finishes another process's response offer report the bytes that no counter of
+// CountSentBytes has got, at each reconciliation until it ends or has a counter. It does nothing for any other connection.
+// Bytes that report does not accept are offered again, or go to that counter. report must not block, and is never called concurrently.
+func ReportUncountedBytes(request *http.Request, report func(byteCount int64, isLast bool) (isAccepted bool)) {
 	if connection, ok := httpsconn.GetConnection(request).(*viewerConnection); ok && connection.account.sentBytes.continuesResponse {
 		connection.account.mutex.Lock()
 		defer connection.account.mutex.Unlock()
@@ -39,11 +40,8 @@ func ReportUncountedBytes(request *http.Request, report func(byteCount int64)) {
 // reportUncountedBytes follows the last reconciliation.
 func (a *account) reportUncountedBytes() {
 	a.mutex.Lock()
-	report, length := a.sentBytes.reportUncounted, a.sentBytes.pendingLength
-	a.sentBytes.reportUncounted = nil
-	if a.mutex.Unlock(); report != nil && length > 0 {
-		report(int64(length))
-	}
+	defer a.mutex.Unlock()
+	a.sentBytes.offerUncountedBytes(true)
 }
 
 // sentByteState is the state of CountSentBytes. The account's mutex guards its changes.
@@ -53,7 +51,7 @@ type sentByteState struct {
 	pendingLength, extraHeaderLength int
 	// continuesResponse is constant. reportUncounted is from ReportUncountedBytes.
 	continuesResponse bool
-	reportUncounted   func(byteCount int64)
+	reportUncounted   func(byteCount int64, isLast bool) (isAccepted bool)
 }
 
 // skipQueuedBytes begins the count behind the unsent bytes that reconcileClosing has counted in a former process.
@@ -69,5 +67,15 @@ func (s *sentByteState) addPackets(packetCount, wireLength int) {
 	if counter := s.counter.Load(); counter != nil && s.pendingLength > 0 {
 		counter.Add(int64(s.pendingLength))
 		s.pendingLength = 0
+	}
+	s.offerUncountedBytes(s.counter.Load() != nil)
+}
+
+func (s *sentByteState) offerUncountedBytes(isLast bool) {
+	if length := max(s.pendingLength, 0); s.reportUncounted != nil && (length > 0 || isLast) && s.reportUncounted(int64(length), isLast) {
+		s.pendingLength -= length
+	}
+	if isLast {
+		s.reportUncounted = nil
 	}
 }

@@ -1,13 +1,10 @@
 package viewerhttp
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 func TestBytesThatAFormerProcessHasQueuedAreNotCountedAgain(t *testing.T) {
@@ -42,18 +39,38 @@ func TestBytesThatACrashedProcessHasQueuedAreCounted(t *testing.T) {
 
 // A crash is the absence of any further call. See journal/bug-crash-loses-billed-bytes.md.
 func TestContinuedResponseWithoutASessionIsReportedBeforeItsEnd(t *testing.T) {
-	var a account
-	var reportedLength int64
-	a.sentBytes.continuesResponse, a.sentBytes.reportUncounted = true, func(byteCount int64) { reportedLength += byteCount }
-	a.reconcileCharges(&unix.TCPInfo{Snd_mss: 1000, Bytes_sent: 100_000, Bytes_acked: 100_000, Segs_out: 100})
-	const expected = 100 * (1000 + packetHeaderLength)
-	testutil.ExpectFailure(t, "second-crash-loses-continued-bytes", "before the connection's end", func() error {
-		if reportedLength == 0 {
-			return fmt.Errorf("none of %d bytes is reported before the connection's end", expected)
+	const packetLength = 1000 + packetHeaderLength
+	for _, isAdmittedLater := range []bool{false, true} {
+		var a account
+		var counter atomic.Int64
+		var reportedLength, endCount int64
+		isDue := false
+		a.sentBytes.reportUncounted = func(byteCount int64, isLast bool) bool {
+			if isLast {
+				endCount++
+			}
+			if isDue || isLast {
+				reportedLength += byteCount
+			}
+			return isDue || isLast
 		}
-		return nil
-	})
-	if a.reportUncountedBytes(); reportedLength != expected {
-		t.Errorf("%d bytes are reported at the end, expected %d", reportedLength, expected)
+		for index, expectedPacketCount := range []int64{0, 200, 200} {
+			packetCount := 100 * uint64(index+1)
+			isDue = index == 1
+			a.reconcileCharges(&unix.TCPInfo{Snd_mss: 1000, Bytes_sent: 1000 * packetCount, Bytes_acked: 1000 * packetCount, Segs_out: uint32(packetCount)})
+			if reportedLength != expectedPacketCount*packetLength {
+				t.Errorf("%d bytes are reported after %d packets, expected %d", reportedLength, packetCount, expectedPacketCount*packetLength)
+			}
+		}
+		expectedReported, expectedCounted := int64(400*packetLength), int64(0)
+		if isAdmittedLater {
+			a.sentBytes.counter.Store(&counter)
+			expectedReported, expectedCounted = 200*packetLength, 200*packetLength
+		}
+		a.reconcileCharges(&unix.TCPInfo{Snd_mss: 1000, Bytes_sent: 400_000, Bytes_acked: 400_000, Segs_out: 400})
+		a.reportUncountedBytes()
+		if a.reportUncountedBytes(); reportedLength != expectedReported || counter.Load() != expectedCounted || endCount != 1 {
+			t.Errorf("got %d reported bytes, %d counted ones and %d ends, expected %d, %d and 1", reportedLength, counter.Load(), endCount, expectedReported, expectedCounted)
+		}
 	}
 }
