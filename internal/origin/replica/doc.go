@@ -23,7 +23,7 @@
 //     Recovering and empty replicas answer too, so simultaneous starts cannot deadlock.
 //  2. R sets foreign logs aside, and takes the most recent of the others, comparing the last term and then the last index. A log
 //     that ends before another's commit index is never the most recent.
-//  3. R takes the highest of the three terms, and records that it has voted in it.
+//  3. R takes the highest of the three terms, and records that it has voted in it. It also takes the highest commit index.
 //  4. R follows the leader, and copies every file of that log. It skips a file only if both peers say that they lack it.
 //  5. R votes and serves. If it waits only for files of a suspended peer, it does both, but is not ready.
 //

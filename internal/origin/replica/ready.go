@@ -10,11 +10,12 @@ import (
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
 )
 
-// unsyncedRecord holds the votes and acknowledgements that wait for a record.
+// unsyncedRecord holds the votes, acknowledgements and results of uploads that wait for a record.
 type unsyncedRecord struct {
-	submitTick uint64
-	term       uint64
-	responses  []*raftpb.Message
+	submitTick        uint64
+	term, commitIndex uint64
+	responses         []*raftpb.Message
+	results           []uploadResult
 }
 
 type tailEntry struct {
@@ -33,7 +34,8 @@ func (r *Replica) HandleRecordsSynced(recordCount int) {
 	synced := r.unsynced[:recordCount]
 	r.unsynced = r.unsynced[recordCount:]
 	for _, record := range synced {
-		r.syncedTerm = record.term
+		r.syncedTerm, r.syncedCommitIndex = record.term, record.commitIndex
+		r.finishUploads(record.results)
 		r.routeMessages(record.responses)
 	}
 	r.processPendingWork()
@@ -45,7 +47,7 @@ func (r *Replica) writeRecord(record *Record) {
 }
 
 func (r *Replica) submitRecord(record *Record) {
-	r.unsynced = append(r.unsynced, unsyncedRecord{submitTick: r.tick, term: record.GetTerm()})
+	r.unsynced = append(r.unsynced, unsyncedRecord{submitTick: r.tick, term: record.GetTerm(), commitIndex: record.GetCommit()})
 	r.submittedCommitIndex = record.GetCommit()
 	r.host.WriteRecord(record)
 }
@@ -179,10 +181,22 @@ func (r *Replica) applyEntries(entryCount uint64) {
 	r.tail = r.tail[entryCount:]
 	r.releaseTailEntries(committed)
 	// A restore turns the entries after a backup's commit index into gaps, so that index cannot wait for the next clock step.
-	if len(saved) > 0 && r.submittedCommitIndex < r.appliedIndex {
+	if len(saved) > 0 {
+		r.savedIndex = r.appliedIndex
+	}
+	if r.submittedCommitIndex < r.savedIndex {
 		r.submitRecord(r.log.newRecord())
 	}
 	r.host.PublishEntries(r.state.ID, r.state.GetPosition(r.appliedIndex), saved)
+	index := slices.IndexFunc(r.unsynced, func(record unsyncedRecord) bool { return record.commitIndex >= r.savedIndex })
+	if index >= 0 && r.syncedCommitIndex < r.savedIndex {
+		r.unsynced[index].results = append(r.unsynced[index].results, results...)
+	} else {
+		r.finishUploads(results)
+	}
+}
+
+func (r *Replica) finishUploads(results []uploadResult) {
 	for _, result := range results {
 		r.finishUpload(result.commandID, result.Result)
 	}

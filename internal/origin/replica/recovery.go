@@ -102,7 +102,9 @@ func (r *Replica) finishPolling() {
 		// Two disks may have lost a later term, so a leader that was paused meanwhile must be elected again.
 		r.recovery.highestTerm++
 	}
-	r.writeRecord(r.newAbstentionRecord())
+	record := r.newAbstentionRecord()
+	record.Commit = new(r.selectCommitIndex(sources))
+	r.writeRecord(record)
 	r.state = mustGet(timeline.Decode(nil))
 	r.installSnapshot(mustGet(r.log.Snapshot()))
 	r.extendTail(r.log.listEntriesAfter(r.appliedIndex))
@@ -112,6 +114,20 @@ func (r *Replica) finishPolling() {
 	r.processReady()
 	r.files.requireMissingFiles()
 	r.config.Logger.Info("log recovered", "last_index", r.log.getLastPosition().Index, "missing_files", r.files.requiredCount)
+}
+
+// selectCommitIndex returns the highest index of the log that this replica or the answer of one of sources has as committed.
+// After a restore, only one backup may have it, and the entries beyond the new leader's commit index become gaps.
+func (r *Replica) selectCommitIndex(sources []*peer) uint64 {
+	commitIndex := r.log.getHardState().GetCommit()
+	for _, source := range sources {
+		// Terms and indexes repeat after a restore, so the epochs must be equal too.
+		if answer := source.answer; answer.CommitIndex > commitIndex && r.log.hasPosition(Position{answer.CommitTerm, answer.CommitIndex}) &&
+			!answer.conflictsWith(Report{Lineage: r.log.history.getMetadata(answer.CommitIndex).Lineage, CommitIndex: answer.CommitIndex}) {
+			commitIndex = answer.CommitIndex
+		}
+	}
+	return commitIndex
 }
 
 // startRaft makes the replica a follower with the log as it is.

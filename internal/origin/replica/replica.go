@@ -29,6 +29,8 @@ type Replica struct {
 	syncedTerm    uint64
 	// submittedCommitIndex is that of the latest record that the host has received.
 	submittedCommitIndex uint64
+	// savedIndex is appliedIndex after the latest save of an entry. An upload's result waits until syncedCommitIndex has reached it.
+	savedIndex, syncedCommitIndex uint64
 	// node and state are nil in PhasePolling.
 	node  *raft.RawNode
 	state *timeline.State

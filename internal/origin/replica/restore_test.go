@@ -6,28 +6,36 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/origin/replica"
+	"github.com/bolero-sports/spillway/internal/protocol/upload"
 	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // The backups precede the next clock step, whose record would have the commit index too.
 func TestRestoreKeepsTheSegmentThatPrecedesTheBackups(t *testing.T) {
-	testutil.RequireSuccess(t, checkRestore(t, 20*time.Millisecond))
+	testutil.RequireSuccess(t, checkRestore(t, 1, 20*time.Millisecond))
 }
 
 func TestRestoreKeepsASegmentThatIsBackedUpAtItsAcknowledgement(t *testing.T) {
-	testutil.ExpectFailure(t, "backup-precedes-commit-index", "^got 3 entries with the revisions [1-9]", func() error { return checkRestore(t, 0) })
+	for id := uint64(1); id <= replica.Count; id++ {
+		if err := checkRestore(t, id, 0); err != nil {
+			t.Errorf("upload to replica %d: %v", id, err)
+		}
+	}
 }
 
-// checkRestore restores the backups of all replicas from backupDelay after the acknowledgement of sequence 2.
-func checkRestore(t *testing.T, backupDelay time.Duration) error {
+// checkRestore restores the backups of all replicas from backupDelay after the acknowledgement of sequence 2 by the replica receiverID.
+func checkRestore(t *testing.T, receiverID uint64, backupDelay time.Duration) error {
 	s, a, _, _ := startCluster(t)
 	a.saveSequence(1)
-	a.saveSequence(2)
-	s.runFor(backupDelay)
 	var backups [replica.Count]simulatedDisk
-	for index, machine := range s.machines {
-		backups[index] = machine.disk.clone()
-	}
+	s.getMachine(receiverID).process.uploadEntry(newEntry(1, 2), time.Minute, func(upload.Result) {
+		s.scheduleEvent(backupDelay, func() {
+			for index, machine := range s.machines {
+				backups[index] = machine.disk.clone()
+			}
+		})
+	})
+	s.requireWithin(time.Second, "the backups exist", func() bool { return backups[0].records != nil })
 	a.saveSequence(3)
 	s.checker.allowLoss()
 	s.checker.allowTermReuse()
