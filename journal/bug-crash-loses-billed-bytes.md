@@ -35,3 +35,17 @@ A model that tested these fixes independently found two more cases. [A second cr
 
 - **A download that is abandoned after a restart** was billed 204%. A clean exit counts the socket's queue in advance, and its record is final. The excess is at most that queue.
   Leaving the queue to the next process would lose it whenever none follows. Test: `TestDownloadThatIsAbandonedAfterACleanExitCountsOnlyItsSentBytes`.
+
+### A failed attempt for the abandoned download
+
+An edge knows whether its exit is a restart. In a trial build it then counted no queue in advance, and left the table as after a crash, so that the next process counted the queue.
+Each cell has one run with a restart of about 100 ms.
+
+| Billed part of the received bytes | Today | Trial |
+|---|---|---|
+| Four slow downloads that are abandoned 1 s after the restart | 280 to 974% | 98 to 100% |
+| Four slow downloads that finish | 100% | 100% |
+| Eight downloads at up to 5 to 24 Mbit/s | 100% | 86 to 98% |
+
+Nobody counts what the kernel sends between the two processes, so the trial bills every fast download too low in order to correct the abandoned ones. It was rejected.
+An exact fix passes each socket's counters at the exit to the next process, which changes the file of checkpoints. A lingering connection has no successor, and would still be counted in advance.

@@ -10,3 +10,9 @@
   but a shield's report does not name the publisher of the lost entries, and a new rule needs a new version of the commands and the data directory.
 - **Wrong guess.** The first fix converted that time with the clock of the command that reports the loss. A leader's first command has none, so the fix failed whenever a shield was the witness.
 - **Tests.** `TestRestartedLockedEncoderGoesOnAirAfterARestore`. `TestLockedInputThatRestartsAtARestoreGoesOnAir` and `TestLockedInputThatRestartsAtARestoreRaisesNoAlarmForSavedPictures` are expected failures.
+
+## A failed attempt for the limit
+
+A trial build skipped the lost timestamps only for an encoder that reaches them within 10 s of their save, instead of 30 s. In `TestLockedInputThatRestartsAtARestoreGoesOnAir`, the input restarts after 27 s.
+The channel then resumed with its segment 4 instead of 14, but the three that were spooled during the outage stayed off air, so both tests still failed. A bound of 20 s passed neither of them.
+The skip is thus not the only cause, and the second was not traced. A lower bound also gives up the skip for a lone standby with a longer delay, and changes the outcome of stored commands, so it was not kept.
