@@ -174,6 +174,28 @@ func TestBuiltInPlayerSkipsWhatItHasMissedWhileItsEdgeWasDown(t *testing.T) {
 	})
 }
 
+func TestNewBuiltInPlayerSkipsNothingOnAnEdgeWhoseClockIsAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newTestSource(10, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		joinChannel := func() string {
+			return edge.getText(edge.issueTicketWithClockOffset(-10*time.Minute), "0/live.m3u8", "Origin", "")
+		}
+		testutil.ExpectFailure(t, "edge-clock-skips-punctual-entries", "lists a gap", func() error {
+			if strings.Contains(joinChannel(), "#EXT-X-GAP") {
+				return errors.New("the first playlist just after the edge's start lists a gap")
+			}
+			return nil
+		})
+		for range maxFirstCandidateTicketAge/feedtest.SegmentDuration + 1 {
+			time.Sleep(feedtest.SegmentDuration)
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+		synctest.Wait()
+		expectSkippedFiles(t, joinChannel(), "")
+	})
+}
+
 func TestBuiltInPlayerSkipsTheBacklogOfAPause(t *testing.T) {
 	// The newest entry is 0.2 s and 1.8 s late.
 	for pause, expected := range map[time.Duration]string{8200 * time.Millisecond: "7.ts 8.ts", 9800 * time.Millisecond: "7.ts 8.ts 9.ts"} {

@@ -144,3 +144,23 @@ func TestPulledSubtitleSegmentHasTheLateCuesOfItsTime(t *testing.T) {
 		})
 	})
 }
+
+func TestRestartedEdgeKeepsTheEndOfAPinnedPlayersReplay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name = "0/replay.m3u8?replay=24s&live_end=24s"
+		source := newTestSource(12, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.expectStatus(ticket, name, http.StatusOK, ffmpegFields...)
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK, ffmpegFields...)
+		time.Sleep(feedtest.SegmentDuration)
+		expected := strings.Count(edge.getText(ticket, name, ffmpegFields...), "#EXTINF")
+		count := strings.Count(startTestEdge(t, source, ampleCapacity).getText(ticket, name, ffmpegFields...), "#EXTINF")
+		testutil.ExpectFailure(t, "restarted-edge-shortens-replay", "lists 3 segments", func() error {
+			if count < expected {
+				return fmt.Errorf("the restarted edge lists %d segments, expected %d", count, expected)
+			}
+			return nil
+		})
+	})
+}

@@ -80,7 +80,9 @@ func (h *Handler) findMissedSequence(r *mediaRequest) uint64 {
 	if r.file.Profile != hlsformat.ProfileBuiltIn || r.file.Playlist != hlsformat.LivePlaylist || newest.IsEnd {
 		return 0
 	}
-	if s.startTag.Load() == nil && s.trackStartTag.Load() == nil && s.ticket.Candidates[0] == h.options.ID && s.ticket.IssuedAt.Before(h.startTime) {
+	// IssuedAt is from another machine's clock, so it counts only while a retrying player can still arrive.
+	hasWaited := s.ticket.IssuedAt.Before(h.startTime) && time.Since(h.startTime) < maxFirstCandidateTicketAge
+	if s.startTag.Load() == nil && s.trackStartTag.Load() == nil && s.ticket.Candidates[0] == h.options.ID && hasWaited {
 		s.missedSequence.CompareAndSwap(0, max(newest.Sequence, keptEntryCount)-keptEntryCount)
 	}
 	return s.missedSequence.Load()
