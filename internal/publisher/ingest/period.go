@@ -36,6 +36,12 @@ type missedSegment struct {
 	isGuess bool
 }
 
+// periodEnd is the timestamp at which period has ended.
+type periodEnd struct {
+	period int
+	end    time.Duration
+}
+
 // splice is a marked discontinuity at which timestamps have changed, or can have.
 type splice struct {
 	period, count int
@@ -72,7 +78,14 @@ func (s *sequencer) assignPeriod(now time.Time, segment *parsedSegment) {
 		return
 	}
 	periodAge := now.Sub(s.periodTime)
-	if isKnown && last.clock == segment.clock && sequence == last.sequence+1 {
+	minPeriod := last.period
+	if s.hasMissedPeriods(segment) {
+		// The backlog can begin before the newest period, however old that is.
+		if periodAge > s.assembler.aligner.getMaxLateness() && segment.getDueTime().Add(part.duration/2).After(s.periodDueTime) {
+			minPeriod = s.period
+		}
+		periodAge = 0
+	} else if isKnown && last.clock == segment.clock && sequence == last.sequence+1 {
 		// The backlog of a stalled track has yet to reach the mark.
 		periodAge = min(periodAge, segment.getDueTime().Sub(s.periodDueTime))
 	}
@@ -84,7 +97,7 @@ func (s *sequencer) assignPeriod(now time.Time, segment *parsedSegment) {
 	part.period, part.spliceCount = last.period, last.spliceCount
 	switch {
 	case isKnown:
-		s.continueTrack(segment, last)
+		s.continueTrack(segment, last, minPeriod)
 	case part.isDiscontinuity && !part.isOpaque && !segment.listing.beginsPlaylist && s.leadTime.IsZero() && !s.hasForwardSplice():
 		// The publisher has started at a splice, which other tracks may not have reached.
 		part.period = 1
@@ -135,8 +148,8 @@ func (s *sequencer) hasForwardSplice() bool {
 	return false
 }
 
-// continueTrack places segment, and those that it skips, after last.
-func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
+// continueTrack places segment, and those that it skips, after last. minPeriod applies if hasMissedPeriods.
+func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack, minPeriod int) {
 	part, sequence := &segment.part, segment.listing.sequence
 	isMarked, isBehind := segment.isMarkedSuccessor(last.sequence), last.period < s.period
 	skipped, isListed := segment.listSkipped(last.sequence)
@@ -149,6 +162,9 @@ func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
 	// Listed durations can be rounded, so they alone do not show a step back within their own span.
 	goesBack := part.start < last.end-tolerance && (len(skipped) == 0 || part.start < last.end-last.duration/2)
 	markCount, skipsPeriod := countMarks(append(slices.Clip(skipped), segment.listing)), false
+	if goesBack {
+		minPeriod = max(minPeriod, last.period+1)
+	}
 	switch {
 	case isMarked && markCount > 1 && isBehind && s.hasSpliceAheadOfLead(segment):
 		// The track has skipped a period, and is the first to reach the next.
@@ -156,6 +172,9 @@ func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
 	case isMarked && markCount > 1 && isBehind && (!goesBack || last.period+1 < s.period):
 		// Other tracks have had a period that this one has skipped.
 		part.period = min(s.period, last.period+markCount)
+	case s.hasMissedPeriods(segment) && s.skipEndedPeriods(minPeriod, *part) > last.period:
+		// The discontinuities have left the playlist, so the timestamps at which other tracks have ended their periods decide.
+		part.period = s.skipEndedPeriods(minPeriod, *part)
 	case goesBack && (isMarked || isBehind || part.start < last.end-last.duration+min(tolerance, last.duration/2) && part.start < last.end-minAudioSpan):
 		// Timestamps can restart without a mark, as those of a source that the encoder copies.
 		part.period++
@@ -174,6 +193,31 @@ func (s *sequencer) continueTrack(segment *parsedSegment, last passedTrack) {
 	if (skipsPeriod || markCount > 1 && !goesBack && part.period == s.period) && s.period == last.period+1 {
 		placeSkippedPeriod(part, last.spliceCount+1, s.period, s.periodStart)
 	}
+}
+
+// hasMissedPeriods reports whether a pulled segment follows some that have left the playlist, with their discontinuities,
+// while another track has begun a period and has passed the time of segment.
+func (s *sequencer) hasMissedPeriods(segment *parsedSegment) bool {
+	last := s.passed[segment.track]
+	if _, isListed := segment.listSkipped(last.sequence); isListed || segment.id != pullID || last.clock != segment.clock || last.period >= s.period {
+		return false
+	}
+	for _, other := range s.passed {
+		if other.period == s.period && other.endTime.Add(segment.part.duration/2).After(segment.getDueTime()) {
+			return true
+		}
+	}
+	return false
+}
+
+// skipEndedPeriods returns the first period from period on that is not known to have ended before part.
+func (s *sequencer) skipEndedPeriods(period int, part trackPart) int {
+	for _, ended := range s.periodEnds {
+		if ended.period == period && ended.end < part.start+part.duration/2 {
+			period++
+		}
+	}
+	return period
 }
 
 func countMarks(segments []listedSegment) (count int) {
@@ -273,6 +317,9 @@ func placeSkipped(part *trackPart, skipped []listedSegment, previousEnd time.Dur
 func (s *sequencer) recordPassed(now time.Time, segment *parsedSegment) {
 	part, last := &segment.part, s.passed[segment.track]
 	if part.period > s.period {
+		if last.clock == segment.clock && segment.listing.sequence == last.sequence+1 && part.period == last.period+1 {
+			s.periodEnds = append(s.periodEnds[max(0, len(s.periodEnds)+1-maxListedSegments):], periodEnd{last.period, last.end})
+		}
 		s.period, s.periodTime, s.periodSequence, s.periodStart = part.period, now, segment.listing.sequence, part.start
 		s.periodDueTime = segment.getDueTime()
 		if index := slices.IndexFunc(part.skipped, func(skipped trackPart) bool { return skipped.period == part.period }); index >= 0 {

@@ -23,6 +23,8 @@ type sequencer struct {
 	periodStart    time.Duration
 	// periodDueTime is the result of getDueTime for that segment.
 	periodDueTime time.Time
+	// periodEnds has the last periods whose end a track has passed without skipping a segment, oldest first.
+	periodEnds []periodEnd
 	// earlyAudio holds the audio that has passed before the first video.
 	earlyAudio []*parsedSegment
 	// leadTrack and leadTime are the track and arrival of the last segment that can begin an entry.
