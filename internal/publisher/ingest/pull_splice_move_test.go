@@ -51,5 +51,5 @@ func checkAudioAfterMoveAtSplice(t *testing.T, endGapIndex int) (err error) {
 func TestPullKeepsAudioAfterAMoveBetweenTwoAdvertisements(t *testing.T) {
 	t.Parallel()
 	testutil.RequireSuccess(t, checkAudioAfterMoveAtSplice(t, 9))
-	testutil.ExpectFailure(t, "pull-loses-audio-after-move-at-splice", "the audio lacks the segment 110", func() error { return checkAudioAfterMoveAtSplice(t, 10) })
+	testutil.RequireSuccess(t, checkAudioAfterMoveAtSplice(t, 10))
 }

@@ -101,6 +101,9 @@ func (l *locator) locateByContent() (location, error) {
 	if index := l.findGapIndex(anchorIndex); index >= 0 {
 		return continueAfter(index), nil
 	}
+	if index := l.findGapBeforeSplice(anchorIndex, newestIndex); index >= 0 {
+		return continueAfter(index), nil
+	}
 	for recordIndex, passed := range slices.Backward(l.Records) {
 		if isNamed := passed.Name == l.playlist.segments[newestIndex].name; l.isSameMedia(recordIndex, newestIndex, newest, isNamed) {
 			return location{lag: l.measureFrom(recordIndex + 1)}, nil

@@ -29,6 +29,20 @@ func (l *locator) findGapIndex(anchorIndex int) int {
 	return -1
 }
 
+// findGapBeforeSplice returns the index of the gap that has the sequence number of the record at anchorIndex, or -1. It applies only if
+// neither dates nor timestamps can locate a backup's playlist: no segment before the gap has content, and a discontinuity precedes the one at newestIndex.
+func (l *locator) findGapBeforeSplice(anchorIndex, newestIndex int) int {
+	anchor, segments := &l.Records[anchorIndex], l.playlist.segments
+	index := slices.IndexFunc(segments[:newestIndex], func(listed segment) bool { return listed.sequence == anchor.Sequence })
+	if index < 0 || l.host == l.Host || !anchor.Date.IsZero() && !segments[index].date.IsZero() ||
+		slices.ContainsFunc(segments[:index+1], func(listed segment) bool { return !listed.isGap }) ||
+		!slices.ContainsFunc(segments[index+1:newestIndex+1], func(listed segment) bool { return listed.isDiscontinuity }) ||
+		l.measureLag(anchorIndex, index).Abs() > getStallTimeout(l.playlist.targetDuration) {
+		return -1
+	}
+	return index
+}
+
 // locateAcrossGaps finds a playlist that overlaps the history in time, although gaps leave no segment to compare with a record.
 // It extends the timestamps, or without those the dates, of the record at anchorIndex and of the segment at newestIndex by the listed durations.
 func (l *locator) locateAcrossGaps(anchorIndex, newestIndex int, newest content) (found location, isFound bool) {
