@@ -7,6 +7,22 @@
 - **First attempt.** With only those changes, an encoder that had restarted during the pause lost its whole backlog if the old process's last segment was read after it. A takeover now orders a backlog by when its segments were due (`TestEncoderThatRestartsDuringAPauseKeepsItsBacklog`).
 - **Related.** [A backlog that is itself out of order](bug-encoder-restart-in-pause.md).
 - **Cost.** An overloaded publisher takes over up to 10 s later.
-- **Open since [the origin selects](origin-selection.md)** (`blocked-ingest-repeats-segment`). The spool reports an encoder's silence, and waits only if it is blocked itself. It cannot see uploads that wait behind a sync of the ingest state.
-  On real processes, syncs of 5 s of that directory moved the channel to the standby in 2 of 4 runs, and it repeated a segment. A fix needs ingest to tell the spool of its blocked uploads, and was not built.
 - **Test.** `TestPauseBeforeAStandbysSecondSegmentCausesNoTakeover`, `TestTakeoverWaitsForBlockedUploads`.
+
+## A slow sync of the ingest state
+
+- **Symptom.** Since [the origin selects](origin-selection.md), syncs of 5 s of the ingest state's directory moved the channel to the standby in 2 of 4 runs, and it repeated a segment.
+- **Cause.** The spool reports an encoder's silence, and waited only if it was blocked itself. It could not see uploads that waited behind a sync of ingest.
+- **Fix.** While several encoders run, ingest announces its syncs (`BeginSourceSync`). One that lasts over 0.5 s postpones the channel's idle records until 1 s after its end, and for at most 10 s of silence.
+  Any encoder's next segment ends that, so a standby that the sync does not block still takes over in time. With one encoder, whose standby is on another publisher, nothing changes.
+- **First attempt.** It announced only the writes of the state file, and changed nothing on real processes. An encoder that awaits a segment's response before it sends the playlist waits for the sync of that segment.
+- **Result,** with two scripted encoders and `strace` delaying the directory's syncs by 5 s for 6 s, one run each:
+
+  | Primary | Unchanged | Fix |
+  |---|---|---|
+  | Healthy | `a3 b3 a4`, 4 s without a save | `a3 a4`, 7 s without a save |
+  | Dies after `a4` | `a3 b3 a4 b4`, 4 s without a save | `a3 a4 b4`, 7 s without a save |
+
+- **Cost.** The repeated segment had covered part of the wait, so the pause between saves is longer. A standby on another publisher also waits if the blocked one has two encoders.
+  After a primary's death, the pause was 3 s with and without the fix if each sync took 1 ms or 0.3 s. With 0.7 s it rose to 4 s.
+- **Tests.** `TestTakeoverWaitsForBlockedUploads`, `TestChannelAnnouncesItsSyncsOnlyWithSeveralEncoders`, `TestSlowSyncOfTheSourcePostponesTheIdleRecord`.
