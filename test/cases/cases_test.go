@@ -110,6 +110,7 @@ var timedScripts = []string{
 	"invented_dvr_names_on_cdn_overload_edge", "partition_between_two_regions_moves_all_hls_viewers",
 	"replay_demand_stalls_replays_and_lowers_live", "replay_load_on_origin_freezes_live", "replay_viewers_stay_on_edge_with_slow_feed",
 	"replica_repair_starves_replay_of_its_region", "segments_of_4_s_arrive_over_5_s_apart", "single_shield_keeps_viewers_on_starved_edge",
+	"segment_of_2500_ms_gets_false_gap",
 }
 
 func requireFixedBugs(t *testing.T, isTimed bool) {

@@ -357,7 +357,7 @@ func (c *Clip) WithoutSamples() *Clip {
 // targetDuration, at sync samples where it can. A part remains longer only if its last sample is held.
 func (c *Clip) Split(targetDuration, maxDuration time.Duration) []*Clip {
 	var parts []*Clip
-	for c.GetDuration() > maxDuration && c.getMainTrack().canCut(maxDuration) {
+	for c.GetDuration() > maxDuration && c.getMainTrack().canCut(targetDuration, maxDuration) {
 		var head *Clip
 		head, c = c.cutAt(c.getMainTrack().findCut(targetDuration, maxDuration))
 		parts = append(parts, head)
@@ -382,9 +382,15 @@ func (c *Clip) cutAt(cutIndex int) (head, tail *Clip) {
 	return head, tail
 }
 
-// canCut reports whether a sample begins after maxDuration.
-func (t *track) canCut(maxDuration time.Duration) bool {
-	return len(t.samples) > 1 && t.measureSamples(len(t.samples)-1) > maxDuration
+// canCut reports whether t, which is longer than maxDuration, would be so without a held last sample. A sample
+// is held if it outlasts the previous one by more than the tolerance between targetDuration and maxDuration.
+func (t *track) canCut(targetDuration, maxDuration time.Duration) bool {
+	lastIndex := len(t.samples) - 1
+	if lastIndex == 0 {
+		return false
+	}
+	isHeld := convertTicks(t.samples[lastIndex].duration-t.samples[lastIndex-1].duration, t.timeScale) > maxDuration-targetDuration
+	return !isHeld || t.measureSamples(lastIndex) > maxDuration
 }
 
 // findCut returns the index of the sync sample nearest to targetDuration within

@@ -45,6 +45,26 @@ func TestSegmentAcrossTimestampWrapIsSplit(t *testing.T) {
 	}
 }
 
+func TestSplitLeavesOnlyHeldSampleBeyondMaxDuration(t *testing.T) {
+	for _, test := range []struct {
+		frameCount                   int
+		frameMillis, lastFrameMillis int64
+		expectedCount                int
+	}{
+		{62, 40, 40, 1}, {63, 40, 40, 2}, {64, 40, 40, 2}, {113, 40, 40, 3}, {3, 1000, 1000, 2}, {58, 40, 300, 2},
+		{50, 40, 560, 1}, {58, 40, 3000, 1}, {64, 40, 3000, 2}, {1, 0, 3000, 1},
+	} {
+		video := &track{kind: kindVideo, timeScale: 1000}
+		for index := range test.frameCount {
+			video.samples = append(video.samples, sample{decodeTime: int64(index) * test.frameMillis, duration: test.frameMillis, isSync: index == 0})
+		}
+		video.samples[test.frameCount-1].duration = test.lastFrameMillis
+		if parts := (&Clip{tracks: []*track{video}}).Split(2*time.Second, 2499*time.Millisecond); len(parts) != test.expectedCount {
+			t.Errorf("%+v: got %d parts", test, len(parts))
+		}
+	}
+}
+
 // checkSplit verifies that splitting loses no sample, and that the parts can be merged and encoded without a panic.
 func checkSplit(t *testing.T, clip *Clip) {
 	sampleCount := 0
