@@ -80,6 +80,42 @@ func TestCDNMayBrieflyCacheDASHFiller(t *testing.T) {
 	})
 }
 
+func TestDASHFillerKeepsItsURLAfterLateMedia(t *testing.T) {
+	const fillerTicks = 2000
+	for _, lateTicks := range []int64{fillerTicks - 21, fillerTicks, fillerTicks + 21} {
+		synctest.Test(t, func(t *testing.T) {
+			source := newVideoSource(func(index int64) []media.Rendition {
+				return []media.Rendition{{Bitrate: 1000, FirstTimestamp: 2000 * index, TimeScale: 1000, IsFiller: index == 1}}
+			})
+			edge := startEdgeWithCDN(t, source)
+			ticket := edge.issueTicket()
+			getURI := func() string {
+				parsed, _ := edge.getMPD(ticket, edge.formatMPDName(dashformat.Live, 0, 0))
+				return parsed.listSegments("0")[1].uri
+			}
+			fillerURI, entry := getURI(), edge.options.Timeline.ListRecent(testChannel)[1]
+			fillerBody, revision := edge.getText(ticket, fillerURI), *entry
+			revision.Renditions = slices.Clone(entry.Renditions)
+			late := &revision.Renditions[0]
+			late.IsFiller, late.ReplacedFiller, late.FirstTimestamp = false, entry.DescribeFiller(0), lateTicks
+			source.AddLateSegment(&revision, 0, append(make([]byte, late.InitLength), "late"...))
+			time.Sleep(time.Second)
+			bodiesByURI := map[string]string{fillerURI: fillerBody}
+			bodiesByURI[getURI()] = "late"
+			if hasTwoURIs := len(bodiesByURI) == 2; hasTwoURIs != (lateTicks != fillerTicks) {
+				t.Errorf("late media at %d: the MPDs have listed %v", lateTicks, bodiesByURI)
+			}
+			for uri, expected := range bodiesByURI {
+				for _, response := range []*httptest.ResponseRecorder{edge.sendRequest(ticket, uri), edge.sendPull(testChannel + "/" + uri)} {
+					if response.Code != http.StatusOK || response.Body.String() != expected {
+						t.Errorf("late media at %d: %s has the status %d and the body %q, expected %q", lateTicks, uri, response.Code, response.Body, expected)
+					}
+				}
+			}
+		})
+	}
+}
+
 func TestMPDKeepsABuiltInPlayerOnItsEdgeAndClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		edge := startEdgeWithCDN(t, newDASHEncoder(3).source)

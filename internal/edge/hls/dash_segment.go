@@ -6,7 +6,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/media/remux"
-	"github.com/bolero-sports/spillway/internal/presentation"
+	"github.com/bolero-sports/spillway/internal/presentation/mpd"
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -39,6 +39,7 @@ func (h *Handler) resolveDASHSegment(ctx context.Context, r *mediaRequest) error
 		return errNotFound // The name has the version, and each segment must have one URL on the CDN.
 	}
 	r.file.Number, r.file.Index, r.dash.duration = segment.Entry.Sequence, uint64(segment.FileIndex), segment.Duration
+	requestedIndex := r.file.RenditionIndex
 	switch {
 	case r.needsGrant():
 		canSubstitute := r.player == hlsformat.PlayerScript && !viewerhttp.HasRange(r.Request)
@@ -46,11 +47,13 @@ func (h *Handler) resolveDASHSegment(ctx context.Context, r *mediaRequest) error
 	case r.session != nil:
 		r.recordTrackRequest()
 	}
+	// A substitute need not have had filler.
+	r.file.IsFiller = segment.IsReplaced && r.file.RenditionIndex == requestedIndex
 	return nil
 }
 
 // findDASHSegment waits for one entry if the segment of r can be the next, as for a player whose previous edge was ahead.
-func (h *Handler) findDASHSegment(ctx context.Context, r *mediaRequest) (presentation.Segment, error) {
+func (h *Handler) findDASHSegment(ctx context.Context, r *mediaRequest) (mpd.StoredSegment, error) {
 	name, newest := r.dash.name, r.getNewestEntry()
 	segment, isFound := name.FindSegment(r.recent, r.file.Track)
 	if isFound {

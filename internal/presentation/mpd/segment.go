@@ -126,8 +126,24 @@ func (n SegmentName) FindPosition(timeline []*media.Entry) (time.Duration, bool)
 	return origin.Start + n.GetTimestamp() - origin.Timestamp, origin.Sequence == n.OriginSequence && origin.SavedUnixMicros == n.OriginVersion
 }
 
+// StoredSegment is a segment that an MPD lists or has listed.
+type StoredSegment struct {
+	presentation.Segment
+	// IsReplaced marks filler whose late media has another decode time, and so another name. Entry is then the result of RestoreFiller.
+	IsReplaced bool
+}
+
 // FindSegment returns the segment of track with the name, or false if timeline lacks it.
-func (n SegmentName) FindSegment(timeline []*media.Entry, track presentation.Track) (presentation.Segment, bool) {
+func (n SegmentName) FindSegment(timeline []*media.Entry, track presentation.Track) (StoredSegment, bool) {
+	if segment, isFound := n.searchRevisions(timeline, track, func(entry *media.Entry) *media.Entry { return entry }); isFound {
+		return StoredSegment{Segment: segment}, true
+	}
+	segment, isFound := n.searchRevisions(timeline, track, (*media.Entry).RestoreFiller)
+	return StoredSegment{segment, isFound}, isFound
+}
+
+// searchRevisions looks for the name in the form of each entry that selectRevision returns.
+func (n SegmentName) searchRevisions(timeline []*media.Entry, track presentation.Track, selectRevision func(*media.Entry) *media.Entry) (presentation.Segment, bool) {
 	position, hasPeriod := n.FindPosition(timeline)
 	if !hasPeriod {
 		return presentation.Segment{}, false
@@ -139,7 +155,7 @@ func (n SegmentName) FindSegment(timeline []*media.Entry, track presentation.Tra
 		if index < 0 || index >= len(timeline) {
 			continue
 		}
-		for _, segment := range track.ListStoredSegments(timeline[index]) {
+		for _, segment := range track.ListStoredSegments(selectRevision(timeline[index])) {
 			if name, isListed := NameSegment(&segment); isListed && name == n && hasOwnRendition(&segment, track) {
 				return segment, true
 			}
