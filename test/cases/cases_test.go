@@ -193,7 +193,7 @@ func TestControlsOnPlainServer(t *testing.T) {
 	for _, name := range []string{
 		"video_js_changes_language_when_edge_dies", "hls_js_loses_subtitles_at_edge_move", "shaka_replay_freezes_at_gaps_of_restore",
 		"video_js_resumes_early_before_discontinuity", "mpv_freezes_at_fmp4_takeover", "vlc_freezes_beyond_gap_with_separate_audio",
-		"ffmpeg_misses_end_of_live_dash",
+		"ffmpeg_misses_end_of_live_dash", "chromium_shifts_sound_of_cmaf_ingest",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
