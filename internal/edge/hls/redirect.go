@@ -166,6 +166,8 @@ func (h *Handler) redirectRequest(source *mediaRequest) bool {
 	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
 	if player != hlsformat.PlayerChromium {
 		h.sessions.releaseSession(newSessionKey(r.ticket))
+	} else if s != nil && file.Playlist == hlsformat.LivePlaylist {
+		s.replayClock.recordLapse() // The other edge lists the next entries, so this edge's last playlist is no position to continue from.
 	}
 	query := request.URL.Query()
 	query.Set(moveCountParameter, strconv.Itoa(getMoveCount(request)+1))

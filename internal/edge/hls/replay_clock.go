@@ -19,7 +19,7 @@ type replayClock struct {
 	maxPlayhead time.Duration
 	// stoppedDuration is the total time that the clock has spent at maxPlayhead, or before the first segment.
 	stoppedDuration time.Duration
-	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse, until limitReload has seen that.
+	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse or a live reload is redirected, until limitReload has seen that.
 	hasLapsed [2]atomic.Bool
 }
 
