@@ -4,12 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/protocol/wire"
@@ -112,6 +116,21 @@ func TestRecordsHaveTheBytesOfEachDatagramTransport(t *testing.T) {
 	}
 }
 
+// sumRetransmittedBytes returns what the kernel has retransmitted on this process's open connections to client.
+// A record includes those bytes, and a delayed acknowledgement causes them even on loopback.
+func sumRetransmittedBytes(client netip.Addr) (byteCount int) {
+	for _, entry := range testutil.RequireValue(os.ReadDir("/proc/self/fd")) {
+		descriptor := testutil.RequireValue(strconv.Atoi(entry.Name()))
+		name, _ := unix.Getpeername(descriptor) // It is nil for any other file.
+		if peer, _ := name.(*unix.SockaddrInet4); peer != nil && netip.AddrFrom4(peer.Addr) == client {
+			if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				byteCount += int(info.Bytes_retrans)
+			}
+		}
+	}
+	return byteCount
+}
+
 func TestHLSRecordsHaveEachSessionsBytesAndText(t *testing.T) {
 	f, waitForRecords := startRecordingFleet(t)
 	v, receivedBytes := f.newVisitor("127.0.0.2"), map[string]int{}
@@ -133,8 +152,9 @@ func TestHLSRecordsHaveEachSessionsBytesAndText(t *testing.T) {
 	for subject, byteCount := range receivedBytes {
 		records := waitForRecords(subject, "session ended")
 		last, excess := records[len(records)-1], sumBytes(t, records)-byteCount
-		if excess < 0 || excess > maxConnectionOverhead || last.Sequence < 2 || last.NewBytes > maxConnectionOverhead {
-			t.Errorf("got %+v, expected about %d bytes, which an earlier record has too", last, byteCount)
+		retransmittedBytes := sumRetransmittedBytes(v.address)
+		if excess < 0 || excess > maxConnectionOverhead+retransmittedBytes || last.Sequence < 2 || last.NewBytes > maxConnectionOverhead {
+			t.Errorf("got %+v, expected about %d bytes and up to %d retransmitted ones, which an earlier record has too", last, byteCount, retransmittedBytes)
 		}
 		if last.Transport != "hls" || last.CMCDSessionID != "a,\"b\n" || last.UserAgent != `TV "1"\`+strings.Repeat("x", 249) {
 			t.Errorf("got %+v, expected the viewer's sid, and 256 bytes of its user agent", last)
