@@ -369,7 +369,9 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Four rules decided whether a key encrypts whole files](bug-whole-file-encryption-rules.md)
 - [A gap made a pull take a locked backup for another encoder](bug-pull-gap-hides-locked-backup.md)
 - [A gap on a locked backup rewinds an undated pull to an earlier copy of an advertisement](bug-pull-rewinds-to-earlier-advertisement.md)
-- [An undated pull loses audio after a move at a splice](bug-pull-loses-audio-after-move-at-splice.md)
+- [A complete segment of 2.5 s got a false gap](bug-segment-one-frame-too-long.md)
+- [A pull lost tracks after an outage across advertisements (partly open)](bug-missed-advertisement-loses-tracks.md)
+- [An undated pull lost audio after a move at a splice](bug-pull-loses-audio-after-move-at-splice.md)
 
 ### Bugs: origin and publisher
 
@@ -498,6 +500,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A restore that follows a wipe ends every session again (open)](bug-restore-after-wipe-ends-sessions.md)
 - [After a restore, the selection compared the wall clocks of two replicas](bug-restore-compares-replica-clocks.md)
 - [A restore turned the backups' last segment into a gap](bug-restore-drops-last-backed-up-segment.md)
+- [A restore dropped a segment that was acknowledged just before the backups](bug-backup-precedes-commit-index.md)
+- [A publisher reused connections that a firewall had lost](bug-publisher-reuses-lost-connections.md)
 
 ### Bugs: edges, shields and steering
 
@@ -597,8 +601,9 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Media3 and GStreamer had no clock on the CDN](bug-utc-timing-on-cdn.md)
 - [Native joins are refused while the supervisors of all edges are paused](bug-paused-supervisors-refuse-native-joins.md)
 - [A machine that serves a share resets its backlog, although the others are a quorum](bug-share-server-resets-backlog.md)
-- [A few HLS joins go to another region although their own has room (open)](bug-joins-go-to-another-region.md)
-- [A pull loses tracks after an outage across advertisements (open)](bug-missed-advertisement-loses-tracks.md)
+- [A few HLS joins went to another region although their own had room](bug-joins-go-to-another-region.md)
+- [A refused connection gave its address one more needed connection](bug-refused-connection-raises-needed-count.md)
+- [A replaced timeline stream hid a slow link](bug-replaced-feed-hides-slow-link.md)
 
 ### Bugs: replays
 
@@ -640,6 +645,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Loss on a wide path lowers the limit of replays and repairs](bug-loss-lowers-background-limit.md)
 - [A replay in Chromium's own player returned to its start after a cancelled drain](bug-chromium-replay-restarts-after-cancelled-drain.md)
 - [Chromium's own player shifted the sound of a replay on a long path](bug-chromium-replay-shifts-sound-on-long-path.md)
+- [A restarted edge shortens a pinned player's replay playlist (open)](bug-restarted-edge-shortens-replay.md)
 
 ### Bugs: stock players
 
@@ -730,6 +736,10 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Synthetic segments were part of the real stream after them](bug-synthetic-segments-precede-real-stream.md)
 - [On DASH, ffmpeg repeats a live stream's short last segment and never exits](bug-ffmpeg-misses-end-of-live-dash.md)
 - [video.js fails a DASH join with `dvr` while the origin is unavailable (open)](bug-video-js-fails-dvr-join-without-origin.md)
+- [Chromium's own player shifts separate audio that is cut at other times than the video](bug-chromium-shifts-sound-of-unaligned-files.md)
+- [A URL that an MPD had listed became 404 when late audio replaced filler](bug-dash-filler-url-disappears.md)
+- [An edge whose clock was ahead listed punctual entries as gaps](bug-edge-clock-skips-punctual-entries.md)
+- [A long entry misplaces players that join later with `dvr` or a replay (open)](bug-long-entry-misplaces-later-joins.md)
 
 ### Bugs: CDNs
 
@@ -986,6 +996,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A removed service address was lost when all its successors restarted](bug-removed-address-lost-at-restart.md)
 - [Requested restarts counted as a crash loop](bug-restarts-count-as-crashes.md)
 - [A full successor redirected players to the address that it had adopted](bug-successor-redirects-to-adopted-address.md)
+- [A second crash lost all bytes of a continued response](bug-second-crash-loses-continued-bytes.md)
+- [A takeover reset a connection whose ClientHello no machine had acknowledged](bug-unacknowledged-client-hello-is-reset.md)
 
 ### Bugs: benchmarks and tests
 
@@ -1018,3 +1030,4 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [The benchmark did not use the encoders' write path](bug-benchmark-skips-candidates.md)
 - [Checks that excused filler, frozen players and lost machines](bug-checks-excuse-filler-and-freezes.md)
 - [The model test of pulls failed now and then on one seed](bug-pull-model-takes-remainder-for-gap.md)
+- [A test of session records failed when TCP retransmitted on loopback](bug-records-test-omits-retransmissions.md)
