@@ -16,7 +16,6 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/config"
 	"github.com/bolero-sports/spillway/internal/edge/audience"
-	"github.com/bolero-sports/spillway/internal/protocol/auth"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/system/wallclock"
 )
@@ -61,7 +60,7 @@ func newSessionLog(logger *slog.Logger, getSettings func() *config.SessionLogSet
 // addRecord queues record if its subject is in the sample. Sessions without a subject are sampled at random.
 func (l *sessionLog) addRecord(record *audience.Record) (isQueued bool) {
 	position := float64(xxhash.Sum64String(record.Subject)>>32) / (math.MaxUint32 + 1)
-	if auth.IsAnonymousSubject(record.Subject) {
+	if record.Subject == "" {
 		position = float64(binary.BigEndian.Uint32(record.ID[:])) / (math.MaxUint32 + 1)
 	}
 	if position >= float64(l.getSettings().Sample) || record.EndReason == "" && len(l.queue) >= maxQueuedProgressCount {

@@ -44,6 +44,23 @@ func TestSessionLogTruncatesAddressesAndKeepsSubjectsAsText(t *testing.T) {
 	}
 }
 
+func TestSessionLogSamplesAllOrNoneOfTheSessionsOfATokenWithoutSubject(t *testing.T) {
+	loggedCount := 0
+	for index := range 200 {
+		records := slices.Repeat([]audience.Record{{Subject: "token:" + strconv.Itoa(index)}}, 2)
+		records[1].ID[0] = 0xff
+		output, _ := logRecords(config.SessionLogSettings{Sample: 0.5}, records...)
+		if lineCount := strings.Count(output, "\n"); lineCount == 1 {
+			t.Fatalf("1 of the 2 sessions of %s was logged", records[0].Subject)
+		} else if lineCount > 0 {
+			loggedCount++
+		}
+	}
+	if loggedCount < 70 || loggedCount > 130 {
+		t.Errorf("%d of 200 subjects were logged, expected about 100", loggedCount)
+	}
+}
+
 func TestSessionLogSamplesAllOrNoneOfASubjectsSessions(t *testing.T) {
 	var records []audience.Record
 	for index := range 3000 {
