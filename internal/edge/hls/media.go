@@ -53,7 +53,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) (err error
 	}
 	if r.player == hlsformat.PlayerChromium {
 		h.waitForPlayhead(ctx, r, *route)
-		h.waitForNewEntry(r)
+		if err := h.waitForNewEntry(r); err != nil {
+			return err
+		}
 	}
 	h.detectFailover(r)
 	if query.isStepUp {
@@ -68,6 +70,9 @@ func (h *Handler) servePlaylist(ctx context.Context, r *mediaRequest) (err error
 		return nil
 	}
 	h.waitForBacklog(r, maxSilentBacklogWait)
+	if err := h.fetchAddedSegments(r); err != nil {
+		return err
+	}
 	prefix, text, err := h.renderPlaylist(ctx, r, route, maxIndex)
 	if err != nil {
 		return err
@@ -154,18 +159,20 @@ func (h *Handler) applyGrant(r *mediaRequest, playlist *hlsformat.MediaPlaylist,
 
 // waitForNewEntry blocks a reload that would repeat the viewer's previous playlist, also through an outage of the encoder.
 // After an outage it waits briefly for a second entry.
-// After maxReloadHold, or if the edge is leaving, it is sent unchanged, because an error status ends playback.
-func (h *Handler) waitForNewEntry(r *mediaRequest) {
+// After maxReloadHold, or if the edge is leaving and no other has room, it is sent unchanged, because an error status ends playback. The only error is errRedirected.
+func (h *Handler) waitForNewEntry(r *mediaRequest) error {
 	newest := r.getNewestEntry()
 	hasShorterAudio := slices.ContainsFunc(newest.Tracks, func(track media.Track) bool { return track.Kind == media.TrackAudio && track.CountFiles() > 1 })
 	if newest.IsEnd || hasShorterAudio && r.delaysAudio(newest) || !r.session.hasListed(r.file.Track, newest.Sequence) {
-		return
+		return nil
 	}
 	lastSequence := newest.Sequence + 1
 	for deadline, sequence := time.Now().Add(maxReloadHold), lastSequence; sequence <= lastSequence && time.Now().Before(deadline); {
 		ctx, cancel := context.WithTimeout(r.Context(), (waitSegmentCount-1)*newest.TargetDuration)
-		entry, err := h.getEntry(ctx, r, sequence)
+		entry, err := fetchOrRedirect(ctx, h, r, func(ctx context.Context) (*media.Entry, error) { return h.getEntry(ctx, r, sequence) })
 		switch cancel(); {
+		case errors.Is(err, errRedirected):
+			return err
 		case err == nil && !entry.IsEnd:
 			sequence++
 		case errors.Is(err, errStreamLate) && sequence == newest.Sequence+1 && !h.options.Edge.ShouldViewersMove():
@@ -175,9 +182,10 @@ func (h *Handler) waitForNewEntry(r *mediaRequest) {
 				lastSequence = newest.Sequence + 2
 			}
 		default:
-			return
+			return nil
 		}
 	}
+	return nil
 }
 
 // delaysAudio reports whether a hold of r would delay an audio file of listed. Chromium's own player

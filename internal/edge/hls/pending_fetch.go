@@ -8,6 +8,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
 	"github.com/bolero-sports/spillway/internal/media"
+	"github.com/bolero-sports/spillway/internal/protocol/hlsformat"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 	"github.com/bolero-sports/spillway/internal/transport/viewerhttp"
 )
@@ -50,7 +51,7 @@ func (h *Handler) getSegment(ctx context.Context, r *mediaRequest, entry *media.
 	}
 }
 
-// followsFileRedirect reports whether r, a request for a segment or an initialization section, is from a player that only a redirect can move.
+// followsFileRedirect reports whether r, which waits for an entry, a segment or an initialization section, is from a player that only a redirect can move.
 func (r *mediaRequest) followsFileRedirect() bool {
 	return r.session != nil && r.player.IsPinned() && !r.mustStay()
 }
@@ -87,6 +88,46 @@ func (h *Handler) fetchReplayUntilDeadline(ctx context.Context, entry *media.Ent
 	for {
 		segment, err := h.options.Timeline.GetSegment(ctx, entry, segmentIndex, feed.Replay)
 		if !errors.Is(err, feed.ErrOverloaded) || wait.Sleep(ctx, feed.HeartbeatInterval) != nil {
+			return segment, err
+		}
+	}
+}
+
+// fetchAddedSegments fetches the segments that r, if it is a reload of Chromium's own player, will add to its playlist. The player follows a redirect
+// of the reload, but not of a segment (see mustStay). It returns errRedirected or nil, because an error status ends playback.
+func (h *Handler) fetchAddedSegments(r *mediaRequest) error {
+	if r.player != hlsformat.PlayerChromium || r.file.Playlist == hlsformat.ReplayPlaylist {
+		return nil
+	}
+	track, listedSequence := r.file.Track, r.session.getListedSequences()[min(len(r.file.TrackID), 1)]
+	if listedSequence == 0 {
+		return nil
+	}
+	if track.TrackID == "" { // The playlist may list a lower rendition as a substitute.
+		track.RenditionIndex = min(track.RenditionIndex, r.session.getSegmentIndex())
+	}
+	ctx, cancel := r.newWaitContext()
+	defer cancel()
+	for _, entry := range feed.ClipEntries(r.recent, listedSequence+1, maxAddedFileCount) {
+		segments := track.ListStoredSegments(entry)
+		if len(segments) == 0 || !segments[0].HasData() || h.options.Timeline.PeekSegment(entry, segments[0].StorageIndex) != nil {
+			continue
+		}
+		_, err := fetchOrRedirect(ctx, h, r, func(ctx context.Context) ([]byte, error) {
+			return h.fetchLiveUntilDeadline(ctx, entry, segments[0].StorageIndex)
+		})
+		if errors.Is(err, errRedirected) {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchLiveUntilDeadline repeats a failed fetch, because it can fail before the edge has detected the loss of its feed.
+func (h *Handler) fetchLiveUntilDeadline(ctx context.Context, entry *media.Entry, segmentIndex int) ([]byte, error) {
+	for {
+		segment, err := h.options.Timeline.GetSegment(ctx, entry, segmentIndex, feed.Live)
+		if err == nil || feed.IsDefinite(err) || wait.Sleep(ctx, feed.HeartbeatInterval) != nil {
 			return segment, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/distribution/feed"
+	"github.com/bolero-sports/spillway/internal/distribution/feed/feedtest"
 	"github.com/bolero-sports/spillway/internal/media"
 	"github.com/bolero-sports/spillway/internal/system/wait"
 )
@@ -140,5 +141,70 @@ func TestPinnedPlayerWaitsForAReplaySegmentThatWasShed(t *testing.T) {
 		synctest.Wait()
 		edge.options.Timeline = sheddingTimeline{edge.options.Timeline, time.Now().Add(3 * time.Second)}
 		edge.expectStatus(edge.issueTicket(), "0/2.ts", http.StatusOK, ffmpegFields...)
+	})
+}
+
+// failingTimeline fails every fetch at once before readyTime.
+type failingTimeline delayedTimeline
+
+func (t failingTimeline) GetSegment(ctx context.Context, entry *media.Entry, index int, priority feed.Priority) ([]byte, error) {
+	if time.Now().Before(t.readyTime) {
+		return nil, feed.ErrUnavailable
+	}
+	return t.Timeline.GetSegment(ctx, entry, index, priority)
+}
+
+func TestReloadOfChromiumWaitsForItsNewSegmentOrIsRedirected(t *testing.T) {
+	for name, test := range map[string]struct {
+		fields                    []string
+		isLeaving, hasRoom        bool
+		fetchDelay, expectedDelay time.Duration
+		expectedStatus            int
+	}{
+		"leaving edge":  {chromiumFields, true, true, time.Minute, 2 * time.Second, http.StatusMovedPermanently},
+		"no other edge": {chromiumFields, true, false, 4500 * time.Millisecond, 4500 * time.Millisecond, http.StatusOK},
+		"fast fetch":    {chromiumFields, false, true, 0, 0, http.StatusOK},
+		"slow fetch":    {chromiumFields, false, true, 2500 * time.Millisecond, 2500 * time.Millisecond, http.StatusOK},
+		"failed fetch":  {chromiumFields, false, true, time.Minute, 6 * time.Second, http.StatusOK},
+		"ffmpeg":        {ffmpegFields, true, true, time.Minute, 0, http.StatusOK},
+	} {
+		for _, failsAtOnce := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/failsAtOnce=%t", name, failsAtOnce), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					source := newTestSource(12, media.ContainerMPEGTS)
+					edge := startTestEdge(t, source, ampleCapacity)
+					edge.peer = startEdgeWithID(t, source, ampleCapacity, backupID)
+					edge.peer.isDraining.Store(!test.hasRoom)
+					ticket := edge.issueTicket()
+					edge.getText(ticket, "0/live.m3u8", test.fields...)
+					time.Sleep(feedtest.SegmentDuration)
+					appendEntry(source, media.ContainerMPEGTS, 0)
+					synctest.Wait()
+					startTime := time.Now()
+					delayed := delayedTimeline{edge.options.Timeline, startTime.Add(test.fetchDelay)}
+					if edge.options.Timeline = (uncachedTimeline{delayed}); failsAtOnce {
+						edge.options.Timeline = uncachedTimeline{failingTimeline(delayed)}
+					}
+					time.AfterFunc(1500*time.Millisecond, func() { edge.isDraining.Store(test.isLeaving) })
+					edge.expectStatus(ticket, "0/live.m3u8", test.expectedStatus, test.fields...)
+					if delay := time.Since(startTime); delay < test.expectedDelay || delay > test.expectedDelay+feed.HeartbeatInterval {
+						t.Errorf("the response took %v, expected %v", delay, test.expectedDelay)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestLeavingEdgeRedirectsAHeldReloadOfChromium(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		edge := startEdgeWithPeer(t, ampleCapacity)
+		ticket := edge.issueTicket()
+		edge.getText(ticket, "0/live.m3u8", chromiumFields...)
+		startTime := time.Now()
+		time.AfterFunc(500*time.Millisecond, func() { edge.isDraining.Store(true) })
+		if edge.expectStatus(ticket, "0/live.m3u8", http.StatusMovedPermanently, chromiumFields...); time.Since(startTime) >= 2*departureCheckInterval {
+			t.Errorf("the redirect took %v, expected under %v", time.Since(startTime), 2*departureCheckInterval)
+		}
 	})
 }
