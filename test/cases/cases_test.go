@@ -107,7 +107,7 @@ func reproduceBug(t *testing.T, path string, environment []string, arguments ...
 // A deterministic Go test covers the fix of each.
 var timedScripts = []string{
 	"dash_audio_url_disappears_after_late_audio", "drain_deadline_stops_ffmpeg_despite_free_slots", "hls_viewers_leave_healthy_edges",
-	"chromium_fails_when_edge_loses_feed",
+	"chromium_fails_when_edge_loses_feed", "page_freezes_after_dropout_inside_gop",
 	"invented_dvr_names_on_cdn_overload_edge", "partition_between_two_regions_moves_all_hls_viewers",
 	"replay_demand_stalls_replays_and_lowers_live", "replay_load_on_origin_freezes_live", "replay_viewers_stay_on_edge_with_slow_feed",
 	"replica_repair_starves_replay_of_its_region", "segments_of_4_s_arrive_over_5_s_apart", "single_shield_keeps_viewers_on_starved_edge",

@@ -30,6 +30,8 @@ const PLACEHOLDER_SECONDS = 0.001;
 /** Cues wait this long for the tags of the segments that a jump has passed. */
 const HISTORY_TIMEOUT_MS = 5000;
 const MAX_KEY_RETRY_DELAY_MS = 1000;
+/** hls.js fills a shorter hole in the audio with silence. */
+const MAX_FILLED_AUDIO_SECONDS = 10;
 
 /** Returns hls.js, or undefined if the bundle lacks it or the browser has no Media Source Extensions. */
 export async function loadLibrary() {
@@ -121,6 +123,8 @@ export class LibraryEngine {
   #omittedSeconds = 0;
   /** @type {LevelDetails | undefined} The latest playlist of a rendition that is on the element's timeline. */
   #alignedDetails;
+  /** The latest hole that #realignAudio has left in the buffer. */
+  #audioHole = { start: 0, end: 0 };
   #defaultHoleSeconds;
   #nextLimitNoticeTime = 0;
 
@@ -186,6 +190,7 @@ export class LibraryEngine {
     hls.on(Events.FRAG_PARSING_METADATA, (_, { samples }) => this.#cues.addSamples(samples, video.currentTime - 2 * BACK_BUFFER_SECONDS));
     hls.on(Events.INIT_PTS_FOUND, (_, { timestampOffsets }) => (this.#timestampOffsets = timestampOffsets));
     hls.on(Events.FRAG_BUFFERED, (_, { frag }) => this.#addEventMessages(frag));
+    hls.on(Events.FRAG_BUFFERED, (_, { frag }) => this.#realignAudio(frag));
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => this.#alignRendition(details));
     hls.on(Events.AUDIO_TRACK_UPDATED, (_, { details }) => this.#alignTrack(details));
     hls.on(Events.SUBTITLE_TRACK_UPDATED, (_, { details }) => this.#alignTrack(details));
@@ -312,6 +317,18 @@ export class LibraryEngine {
     const samples = this.#eventMessages.get(fragment)?.map((message) => ({ ...message, pts: message.seconds + (message.isRelative ? fragment.start : -baseTime / timescale) }));
     this.#eventMessages.delete(fragment);
     this.#cues.addSamples(samples ?? [], this.#context.video.currentTime - 2 * BACK_BUFFER_SECONDS);
+  }
+
+  /**
+   * Makes hls.js place the audio after fragment by its timestamps. It removes a hole of MAX_FILLED_AUDIO_SECONDS or more from the audio
+   * of MPEG-TS, and appends each following segment's audio to that, so the later pictures would never have any.
+   * @param {Fragment} fragment
+   */
+  #realignAudio({ elementaryStreams: { audio, video } }) {
+    if (audio && video && video.endPTS - audio.endPTS > MAX_FILLED_AUDIO_SECONDS / 2) {
+      this.#audioHole = { start: audio.endPTS, end: video.endPTS };
+      Reflect.get(this.#hls, "streamController").resetTransmuxer();
+    }
   }
 
   /** @param {ErrorData} failure */
@@ -521,7 +538,8 @@ export class LibraryEngine {
       return;
     }
     if (target.jumpTime !== undefined) {
-      this.#jumpTo(target.jumpTime);
+      const { start, end } = this.#audioHole;
+      this.#jumpTo(start <= target.jumpTime && target.jumpTime < end ? end + TOLERANCE_SECONDS : target.jumpTime);
     }
     video.playbackRate = chooseSpeed(target, video.currentTime);
   }

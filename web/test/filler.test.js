@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import Hls from "hls.js";
 import { parseMediaPlaylist } from "../src/playlist.js";
-import { isInterrupted } from "../src/timeline.js";
+import { isInterrupted, TOLERANCE_SECONDS } from "../src/timeline.js";
 import { createLibraryEnvironment } from "./library.js";
 
 for (const [name, options, skippedCount, jumpCount] of [["live playback", {}, 1, 0], ["a replay", { replaySeconds: 40 }, 2, 1]]) {
@@ -46,3 +46,25 @@ for (const [name, lastFillerSequences, expectedPath] of [
     assert.deepEqual(segmentPaths, [expectedPath]);
   });
 }
+
+for (const [audioSeconds, resetCount] of [[2, 1], [22, 0]]) {
+  test(`a segment with 22 s of video and ${audioSeconds} s of audio resets the transmuxer ${resetCount} times`, async (t) => {
+    const { startPlayer, waitForEngine } = createLibraryEnvironment(t);
+    startPlayer();
+    const { hls } = await waitForEngine();
+    const { mock } = t.mock.method(hls.streamController, "resetTransmuxer");
+    hls.emit(Hls.Events.FRAG_BUFFERED, "", { frag: { elementaryStreams: { audio: { endPTS: audioSeconds }, video: { endPTS: 22 } } } });
+    assert.equal(mock.callCount(), resetCount);
+  });
+}
+
+test("a live jump into a hole in the audio lands after that hole", async (t) => {
+  const { startPlayer, waitForEngine, video } = createLibraryEnvironment(t);
+  startPlayer();
+  const { hls } = await waitForEngine();
+  const { edge } = hls.latestLevelDetails;
+  hls.emit(Hls.Events.FRAG_BUFFERED, "", { frag: { elementaryStreams: { audio: { endPTS: edge - 9 }, video: { endPTS: edge - 1 } } } });
+  Object.assign(video, { currentTime: edge - 10, duration: Infinity, readyState: 4, paused: false, played: { length: 1 } });
+  hls.emit(Hls.Events.LEVEL_LOADED, "", {});
+  assert.equal(video.currentTime, edge - 1 + TOLERANCE_SECONDS);
+});

@@ -63,7 +63,7 @@ test("emsg boxes of any scheme raise metadata", async (t) => {
     [encodeNumbers(0), encodeText("urn:truncated\0\0"), 0],
   ];
   globalThis.fetch = async () => new Response(new Uint8Array(bodies.map((body) => [encodeNumbers(body.flat().length + 8), encodeText("emsg"), body]).flat(3)));
-  const frag = { type: "main", cc: 0, start: 100 };
+  const frag = { type: "main", cc: 0, start: 100, elementaryStreams: {} };
   await waitForResult(readFile(hls, { url: "https://e1/hls/first/0/51.m4s", responseType: "arraybuffer", frag }));
   hls.emit(Hls.Events.INIT_PTS_FOUND, "", { timestampOffsets: [{ baseTime: 500, timescale: 10 }] });
   hls.emit(Hls.Events.FRAG_BUFFERED, "", { frag });
