@@ -9,5 +9,6 @@
 - **Second failed fix.** The same wait, which only pictures that continue the old timestamps end. It removed the repeat if the primary returned before its end was due, and not otherwise.
   `TestRandomClipsWithEqualTimestampsAreAllAppended` again failed in 153 of 1,000 seeds, 145 of them with a loss, so what ends the wait is not the only cause of those.
 - **What remains.** The standby's first segments repeat. Until the primary returns, the origin has the same log as for a second clip with the same timestamps.
-  Another model that tested the core found that the misalignment can last. With both encoders on one publisher, three segments of the returned primary were only missed media, and a restart of the publisher 45 s later repeated up to seven, in 3 of 4 channels. Sixteen channels without the early stop were exact. That is not traced, and has no test of its own.
+  Another model that tested the core found that a crash is enough if both encoders share a publisher, and that a second stream with reset timestamps is hit too: with a standby 3 or 6 s behind, its first two segments played twice in 12 of 12 channels.
+  A delay of 1 s, or separate publishers, were exact. That variant has no test of its own. The lasting misalignment that the same model found [had another cause, and is fixed](bug-common-publisher-misaligns-locked-standby.md).
 - **Tests.** `TestEarlyRestartOfThePrimaryKeepsItAlignedWithADelayedStandby`. `TestDelayedStandbyRepeatsNoSegmentAtAnEarlyRestartOfThePrimary` is an expected failure.

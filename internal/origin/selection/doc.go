@@ -19,7 +19,8 @@
 //
 // Equal timestamps within 30 s mean equal frames, so a new encoder with the channel's recent timestamps is a delayed standby. It
 // has another input (journal/shared-timestamp-rewind.md) if it begins over one segment before the end of an encoder that it replaces
-// on its publisher. It also has one if all others have stopped, and:
+// on its publisher. It replaces none that a later session has continued, and prefers one whose timestamps and delay it continues.
+// It also has another input if all others have stopped, and:
 //
 //   - the stream has ended, or the last encoder was on its publisher and is idle, or
 //   - it begins at the last input's first timestamp, over one segment later, and the last encoder sent EXT-X-ENDLIST or was on

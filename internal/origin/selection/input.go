@@ -38,6 +38,9 @@ func (s *Selector) selectInput(next, last *Candidate, clock time.Duration) time.
 	if selected == 0 {
 		return s.addInput(next, last, clock)
 	}
+	if s.IsVersion9 && selected == last.TimestampOffset && s.isStandbyOnAir(next, last, clock) {
+		return s.NewestPictures.TimestampOffset
+	}
 	if overlap := last.MinEnd + next.Duration - next.applyOffset(selected); last.TimestampOffset != 0 && selected != last.TimestampOffset && overlap > tolerance {
 		// An encoder with less delay has placed this input before the end of the previous one.
 		return s.postponeInput(selected, overlap)
@@ -84,7 +87,9 @@ func (s *Selector) fitsInput(next, last *Candidate, offset time.Duration) bool {
 }
 
 // findStoppedPredecessor returns the last candidate with shared timestamps of the session that next has replaced on its publisher, or nil.
-func (s *Selector) findStoppedPredecessor(next *Candidate) (predecessor *Candidate) {
+// A publisher can have several encoders, so a session that next continues takes precedence over the one that has stopped last.
+func (s *Selector) findStoppedPredecessor(next *Candidate) *Candidate {
+	var predecessor, continued *Candidate
 	for _, other := range s.Sessions {
 		last := &other.Last
 		if last.Session == next.Session || other.PublisherID != next.PublisherID || last.TimestampOffset == 0 {
@@ -94,11 +99,46 @@ func (s *Selector) findStoppedPredecessor(next *Candidate) (predecessor *Candida
 		if last.HasEndList || !other.isRunning() {
 			minSilence = next.Duration / 2
 		}
-		if silence > minSilence && silence < 2*maxEncoderSkew && (predecessor == nil || last.SaveClock > predecessor.SaveClock) {
+		if silence <= minSilence || silence >= 2*maxEncoderSkew {
+			continue
+		}
+		if s.IsVersion9 && s.continuesWithEqualDelay(next, last) && (continued == nil || last.SaveClock > continued.SaveClock) {
+			continued = last
+		}
+		if (!s.IsVersion9 || !s.hasSuccessor(other)) && (predecessor == nil || last.SaveClock > predecessor.SaveClock) {
 			predecessor = last
 		}
 	}
-	return predecessor
+	return cmp.Or(continued, predecessor)
+}
+
+// continuesWithEqualDelay reports whether next has timestamps after those of last, with the delay of last.
+func (s *Selector) continuesWithEqualDelay(next, last *Candidate) bool {
+	end := next.applyOffset(last.TimestampOffset)
+	return end > last.getTimestampEnd() && s.measureDeviationFrom(next, end, last.Drift).Abs() <= restartMargin
+}
+
+// hasSuccessor reports whether another session on the publisher of stopped has begun at or after its end, and has continued its input.
+func (s *Selector) hasSuccessor(stopped *EncoderSession) bool {
+	last := &stopped.Last
+	return slices.ContainsFunc(s.Sessions, func(other *EncoderSession) bool {
+		return other.PublisherID == stopped.PublisherID && other.Last.TimestampOffset == last.TimestampOffset &&
+			other.OffsetEnd+maxTimestampError >= last.getTimestampEnd() && other.Last.MinEnd > last.MinEnd
+	})
+}
+
+// isStandbyOnAir reports whether the session on air, which got another input because it seemed to replace last, is a delayed standby:
+// it still runs on the publisher of next, which begins a session and continues the input of last, and their timestamps are within maxEncoderSkew.
+func (s *Selector) isStandbyOnAir(next, last *Candidate, clock time.Duration) bool {
+	newest := &s.NewestPictures
+	active := s.FindSession(newest.Session)
+	if active == nil || !active.IsLive(clock) || active.Last.HasEndList || active.PublisherID != next.PublisherID || active.PreviousOffset != 0 ||
+		newest.TimestampOffset == 0 || !next.beginsSession() || next.isBacklog() {
+		return false
+	}
+	end := next.applyOffset(newest.TimestampOffset)
+	continued := Candidate{TimestampOffset: last.TimestampOffset, MinEnd: next.applyOffset(last.TimestampOffset), Duration: next.Duration}
+	return active.OffsetEnd > last.MinEnd && end > continued.MinEnd && !s.hasTimestamps(&continued, 0) && next.measureDeviation(end).Abs() <= maxEncoderSkew
 }
 
 // addInput returns the offset of a new input that begins with next. Without last, it takes next to have the least delay of any

@@ -184,7 +184,7 @@ func (b *broadcast) applyCommands(restoreTime time.Duration) (decisions []Decisi
 		}
 	}
 	slices.SortStableFunc(commands, func(x, y command) int { return cmp.Compare(x.time, y.time) })
-	selector := &Selector{IsVersion7: true, IsVersion8: true}
+	selector := &Selector{IsVersion7: true, IsVersion8: true, IsVersion9: true}
 	for _, next := range commands {
 		if next.time == restoreTime {
 			snapshot, encodeErr := json.Marshal(selector)

@@ -8,7 +8,7 @@ import "time"
 // EnableVersion switches to the rules of the command version, which never decreases.
 // Version 7 has those of proof.go and input.go, and the bounded wait for a backlog.
 // Version 8 has holes.go, awaitsAudio and rejoinInput, extends awaitsUnknownStandby, and needs a proof at the start of a stream too.
-// Version 9 has Candidate.PartialMask.
+// Version 9 has Candidate.PartialMask, continuesWithEqualDelay, hasSuccessor and isStandbyOnAir.
 func (s *Selector) EnableVersion(version int) {
 	if version >= 7 && !s.IsVersion7 {
 		for _, session := range s.Sessions {
