@@ -65,7 +65,7 @@ func TestForwardedSegmentsCountAgainstTheCapacity(t *testing.T) {
 func TestEdgeForwardsNothingThatItsViewersFloorsNeed(t *testing.T) {
 	edge, client, request := startForwardingEdge(t, 40e6, 8e6)
 	session := edge.shared.Ledger.Open(admission.Request{
-		Viewer: admission.NewViewer(&auth.Ticket{ExpiresAt: time.Now().Add(time.Hour)}, admission.TransportUDP), Floor: 34e6,
+		Viewer: admission.NewViewer(&auth.Ticket{ExpiresAt: time.Now().Add(time.Hour)}, admission.TransportUDP, time.Now()), Floor: 34e6,
 	})
 	defer edge.shared.Ledger.Close(session)
 	if _, err := edge.newPeerClient(client).FetchSegment(t.Context(), request, func(feed.Progress) {}); !errors.Is(err, feed.ErrOverloaded) {

@@ -42,7 +42,7 @@ func TestEightTokensWithoutSubjectLeaveRoomForAnotherViewer(t *testing.T) {
 
 func TestSessionEndsSoonAfterItsTokenExpires(t *testing.T) {
 	ledger, ticket := NewLedger(1e9, 10), auth.Ticket{ExpiresAt: time.Unix(1_800_000_000, 0)}
-	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]})
+	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP, time.Now()), Floor: wireRates[0]})
 	ledger.EvictExpired(ticket.ExpiresAt.Add(3 * time.Hour))
 	testutil.ExpectFailure(t, "session-outlives-token", "is open", func() error {
 		if session.GetEviction() == 0 {
@@ -60,7 +60,7 @@ func TestSessionEndsAtItsRevocationOrWithinFourHoursOfItsToken(t *testing.T) {
 	var sessions []*Session
 	for _, subject := range []string{"thief", "honest"} {
 		ticket := auth.Ticket{Subject: subject, ExpiresAt: expiryTime.Add(clockLeeway)}
-		sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]}))
+		sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP, time.Now()), Floor: wireRates[0]}))
 	}
 	if ledger.EvictExpired(expiryTime.Add(4*time.Hour - time.Second)); sessions[0].GetEviction().GetDenial() != wire.DenialRevoked || sessions[1].GetEviction() != 0 {
 		t.Errorf("expected only the revoked session to end, got %v and %v", sessions[0].GetEviction(), sessions[1].GetEviction())
@@ -73,7 +73,7 @@ func TestSessionEndsAtItsRevocationOrWithinFourHoursOfItsToken(t *testing.T) {
 func TestSessionHasTheLimitOfTheTokenThatKeepsItOpen(t *testing.T) {
 	ledger, endTime := NewLedger(1e9, 10), time.Unix(1_800_000_000, 0)
 	ticket := auth.Ticket{Subject: "token:first", Session: 7, SessionExpiresAt: endTime, Candidates: []wire.EdgeID{1, 2}}
-	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]})
+	session := ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP, time.Now()), Floor: wireRates[0]})
 	ticket.Subject = "token:second"
 	ledger.RenewSession(session, &ticket)
 	for now := time.Second; now < 10*time.Second; now += time.Second {
@@ -110,7 +110,7 @@ func TestRenewedSessionCountsUnderTheSubjectOfItsLimit(t *testing.T) {
 		var sessions []*Session
 		for index, subject := range test.firstSubjects {
 			ticket := auth.Ticket{Subject: "token:" + string(subject), Session: wire.SessionID(index + 1), SessionExpiresAt: endTime}
-			sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP), Floor: wireRates[0]}))
+			sessions = append(sessions, ledger.Open(Request{Viewer: NewViewer(&ticket, TransportUDP, time.Now()), Floor: wireRates[0]}))
 		}
 		for now := time.Second; now < 25*time.Second; now += time.Second {
 			for index, s := range sessions {

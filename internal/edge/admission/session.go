@@ -67,15 +67,15 @@ type Viewer struct {
 	pathways []wire.EdgeID
 }
 
-// NewViewer describes the holder of ticket.
-func NewViewer(ticket *auth.Ticket, transport Transport) Viewer {
+// NewViewer describes the holder of ticket, who arrives at now. That is the edge's clock, which can differ from that of ticket.IssuedAt.
+func NewViewer(ticket *auth.Ticket, transport Transport, now time.Time) Viewer {
 	isRebalanced, moveHold := ticket.Reason == wire.ReasonRebalance, joinMoveHold
 	if isRebalanced {
 		moveHold = RebalanceMoveHold
 	}
 	return Viewer{
 		ID: ticket.Session, Subject: ticket.Subject, Network: ticket.Network, Prefix: getAddressPrefix(ticket.Address), HomeRegion: ticket.HomeRegion,
-		EarliestMoveTime: ticket.IssuedAt.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
+		EarliestMoveTime: now.Add(moveHold), IsRebalanced: isRebalanced, Transport: transport,
 		ticketTime: ticket.IssuedAt, endTime: ticket.GetSessionEndTime(), maxSessions: int32(ticket.MaxSessions), priorPlayTime: ticket.PriorPlayTime,
 		countedSubject: ticket.Subject, pathways: ticket.Candidates,
 	}

@@ -133,8 +133,8 @@ func TestMoveRequestsReachEverySessionOnce(t *testing.T) {
 
 func TestEvictionTakesTheNewestTicketAndNotTheLatestAdmission(t *testing.T) {
 	ledger, now := NewLedger(1e12, 10), time.Now()
-	native := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now}, TransportUDP)})
-	player := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now.Add(-time.Second)}, TransportHLS)})
+	native := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now}, TransportUDP, time.Now())})
+	player := ledger.Open(Request{Viewer: NewViewer(&auth.Ticket{IssuedAt: now.Add(-time.Second)}, TransportHLS, time.Now())})
 	if ledger.Evict(0.5, wire.RefusalFull); native.GetEviction() == 0 || player.GetEviction() != 0 {
 		t.Errorf("evictions are %v for the newer ticket and %v for the older, expected only the first", native.GetEviction(), player.GetEviction())
 	}

@@ -103,6 +103,27 @@ func TestRebalancingTicketAdmitsByTheViewersOwnDemandOrForAFailover(t *testing.T
 	}
 }
 
+func TestMoveHoldDoesNotDependOnSteeringsClock(t *testing.T) {
+	t.Parallel()
+	for reason, expectedHold := range map[wire.JoinReason]time.Duration{wire.ReasonFailover: 4 * time.Second, wire.ReasonRebalance: admission.RebalanceMoveHold} {
+		for _, clockOffset := range []time.Duration{-10 * time.Minute, 0, 10 * time.Minute} {
+			s := newSimulation(t, 10e6, 1, smallLadder...)
+			s.editTicket = func(ticket *auth.Ticket) {
+				ticket.Reason, ticket.Candidates, ticket.IssuedAt = reason, []wire.EdgeID{1, 2}, ticket.IssuedAt.Add(clockOffset)
+			}
+			s.addViewers(1, 0, newFixedLink(20e6, 0))
+			s.runUntil(500 * time.Millisecond)
+			var holds []time.Duration
+			s.shared.Ledger.VisitSessions(func(session *admission.Session) {
+				holds = append(holds, session.EarliestMoveTime.Sub(s.shared.getWallTime(s.now)))
+			})
+			if len(holds) != 1 || holds[0] > expectedHold || holds[0] < expectedHold-500*time.Millisecond {
+				t.Errorf("reason %v, clock offset %s: the remaining holds are %v, expected one of %s from the attach", reason, clockOffset, holds, expectedHold)
+			}
+		}
+	}
+}
+
 func TestNativeViewerDoesNotTakeTheSlotOfAnInheritedSession(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 10e6, 1, smallLadder...)

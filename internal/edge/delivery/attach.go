@@ -123,7 +123,7 @@ func (e *Engine) openSession(now time.Duration, ticket *auth.Ticket, sealer wire
 		floorRendition = decoders.findFloorRendition(recent)
 	}
 	request := admission.Request{
-		Viewer: admission.NewViewer(ticket, admission.TransportUDP), Rendition: findPlayedRendition(newest, &e.attach),
+		Viewer: admission.NewViewer(ticket, admission.TransportUDP, e.shared.getWallTime(now)), Rendition: findPlayedRendition(newest, &e.attach),
 		Floor: e.computeWireRate(newest, floorRendition, prior.Loss), Demand: float64(ticket.Demand), Replay: e.attach.Replay,
 	}
 	if !e.attach.IsMove {

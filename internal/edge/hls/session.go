@@ -218,7 +218,7 @@ func (s *session) getMinRTT(request *http.Request) time.Duration {
 // openAdmission enters s in the ledger, or returns false if the edge is full.
 func (s *session) openAdmission(now time.Time, newest *media.Entry, isReplay bool) bool {
 	request := admission.Request{
-		Viewer: admission.NewViewer(&s.ticket, admission.TransportHLS),
+		Viewer: admission.NewViewer(&s.ticket, admission.TransportHLS, now),
 		Floor:  getWireRate(newest, 0), Demand: float64(s.ticket.Demand), Replay: isReplay,
 	}
 	// A player keeps its ticket when it moves, so any session may follow a rebalancing move.

@@ -97,7 +97,7 @@ func (s *simulation) openSession(viewer *simulatedViewer, edge *simulatedEdge) b
 		return true
 	}
 	previousEdge, previousSession, reason := viewer.edge, viewer.session, viewer.request.Reason
-	holder := admission.NewViewer(&auth.Ticket{HomeRegion: wire.ComputeRegionID(viewer.home.name), IssuedAt: s.getWallClock(), Reason: reason}, admission.TransportUDP)
+	holder := admission.NewViewer(&auth.Ticket{HomeRegion: wire.ComputeRegionID(viewer.home.name), IssuedAt: s.getWallClock(), Reason: reason}, admission.TransportUDP, s.getWallClock())
 	session := edge.ledger.Open(admission.Request{Viewer: holder, Floor: floorRate, Demand: meanDemand})
 	if session == nil {
 		return false

@@ -144,7 +144,7 @@ func (f *fleet) newTicket(account, limit int) *auth.Ticket {
 
 func (f *fleet) joinEdge(edgeIndex int, ticket *auth.Ticket) *viewer {
 	edge := f.edges[edgeIndex%len(f.edges)]
-	v := &viewer{ticket: ticket, Session: edge.Open(admission.Request{Viewer: admission.NewViewer(ticket, admission.TransportHLS), Floor: 1})}
+	v := &viewer{ticket: ticket, Session: edge.Open(admission.Request{Viewer: admission.NewViewer(ticket, admission.TransportHLS, time.Now()), Floor: 1})}
 	edge.takeSegment(v)
 	edge.mutex.Lock()
 	defer edge.mutex.Unlock()
