@@ -10,10 +10,10 @@
 - **Undone for live playlists.** The first version kept redirecting those too. A model that tested it independently applied a second fault 14 s after the cancel. At a drain of the other edge, 4 of 4 live players
   with separate audio froze for 11 to 14 s, and at its crash 7 of 7 players froze or failed. Before the fix, none did. Live players therefore return at the cancel, and can stall for 2 s then.
   A replay keeps that cost: it froze for 10 to 14 s at the other edge's drain or the first one's restart, and can fail at the other's crash. We judged a step back of 24 s after a plain cancel to be worse.
-- **Restored for `dvr`.** That change also let rewind playlists return at the cancel. A model that tested the operator's tools cancelled a drain after 32 s: players with `dvr` froze for 20 s, and repeated 46 s of the stream.
-  A rewind playlist continues from the last one that its edge has listed, however old, so it is now redirected like a replay, and has the same cost.
+- **Stale playlists after the cancel.** That change also let rewind playlists return at the cancel. A model that tested the operator's tools cancelled a drain after 32 s: players with `dvr` froze for 20 s, and repeated 46 s of the stream.
+  A rewind playlist continues from the last one that its edge has listed, however old, so we first redirected it like a replay. A model that tested that paused for 15 s after the cancel, which outlasts the redirect, and 4 of 4 players then failed.
   A live player with separate audio froze for 20 to 24 s in the same test and stepped back 46 s, not for the 2 s that a short drain had shown, because its open connection keeps the session from lapsing.
-  A redirect of its reload now counts as a lapse, so the first edge lists the live point when it returns. After drains of 9 and 32 s it did not freeze (`TestChromiumWithSeparateAudioStaysAtTheLivePointAfterACancelledDrain`).
+  Both now return at the cancel, and the first edge lists the live point after any redirect of their reload. A `dvr` viewer who was behind loses that position, as it did at every pause in 0.6.0. After drains of 9 and 32 s it did not freeze (`TestChromiumWithSeparateAudioStaysAtTheLivePointAfterACancelledDrain`).
 - **Open.** The first edge still lists from its old state if it has to take the player back, because no other edge has room (`TestChromiumThatNoOtherEdgeTakesContinuesAfterItsLastPlaylist`, expected to fail).
   With two edges, and a drain of the second 4 s after the cancel, none of 5 replays stepped back (before: 3). Of 5 live players with separate audio, 2 stalled for 5.6 s (before: 4 for 2 s, at the cancel).
   The first edge's restart, or a pause that outlasts the redirect, also ends the redirect. Neither was tried.

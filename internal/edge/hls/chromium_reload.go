@@ -16,7 +16,7 @@ const maxAddedFileCount = 3
 
 // limitReload makes the live or rewind playlist of Chromium's own player add no more files than it takes, and reports whether that has changed playlist.
 // A rewind playlist thus continues after the viewer's pause. A live one keeps separate audio in step through any delay,
-// and returns to the live point only after a pause that has outlasted the session's slot.
+// and returns to the live point only after a pause that has outlasted the session's slot. Both return there after a redirect that has ended.
 func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist) (isLimited bool) {
 	if r.player != hlsformat.PlayerChromium || playlist.Kind == hlsformat.ReplayPlaylist {
 		return false
@@ -28,11 +28,11 @@ func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hl
 	}
 	listedSequences := r.session.getListedSequences()
 	r.loadMaxPlayhead()
-	hasLapsed := r.session.replayClock.hasLapsed[index].Swap(false)
+	hasLapsed, wasRedirected := r.session.replayClock.hasLapsed[index].Swap(false), r.session.replayClock.wasRedirected[index].Swap(false)
 	entries, listedIndex := h.findLastListed(ctx, r, listedSequences[index])
 	addedCount := 0
 	switch {
-	case listedIndex >= 0 && (isRewind || !hasLapsed || precedesBacklog(entries[listedIndex:])):
+	case listedIndex >= 0 && !wasRedirected && (isRewind || !hasLapsed || precedesBacklog(entries[listedIndex:])):
 		listed := entries[listedIndex]
 		unlisted := feed.ClipEntries(presentation.SelectStream(entries, listedIndex).Entries, listed.Sequence+1, len(entries))
 		addedCount = countAddedEntries(unlisted, playlist.Track, cmp.Or(r.session.getRequestedSequence(), listed.Sequence))

@@ -184,36 +184,41 @@ func TestChromiumWithSeparateAudioSkipsNothingAfterADelayOrAMove(t *testing.T) {
 }
 
 func TestChromiumWithSeparateAudioStaysAtTheLivePointAfterACancelledDrain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
-		edge.peer = startEdgeWithID(t, feedtest.NewSource(), ampleCapacity, backupID)
-		ticket := edge.issueTicket()
-		for _, name := range names {
-			edge.getText(ticket, name, chromiumFields...)
-		}
-		const reloadCount = 16
-		for range reloadCount {
-			// This request keeps the session's slot, as the player's open connection does.
+	for _, fileName := range []string{"live.m3u8", "dvr-5.m3u8"} {
+		synctest.Test(t, func(t *testing.T) {
+			edge, names, appendWithAudio := startEdgeWithSeparateAudio(t)
+			for index := range names {
+				names[index] = strings.Replace(names[index], "live.m3u8", fileName, 1)
+			}
+			edge.peer = startEdgeWithID(t, feedtest.NewSource(), ampleCapacity, backupID)
+			ticket := edge.issueTicket()
+			for _, name := range names {
+				edge.getText(ticket, name, chromiumFields...)
+			}
+			const reloadCount = 16
+			for range reloadCount {
+				// This request keeps the session's slot, as the player's open connection does.
+				edge.isDraining.Store(false)
+				edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+				edge.isDraining.Store(true)
+				time.Sleep(2 * time.Second)
+				appendWithAudio()
+				synctest.Wait()
+				for _, name := range names {
+					edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+				}
+			}
 			edge.isDraining.Store(false)
-			edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
-			edge.isDraining.Store(true)
 			time.Sleep(2 * time.Second)
 			appendWithAudio()
 			synctest.Wait()
 			for _, name := range names {
-				edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+				if text := edge.getText(ticket, name, chromiumFields...); findLastSequence(text) != reloadCount+2 {
+					t.Errorf("expected %s to end with entry %d, got\n%s", name, reloadCount+2, text)
+				}
 			}
-		}
-		edge.isDraining.Store(false)
-		time.Sleep(2 * time.Second)
-		appendWithAudio()
-		synctest.Wait()
-		for _, name := range names {
-			if text := edge.getText(ticket, name, chromiumFields...); findLastSequence(text) != reloadCount+2 {
-				t.Errorf("expected %s to end with entry %d, got\n%s", name, reloadCount+2, text)
-			}
-		}
-	})
+		})
+	}
 }
 
 // The player takes the last three files of each playlist, and plays them from the same time.

@@ -128,11 +128,10 @@ func (h *Handler) isLeftWithoutFeed(r *mediaRequest, now time.Time) bool {
 	return false
 }
 
-// isListedElsewhere reports whether r is a reload of a replay or rewind playlist in Chromium's own player that this edge has been redirecting. That continues when its cause
+// isListedElsewhere reports whether r is a reload of a replay in Chromium's own player that this edge has been redirecting. That continues when its cause
 // has ended, because each playlist of that player depends on the previous one, which only the other edge knows.
 func (h *Handler) isListedElsewhere(r *mediaRequest) bool {
-	hasPosition := r.file.Playlist == hlsformat.ReplayPlaylist || r.file.Playlist == hlsformat.RewindPlaylist
-	return r.player == hlsformat.PlayerChromium && hasPosition && !h.isHandingOver() && h.redirects.hasRedirectFor(r.ticket.Session, r.Request)
+	return r.player == hlsformat.PlayerChromium && r.file.Playlist == hlsformat.ReplayPlaylist && !h.isHandingOver() && h.redirects.hasRedirectFor(r.ticket.Session, r.Request)
 }
 
 // redirectRequest sends a player without failover from this leaving edge to another. It returns false if no edge can take the viewer.
@@ -166,8 +165,8 @@ func (h *Handler) redirectRequest(source *mediaRequest) bool {
 	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
 	if player != hlsformat.PlayerChromium {
 		h.sessions.releaseSession(newSessionKey(r.ticket))
-	} else if s != nil && file.Playlist == hlsformat.LivePlaylist {
-		s.replayClock.recordLapse() // The other edge lists the next entries, so this edge's last playlist is no position to continue from.
+	} else if s != nil && (file.Playlist == hlsformat.LivePlaylist || file.Playlist == hlsformat.RewindPlaylist) {
+		s.replayClock.recordRedirect()
 	}
 	query := request.URL.Query()
 	query.Set(moveCountParameter, strconv.Itoa(getMoveCount(request)+1))

@@ -256,7 +256,7 @@ func TestPinnedPlayerWithoutAnotherEdgePlaysBeyondTheDeadlineOfADrain(t *testing
 func TestChromiumKeepsReloadingAReplayFromTheOtherEdgeAfterACancelledDrain(t *testing.T) {
 	// A live player returns, because a stale first edge would freeze it at the other edge's next fault.
 	for name, statusAfterCancel := range map[string]int{
-		"0/live.m3u8": http.StatusOK, "0/dvr-5.m3u8": http.StatusMovedPermanently, "0/replay.m3u8?replay=24s&live_end=24s": http.StatusMovedPermanently,
+		"0/live.m3u8": http.StatusOK, "0/dvr-5.m3u8": http.StatusOK, "0/replay.m3u8?replay=24s&live_end=24s": http.StatusMovedPermanently,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			edge := startEdgeWithPeer(t, ampleCapacity)

@@ -19,8 +19,10 @@ type replayClock struct {
 	maxPlayhead time.Duration
 	// stoppedDuration is the total time that the clock has spent at maxPlayhead, or before the first segment.
 	stoppedDuration time.Duration
-	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse or a live reload is redirected, until limitReload has seen that.
+	// hasLapsed is set for the playlists of a rendition and of a track when the session resumes after a lapse, until limitReload has seen that.
 	hasLapsed [2]atomic.Bool
+	// wasRedirected is set with hasLapsed if another edge has listed the next entries, so that this edge's last playlist is no position to continue from.
+	wasRedirected [2]atomic.Bool
 }
 
 // getPlayhead returns the media time of a player that would be at uninterruptedPlayhead if it had never paused.
@@ -36,6 +38,12 @@ func (c *replayClock) getPlayhead(uninterruptedPlayhead time.Duration) time.Dura
 func (c *replayClock) recordLapse() {
 	c.hasLapsed[0].Store(true)
 	c.hasLapsed[1].Store(true)
+}
+
+func (c *replayClock) recordRedirect() {
+	c.recordLapse()
+	c.wasRedirected[0].Store(true)
+	c.wasRedirected[1].Store(true)
 }
 
 func (c *replayClock) recordListing(last *media.Entry) {
