@@ -502,6 +502,8 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A restore turned the backups' last segment into a gap](bug-restore-drops-last-backed-up-segment.md)
 - [A restore dropped a segment that was acknowledged just before the backups](bug-backup-precedes-commit-index.md)
 - [A publisher reused connections that a firewall had lost](bug-publisher-reuses-lost-connections.md)
+- [A locked standby on the primary's publisher was taken for its replacement](bug-common-publisher-misaligns-locked-standby.md)
+- [Saves fall behind if one of two surviving replicas has a slow disk (open)](bug-slow-survivor-delays-saves.md)
 
 ### Bugs: edges, shields and steering
 
@@ -740,6 +742,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A URL that an MPD had listed became 404 when late audio replaced filler](bug-dash-filler-url-disappears.md)
 - [An edge whose clock was ahead listed punctual entries as gaps](bug-edge-clock-skips-punctual-entries.md)
 - [A long entry misplaces players that join later with `dvr` or a replay (open)](bug-long-entry-misplaces-later-joins.md)
+- [Chromium's own player failed when its edge lost its feed](bug-chromium-fails-on-cut-off-edge.md)
 
 ### Bugs: CDNs
 
@@ -874,6 +877,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [Firefox froze over WebTransport](bug-firefox-freezes.md)
 - [Wrong answers of the player page](bug-page-wrong-answers.md)
 - [The page had no picture after it resumed during an encoder's outage](bug-browser-seeks-to-end-in-outage.md)
+- [The browser player froze again after a dropout inside a GOP](bug-page-freezes-after-dropout-inside-gop.md)
 
 ### Bugs: security
 
@@ -998,6 +1002,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A full successor redirected players to the address that it had adopted](bug-successor-redirects-to-adopted-address.md)
 - [A second crash lost all bytes of a continued response](bug-second-crash-loses-continued-bytes.md)
 - [A takeover reset a connection whose ClientHello no machine had acknowledged](bug-unacknowledged-client-hello-is-reset.md)
+- [A sampled session log had partial histories for tokens without `sub`](bug-sampled-history-without-subject.md)
 
 ### Bugs: benchmarks and tests
 

@@ -25,5 +25,14 @@
 | 300 ms | 1.69 and 2.12 s | 1.81 and 2.40 s | 6.7 and 7.4 s |
 | 300 ms, on one replica | 11 and 13 ms | 15 and 17 ms | 5.0 and 6.0 s |
 
+  A model that tested the fix independently found that this lateness keeps growing. With all three disks slow, viewers now stall at a sync delay that is about a sixth lower:
+
+| Delay of each sync | Saves late by up to, in 70 s, before and after | Stall per viewer in 55 s, before and after |
+|---|---|---|
+| 250 ms | Not run; 2.0 s | Not run; 0 |
+| 300 ms | 1.8 and 8.1 s | 0.4 and 1.7 s |
+| 350 ms | 3.7 and 17.6 s | 0.8 and 9 s |
+| 420 ms | 17.3 s; not run | 10.7 s; not run |
+
 - **Limit.** Only one backup is certain to have the index, so the restore needs all three. A held candidate has no number yet, and becomes missed media as before.
 - **Test.** `TestRestoreKeepsASegmentThatIsBackedUpAtItsAcknowledgement`, with each replica as the receiver.
