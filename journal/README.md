@@ -606,6 +606,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A few HLS joins went to another region although their own had room](bug-joins-go-to-another-region.md)
 - [A refused connection gave its address one more needed connection](bug-refused-connection-raises-needed-count.md)
 - [A replaced timeline stream hid a slow link](bug-replaced-feed-hides-slow-link.md)
+- [Steering's clock decided when a native viewer could be rebalanced](bug-steering-clock-blocks-rebalancing.md)
 
 ### Bugs: replays
 
