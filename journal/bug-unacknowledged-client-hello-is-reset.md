@@ -19,7 +19,9 @@
 
 The 13 include runs in which a compiler shared the cores, and healthy machines lost their leases.
 
-- **Cost.** One or two small packets to each of two replicas for a connection, and a lookup for each outbound packet without PSH. Their CPU time is not measured. A continued connection waits for its client's retransmission.
-  If the copies of both a ClientHello and its acknowledgment are missing, the connection ends at the handshake's timeout instead of at once. That needs a failed machine of an earlier version whose copy was lost, an overloaded replica, or a ClientHello over 2 s after its SYN.
+- **Cost.** One or two small packets to each of two replicas for a connection, and a lookup for each outbound packet without PSH. A model that tested the fix measured about 10 µs, or 10%, more for each replica, and at most 3% more for the owner. Of 1,200 handshakes at 8% loss, resets fell from 132 to 65 after a pause, and results after over 5 s rose from 8 to 16. A continued connection waits for its client's retransmission.
+  If the copies of both a ClientHello and its acknowledgment are missing, the connection ends at the handshake's timeout instead of at once. That needs a failed machine of an earlier version after 0.6.0 whose copy was lost, or an overloaded replica.
+- **Caused by the fix,** and found by that model: a ClientHello over 2 s after its SYN hung for 10 s, in 18 and 27 of 90 connections. The kernel stopped copying after 2 s, but a replica kept the opening for up to 6 s.
+  The kernel now copies for 6 s, and all 90 got their response within 1.3 s (`TestOpeningDoesNotOutlastTheKernelsCopies`). Its set of 65,536 openings therefore fills at 11,000 silent connections a second instead of 33,000.
 - **Tests.** The case `dead link` of `TestTakeoverContinuesConnectionsBeforeTheirHandshake` was an expected failure, and now requires all 32 responses. `TestOpeningNeedsACopyOfOnlyTheAcknowledgedBytes` has the decision, and `TestReplicaGetsTheAcknowledgmentOfAClientsFirstBytes` the kernel's rule.
 - **A race in the tests.** `spillway status` can call a steering node ready before its successors are its replicas: in 1 of 6 starts one was still missing. A fault in that time is the likely reason why one run lost all of that node's connections. The two tests of handshakes now wait for the replicas first.

@@ -31,7 +31,7 @@ func TestRestoreAfterAWipeResetsNoTimeline(t *testing.T) {
 		var resetCount atomic.Int64
 		edge.SetResetHandler(func() { resetCount.Add(1) })
 		followOrigin(restored)
-		testutil.ExpectFailure(t, "restore-after-wipe-ends-sessions", `^got \d+ resets`, func() error {
+		testutil.ExpectFailure(t, "restore-after-wipe-ends-sessions", `^got [1-3] resets`, func() error {
 			if count := resetCount.Load(); count > 0 {
 				return fmt.Errorf("got %d resets, expected none", count)
 			}

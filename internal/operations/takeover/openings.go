@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/expiring"
@@ -12,8 +11,9 @@ import (
 )
 
 const (
-	// openingLifetime covers a takeover and its first probes.
-	openingLifetime = 2 * time.Second
+	// openingLifetime covers a takeover and its first probes. An opening stays for up to three times as long,
+	// and must not outlast the kernel's copies, because it would then miss an acknowledgment.
+	openingLifetime = dataplane.OpeningLifetime / 3
 	// maxOpeningCount bounds one generation of an openingTable.
 	maxOpeningCount = 1 << 14
 	// maxFragmentCount bounds the packets of one ClientHello.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
@@ -142,5 +144,25 @@ func TestOpeningNeedsACopyOfOnlyTheAcknowledgedBytes(t *testing.T) {
 				t.Errorf("%+v: got %t on the replica and %t on another server", testCase, canRecoverInput(replica), canRecoverInput(server))
 			}
 		}
+	}
+}
+
+func TestOpeningDoesNotOutlastTheKernelsCopies(t *testing.T) {
+	for delay := time.Duration(0); delay < dataplane.OpeningLifetime; delay += 250 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			replica := newOpeningTable()
+			replica.findOpening(unansweredConnection) // It starts the table's first generation.
+			time.Sleep(delay)
+			replica.addSYN()
+			replica.addSYNACK()
+			time.Sleep(2*time.Second - time.Millisecond)
+			if _, isKnown := replica.findOpening(unansweredConnection); !isKnown {
+				t.Errorf("an opening at %v has expired within 2 s", delay)
+			}
+			time.Sleep(dataplane.OpeningLifetime - 2*time.Second + time.Millisecond)
+			if _, isKnown := replica.findOpening(unansweredConnection); isKnown {
+				t.Errorf("an opening at %v is known after %v, when its acknowledgments are no longer copied", delay, dataplane.OpeningLifetime)
+			}
+		})
 	}
 }

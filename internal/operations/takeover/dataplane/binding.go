@@ -74,7 +74,7 @@ func NewBinding(link *Link, nodeName string, address netip.AddrPort, isOwner boo
 			KeyType: connectionType,
 		},
 		orphans:  &nftables.Set{Table: table, ID: 4, Name: "orphans", Dynamic: true, Size: maxOrphanCount, HasTimeout: true, Timeout: orphanLifetime, KeyType: connectionType},
-		openings: &nftables.Set{Table: table, ID: 5, Name: "openings", Dynamic: true, Size: maxOpeningCount, HasTimeout: true, Timeout: openingLifetime, KeyType: connectionType},
+		openings: &nftables.Set{Table: table, ID: 5, Name: "openings", Dynamic: true, Size: maxOpeningCount, HasTimeout: true, Timeout: OpeningLifetime, KeyType: connectionType},
 	}
 	if err := b.addTable(); err != nil {
 		return nil, errors.Join(err, batch.CloseLasting())

@@ -32,8 +32,8 @@ const (
 	maxNewConnectionCount = 1 << 20
 	// newConnectionLifetime after its last packet exceeds every timeout of a connection.
 	newConnectionLifetime = 2 * time.Minute
-	// maxOpeningCount bounds the connections whose packets are copied, each for at most openingLifetime after a SYN-ACK.
-	maxOpeningCount, openingLifetime = 1 << 16, 2 * time.Second
+	// OpeningLifetime bounds the time after a SYN-ACK for which a connection's packets are copied, and maxOpeningCount the number of such connections.
+	OpeningLifetime, maxOpeningCount = 6 * time.Second, 1 << 16
 	// openingReplicaCount lets a handshake continue after one further death. Each replica costs the server a ClientHello's length.
 	openingReplicaCount = 2
 )
