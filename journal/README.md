@@ -607,6 +607,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A refused connection gave its address one more needed connection](bug-refused-connection-raises-needed-count.md)
 - [A replaced timeline stream hid a slow link](bug-replaced-feed-hides-slow-link.md)
 - [Steering's clock decided when a native viewer could be rebalanced](bug-steering-clock-blocks-rebalancing.md)
+- [An edge leaves as slow after a cut of under 1 s (open)](bug-short-cut-makes-edge-slow.md)
 
 ### Bugs: replays
 
