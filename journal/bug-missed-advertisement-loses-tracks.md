@@ -30,3 +30,11 @@ All three were seen only in simulation, and the fix leaves none of them worse in
   If that is all video, it begins a new session, and the audio loses all 23 later segments. With the tag, it loses 1. `TestPullKeepsAudioIfVideoMissesTheEndOfTheLastAdvertisement` is an expected failure.
 - If an advertisement's timestamps are above the programme's, the period ends with them, so the programme after it seems to be within that period. The track loses up to 9 listed segments.
 - If one track is listed 1.2 s late, and returns on the other side of a splice than the others, tracks lose up to 15 listed segments.
+
+## Leads from real processes
+
+A model that tested the fixes of ingest independently found both. Neither was traced, and neither has a test.
+
+- If the outage begins 1 to 3 s after the pull's start, a backlog before an old advertisement still makes healthy tracks filler for 12 or more segments, in about a third of 30 channels, as before the fix.
+  From 5 s on, 0 of 18 channels failed, against 15 of 18 before. The suspected cause is that `originTime` has had too few playlists.
+- With uneven segments, a short audio file near a splice sometimes gives the video an extra gap entry, with and without the fix.

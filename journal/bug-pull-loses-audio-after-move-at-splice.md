@@ -27,3 +27,7 @@ With dates, two advertisements in a row, gaps in all tracks of the backup and a 
 ## A lead from simulation
 
 With a locked backup that lagged by 3 s and had an audio gap for the last segment before a splice, the video repeated that segment in 11 of 50 runs without the fix, and in 17 of 50 with it. It was not traced.
+
+## A lead from real processes
+
+A model that tested the fixes of ingest independently moved undated pulls to a backup whose numbers were 1 or 2 higher, and that had gaps in all tracks. With the fix, two channels listed surplus gap entries, in one run each. It was not traced.

@@ -43,6 +43,23 @@ func (s *encoderSession) listWaitingUploads() (files []*upload) {
 	return slices.DeleteFunc(files, isNil)
 }
 
+// listPartlySubmittedUploads returns the split video segments of which a later part is in no submission, and their playlists. An element can be nil or a repeat.
+func (s *encoderSession) listPartlySubmittedUploads() (files []*upload) {
+	for _, part := range s.assembler.listWaitingParts() {
+		if part.source == nil && part.hasVideo() && part.receipt != nil && part.receipt.file.body != nil {
+			files = append(append(files, &part.receipt.file), s.catalog.listPlaylists(part.receipt.file.path)...)
+		}
+	}
+	return files
+}
+
+// isPartlySubmitted reports whether a restored file is too long for one entry, and the previous process has submitted its first part.
+// The catalog discards it as a repeat. Its other parts cannot follow the restart's discontinuity, because they can lack a keyframe.
+func (s *encoderSession) isPartlySubmitted(file upload) bool {
+	listed, lastEntry := s.catalog.listings[file.path], s.assembler.lastHeader
+	return lastEntry != nil && listed.duration > getMaxDuration(lastEntry.TargetDuration) && s.catalog.savedProgress[listed.track].Digests[listed.sequence] == file.digest
+}
+
 // findPlaylist returns the newest version of the playlist that lists path or is about to, or nil.
 func (c *catalog) findPlaylist(path string) *upload {
 	if clock := cmp.Or(c.clocks[c.findPredictingTrack(path)], c.listings[path].clock); clock != nil {
@@ -106,7 +123,7 @@ func (c *channel) storeUpload(file *upload, suffix string) (string, error) {
 	return path, nil
 }
 
-// storeWaitingUploads makes the waiting directory hold the uploads that are in no submission. It leaves the syncs to syncWaitingUpload.
+// storeWaitingUploads makes the waiting directory hold the uploads that are not completely submitted. It leaves the syncs to syncWaitingUpload.
 func (c *channel) storeWaitingUploads() (err error) {
 	stored := make(map[*byte]string)
 	addUpload := func(file *upload, suffix string) {
@@ -121,7 +138,7 @@ func (c *channel) storeWaitingUploads() (err error) {
 		}
 	}
 	for _, s := range c.sessions {
-		files := s.listWaitingUploads()
+		files := append(s.listWaitingUploads(), s.listPartlySubmittedUploads()...)
 		for _, file := range c.unlisted {
 			if file.id == s.id {
 				files = append(files, s.catalog.findPlaylist(file.path))
@@ -275,6 +292,8 @@ func (c *channel) restoreWaitingUploads() error {
 			_, isListed := s.catalog.listings[file.path]
 			if !isListed {
 				c.unlisted = append(c.unlisted, file)
+			} else if s.isPartlySubmitted(file) {
+				c.reporter.reportError(c.name, &unplacedError{file, errors.New("the publisher has stopped between the parts of this split segment, so its end can be in no entry")})
 			}
 			return !isListed
 		})
