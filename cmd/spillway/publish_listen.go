@@ -139,7 +139,7 @@ func (f *listenFlags) runIngest(common *publisherFlags, segmentDuration time.Dur
 		sink := continuity.Open(p, filepath.Join(spoolDirectory, "continuity"), common.options.Logger)
 		defer sink.Close()
 		options.Sink, options.Logger = sink, common.options.Logger
-		options.IsStreamOpen, options.BeginSourceSync = p.IsStreamOpen, p.BeginSourceSync
+		options.IsStreamOpen = p.IsStreamOpen
 		if f.address == "" {
 			return ingest.Serve(ctx, nil, options)
 		}

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bolero-sports/spillway/internal/protocol/upload"
@@ -29,8 +28,6 @@ func (q *channelQueue) updateIdleTimer(stored *record) {
 	case stored.Entry.IsEnd:
 		source.idleTimer = nil
 	case !stored.isRemainder():
-		// The record shows that these syncs do not block all encoders.
-		q.sourceSyncs = slices.DeleteFunc(q.sourceSyncs, (*sourceSync).isSlow)
 		q.startIdleTimer(source, getIdleTimeout(stored.Entry.TargetDuration))
 	// A remainder is no sign that the encoder runs.
 	case source.idleTimer == nil:
@@ -50,7 +47,7 @@ func (q *channelQueue) startIdleTimer(source *encoderSession, delay time.Duratio
 		defer q.mutex.Unlock()
 		switch {
 		case source.idleTimer != timer || q.channels[q.name] != q:
-		case time.Since(dueTime) > maxTimerDelay, q.isSourceBlocked(source):
+		case time.Since(dueTime) > maxTimerDelay:
 			q.startIdleTimer(source, backlogTimeout)
 		default:
 			source.idleTimer = nil

@@ -32,8 +32,6 @@ type channelQueue struct {
 	lastUseTime time.Time
 	// sessions is in the order of last use.
 	sessions []*encoderSession
-	// sourceSyncs has the results of BeginSourceSync that can postpone an idle record.
-	sourceSyncs []*sourceSync
 	// known has the latest end of the channel that the origin has reported to this spool. Only uploadRecords changes it.
 	known    knownState
 	loadTime time.Time

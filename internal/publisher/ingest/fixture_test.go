@@ -162,7 +162,6 @@ func newTestOptions(t *testing.T) (Options, *recordingSink) {
 	return Options{
 		Sink: sink, Token: testToken, StateDirectory: t.TempDir(), SegmentDuration: 2 * time.Second,
 		RenditionDeadline: DefaultRenditionDeadline, EndDelay: DefaultEndDelay, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		BeginSourceSync: sink.origin.publisher.BeginSourceSync,
 	}, sink
 }
 

@@ -62,9 +62,7 @@ type Sink interface {
 type Options struct {
 	// IsStreamOpen is optional, and reports whether the origin lacks the end of a channel. Another publisher may have continued it.
 	IsStreamOpen func(channel string) bool
-	// BeginSourceSync is optional, and is as in publisher.Publisher.
-	BeginSourceSync func(channel string) (endSync func())
-	Sink            Sink
+	Sink         Sink
 	// Token is the credential that every request must carry.
 	Token string
 	// StateDirectory keeps the sessions' state, and the files that are in no submission.

@@ -93,7 +93,6 @@ func (c *channel) saveChanges() {
 
 // saveState leaves hasUnsavedState set after an error, so that submitDue retries.
 func (c *channel) saveState() error {
-	defer c.beginSync()()
 	state := channelState{
 		Version: stateVersion, Revision: c.stateRevision + 1, IsEnded: c.isEnded, EndRequest: c.endRequest,
 		Headers: headerStore{c.headers.Multivariants, c.listUnusedInitSections()},
@@ -114,21 +113,6 @@ func (c *channel) saveState() error {
 		s.catalog.stateRevision, s.catalog.hasUnsavedState, s.hasUnsavedProgress = c.stateRevision, false, false
 	}
 	return err
-}
-
-// beginSync announces a sync if several encoders run, because a takeover gains nothing while all wait for one disk.
-// A single encoder's standby is on another publisher. The caller holds the mutex.
-func (c *channel) beginSync() (endSync func()) {
-	runningCount := 0
-	for _, s := range c.sessions {
-		if s.isRunning(time.Now()) {
-			runningCount++
-		}
-	}
-	if runningCount < 2 || c.options.BeginSourceSync == nil {
-		return func() {}
-	}
-	return c.options.BeginSourceSync(c.name)
 }
 
 func (s *encoderSession) encodeState() sessionState {

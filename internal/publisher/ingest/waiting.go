@@ -188,8 +188,6 @@ func (c *channel) syncWaitingUpload(uploadPath string, body []byte) {
 			paths = append(paths, c.waitingPaths[&file.body[0]])
 		}
 	}
-	// An encoder can wait for the response before it sends the playlist.
-	defer c.beginSync()()
 	c.mutex.Unlock()
 	var errs []error
 	for _, path := range paths {
