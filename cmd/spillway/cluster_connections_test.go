@@ -92,6 +92,12 @@ func (d *testDeployment) joinPinnedPlayers(count int) (directories []string) {
 	return directories
 }
 
+// parseLastSequence returns the number of the last segment of a media playlist of synthetic media.
+func parseLastSequence(playlist []byte) int {
+	names := strings.Fields(string(playlist))
+	return testutil.RequireValue(strconv.Atoi(strings.TrimSuffix(names[len(names)-1], ".bin")))
+}
+
 func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
@@ -108,8 +114,8 @@ func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 		func(int) { d.requireCommand("restart", "edge-1", "--pause", "0s") },
 	} {
 		idle, blocked := d.dialFirstEdge(tls.VersionTLS13), d.dialFirstEdge(tls.VersionTLS13)
-		names := strings.Fields(string(idle.fetchFile(directory + "live.m3u8")))
-		segmentPath := directory + names[len(names)-1]
+		newestSequence := parseLastSequence(idle.fetchFile(directory + "live.m3u8"))
+		segmentPath := fmt.Sprint(directory, newestSequence, ".bin")
 		expected := idle.fetchFile(segmentPath)
 		transfers := map[edgeConnection]*http.Response{}
 		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
@@ -118,7 +124,7 @@ func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 			transfers[connection] = connection.readHeader()
 		}
 		blocked.fetchFile(directory + "live.m3u8")
-		sequence := testutil.RequireValue(strconv.Atoi(strings.TrimSuffix(names[len(names)-1], ".bin"))) + 2
+		sequence := newestSequence + 2
 		blocked.sendRequest(fmt.Sprint(directory, "live.m3u8?_HLS_msn=", sequence))
 
 		injectFault(index)
@@ -133,8 +139,9 @@ func TestConnectionsSurviveTheEdgesProcess(t *testing.T) {
 			}
 			connection.fetchFile(directory + "live.m3u8")
 		}
-		if playlist := blocked.readBody(blocked.readHeader()); !bytes.Contains(playlist, fmt.Appendf(nil, "\n%d.bin", sequence)) {
-			t.Errorf("after fault %d, the blocked reload lacks segment %d:\n%s", index, sequence, playlist)
+		// After a slow restart, that segment may have left the live window.
+		if playlist := blocked.readBody(blocked.readHeader()); parseLastSequence(playlist) < sequence {
+			t.Errorf("after fault %d, the blocked reload ends before segment %d:\n%s", index, sequence, playlist)
 		}
 		idle.fetchFile(directory + "live.m3u8")
 	}
