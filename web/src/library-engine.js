@@ -325,7 +325,7 @@ export class LibraryEngine {
    * @param {Fragment} fragment
    */
   #realignAudio({ elementaryStreams: { audio, video } }) {
-    if (audio && video && video.endPTS - audio.endPTS > MAX_FILLED_AUDIO_SECONDS / 2) {
+    if (audio && video && video.endPTS - audio.endPTS >= MAX_FILLED_AUDIO_SECONDS) {
       this.#audioHole = { start: audio.endPTS, end: video.endPTS };
       Reflect.get(this.#hls, "streamController").resetTransmuxer();
     }

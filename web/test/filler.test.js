@@ -47,7 +47,7 @@ for (const [name, lastFillerSequences, expectedPath] of [
   });
 }
 
-for (const [audioSeconds, resetCount] of [[2, 1], [22, 0]]) {
+for (const [audioSeconds, resetCount] of [[2, 1], [12, 1], [14, 0], [22, 0]]) {
   test(`a segment with 22 s of video and ${audioSeconds} s of audio resets the transmuxer ${resetCount} times`, async (t) => {
     const { startPlayer, waitForEngine } = createLibraryEnvironment(t);
     startPlayer();
@@ -63,8 +63,8 @@ test("a live jump into a hole in the audio lands after that hole", async (t) => 
   startPlayer();
   const { hls } = await waitForEngine();
   const { edge } = hls.latestLevelDetails;
-  hls.emit(Hls.Events.FRAG_BUFFERED, "", { frag: { elementaryStreams: { audio: { endPTS: edge - 9 }, video: { endPTS: edge - 1 } } } });
-  Object.assign(video, { currentTime: edge - 10, duration: Infinity, readyState: 4, paused: false, played: { length: 1 } });
+  hls.emit(Hls.Events.FRAG_BUFFERED, "", { frag: { elementaryStreams: { audio: { endPTS: edge - 12 }, video: { endPTS: edge - 1 } } } });
+  Object.assign(video, { currentTime: edge - 13, duration: Infinity, readyState: 4, paused: false, played: { length: 1 } });
   hls.emit(Hls.Events.LEVEL_LOADED, "", {});
   assert.equal(video.currentTime, edge - 1 + TOLERANCE_SECONDS);
 });
