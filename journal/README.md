@@ -504,6 +504,7 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A publisher reused connections that a firewall had lost](bug-publisher-reuses-lost-connections.md)
 - [A locked standby on the primary's publisher was taken for its replacement](bug-common-publisher-misaligns-locked-standby.md)
 - [Saves fall behind if one of two surviving replicas has a slow disk (open)](bug-slow-survivor-delays-saves.md)
+- [A test of a blocked reload failed after a slow restart](bug-blocked-reload-test-needs-its-segment.md)
 
 ### Bugs: edges, shields and steering
 
@@ -608,6 +609,9 @@ Each entry has one bug's symptom and cause. The [known issues](../docs/known-iss
 - [A replaced timeline stream hid a slow link](bug-replaced-feed-hides-slow-link.md)
 - [Steering's clock decided when a native viewer could be rebalanced](bug-steering-clock-blocks-rebalancing.md)
 - [An edge leaves as slow after a cut of under 1 s (open)](bug-short-cut-makes-edge-slow.md)
+- [A crash silently lost the second part of a split segment (partly open)](bug-crash-loses-part-of-split-segment.md)
+- [A ladder with two frame rates gets a false gap (open)](bug-half-rate-ladder-gets-false-gap.md)
+- [The browser player freezes if only the multiplexed audio stops for over 10 s (open)](bug-page-freezes-at-long-audio-dropout.md)
 
 ### Bugs: replays
 
