@@ -13,7 +13,9 @@
 - **Stale playlists after the cancel.** That change also let rewind playlists return at the cancel. A model that tested the operator's tools cancelled a drain after 32 s: players with `dvr` froze for 20 s, and repeated 46 s of the stream.
   A rewind playlist continues from the last one that its edge has listed, however old, so we first redirected it like a replay. A model that tested that paused for 15 s after the cancel, which outlasts the redirect, and 4 of 4 players then failed.
   A live player with separate audio froze for 20 to 24 s in the same test and stepped back 46 s, not for the 2 s that a short drain had shown, because its open connection keeps the session from lapsing.
-  Both now return at the cancel, and the first edge lists the live point after any redirect of their reload. A `dvr` viewer who was behind loses that position, as it did at every pause in 0.6.0: 12 s in 5 of 5 players after a drain of 9 s (`TestRewoundChromiumKeepsItsPositionAfterACancelledDrain`, expected to fail). Counting the redirected reloads could estimate the other edge's position, and was not tried. After drains of 9 and 32 s it did not freeze (`TestChromiumWithSeparateAudioStaysAtTheLivePointAfterACancelledDrain`).
+  Both now return at the cancel, and the first edge lists the live point to a player that was there at the redirect. After drains of 9 and 32 s it did not freeze (`TestChromiumWithSeparateAudioStaysAtTheLivePointAfterACancelledDrain`).
+  At first it did so for every `dvr` viewer. Two more models found that one who was behind then skipped 12 s, or failed with multiplexed MPEG-TS, 3 of 3 times. That viewer again continues from the first edge's playlist (`TestRewoundChromiumKeepsItsPositionAfterACancelledDrain`),
+  which is stale after a long drain, and made 6 of 6 players fail that had paused during the drain. Counting the redirected reloads could estimate the other edge's position, and was not tried.
 - **Open.** The first edge still lists from its old state if it has to take the player back, because no other edge has room (`TestChromiumThatNoOtherEdgeTakesContinuesAfterItsLastPlaylist`, expected to fail).
   With two edges, and a drain of the second 4 s after the cancel, none of 5 replays stepped back (before: 3). Of 5 live players with separate audio, 2 stalled for 5.6 s (before: 4 for 2 s, at the cancel).
   The first edge's restart, or a pause that outlasts the redirect, also ends the redirect. Neither was tried.

@@ -16,7 +16,7 @@ const maxAddedFileCount = 3
 
 // limitReload makes the live or rewind playlist of Chromium's own player add no more files than it takes, and reports whether that has changed playlist.
 // A rewind playlist thus continues after the viewer's pause. A live one keeps separate audio in step through any delay,
-// and returns to the live point only after a pause that has outlasted the session's slot. Both return there after a redirect that has ended.
+// and returns to the live point only after a pause that has outlasted the session's slot. A player that was redirected at the live point is there when it returns.
 func (h *Handler) limitReload(ctx context.Context, r *mediaRequest, playlist *hlsformat.MediaPlaylist) (isLimited bool) {
 	if r.player != hlsformat.PlayerChromium || playlist.Kind == hlsformat.ReplayPlaylist {
 		return false
@@ -104,4 +104,9 @@ func (s *session) getListedSequences() [2]uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return [2]uint64{s.latestPlaylists[0].newestSequence, s.latestPlaylists[1].newestSequence}
+}
+
+// wasListedLivePoint reports whether one reload can take the player from its latest playlist of a rendition to newest, which may be nil.
+func (s *session) wasListedLivePoint(newest *media.Entry) bool {
+	return newest != nil && s.getListedSequences()[0]+maxAddedFileCount >= newest.Sequence
 }

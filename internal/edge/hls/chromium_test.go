@@ -288,3 +288,28 @@ func TestChromiumThatReloadsItsAudioFirstReturnsBothTracksToTheSameEntry(t *test
 		})
 	}
 }
+
+func TestRewoundChromiumKeepsItsPositionAfterACancelledDrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const name = "0/dvr-5.m3u8"
+		source := newTestSource(2, media.ContainerMPEGTS)
+		edge := startTestEdge(t, source, ampleCapacity)
+		edge.peer = startEdgeWithID(t, source, ampleCapacity, backupID)
+		ticket := edge.issueTicket()
+		edge.getText(ticket, name, chromiumFields...)
+		edge.expectStatus(ticket, "0/1.ts", http.StatusOK, chromiumFields...)
+		for range 12 { // The viewer pauses.
+			time.Sleep(feedtest.SegmentDuration)
+			appendEntry(source, media.ContainerMPEGTS, 0)
+		}
+		synctest.Wait()
+		listedSequence := findLastSequence(edge.getText(ticket, name, chromiumFields...))
+		edge.isDraining.Store(true)
+		edge.expectStatus(ticket, name, http.StatusMovedPermanently, chromiumFields...)
+		edge.isDraining.Store(false)
+		maxSequence := listedSequence + 2*maxAddedFileCount
+		if sequence := findLastSequence(edge.getText(ticket, name, chromiumFields...)); sequence > maxSequence {
+			t.Errorf("the playlist ends with entry %d, expected at most %d", sequence, maxSequence)
+		}
+	})
+}

@@ -165,7 +165,7 @@ func (h *Handler) redirectRequest(source *mediaRequest) bool {
 	// Chromium's own player keeps its slot for the segments that its earlier playlists have listed.
 	if player != hlsformat.PlayerChromium {
 		h.sessions.releaseSession(newSessionKey(r.ticket))
-	} else if s != nil && (file.Playlist == hlsformat.LivePlaylist || file.Playlist == hlsformat.RewindPlaylist) {
+	} else if s != nil && (file.Playlist == hlsformat.LivePlaylist || file.Playlist == hlsformat.RewindPlaylist && s.wasListedLivePoint(r.newest)) {
 		s.replayClock.recordRedirect()
 	}
 	query := request.URL.Query()
