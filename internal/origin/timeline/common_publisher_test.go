@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -59,4 +60,26 @@ func TestEncodersThatRestartWithEarlierTimestampsOnOnePublisherHaveAnotherInput(
 	l.uploadRuns(l.scheduleStoppedPrimary(1, 10, true), continued, l.scheduleRun("d", 17, 22, 0, lockTo(-22*second), usePublisher('a')),
 		l.scheduleRun("e", 17, 30, 4300*millisecond, lockTo(-22*second), usePublisher('a')))
 	l.requireExactTimeline(formatRun("a", 1, 10), "|", formatRun("c", 12, 15), "|", formatRun("d", 17, 22), "|", formatRun("e", 23, 30))
+}
+
+func TestStandbyKeepsItsSegmentsWhenBothEncodersRestartAtAStepBack(t *testing.T) {
+	const delay = 6040 * millisecond
+	l := newTestLog(t)
+	// The input's timestamps step back by 10 s at segment 18. The primary returns as c at 20, and the standby as d at 18.
+	standby := l.scheduleRun("b", 1, 14, delay, lockTo(0), usePublisher('a'))
+	standby[len(standby)-1].entry.Candidate.HasEndList = true
+	standby = append(standby, scheduledUpload{31*second + delay, l.newCandidate("b14", makeIdle, usePublisher('a')(0))})
+	l.uploadRuns(l.scheduleStoppedPrimary(3, 14, false), standby, l.scheduleRun("c", 20, 27, 0, lockTo(-10*second), usePublisher('a')),
+		l.scheduleRun("d", 18, 27, delay, lockTo(-10*second), usePublisher('a')))
+	l.advanceTo(l.now + 30*second)
+	testutil.ExpectFailure(t, "step-back-discards-standby-segments", "d18 has no entry", func() error {
+		for _, channel := range l.Channels {
+			for _, entry := range channel.Entries {
+				if l.labels[entry.Renditions[0].Digest] == "d18" {
+					return nil
+				}
+			}
+		}
+		return errors.New("d18 has no entry, not even among the missed media and the copies")
+	})
 }
