@@ -1,10 +1,10 @@
 # The audit of the fixes after 0.6.0
 
-All runs are listed. They shared one machine with 32 vCPUs of AMD EPYC with other tests, on cores of their own. No product code has changed since 60835ff5.
+All runs are listed. They shared one machine with 32 vCPUs of AMD EPYC with other tests, on cores of their own. The long campaigns ran on 60835ff5, and were not repeated after the later fixes. [The last section](#after-the-last-fix) has the runs on the final product code.
 
 ## The campaigns
 
-Each had `-browser` and three or four cores, on 60835ff5. "Addresses" means `-service-addresses`. No run was repeated, and nothing was fixed afterwards.
+Each had `-browser` and three or four cores, on 60835ff5. "Addresses" means `-service-addresses`. No run was repeated.
 
 | Seed | Faults | Sessions | Slowest failover of an edge's death | Violations |
 |---|---|---|---|---|
@@ -65,3 +65,20 @@ It also applies the five promises without the manual's exceptions for stock play
 | The others: bounded load, fetches, repair, seeks, filler, numbering and saves | Over 80,000 | 0 | |
 
 Its two runs on a8242942 found [clocks at a restore](bug-restore-compares-replica-clocks.md), [a standby's lost audio](bug-filler-beside-file-discards-standby-audio.md), [late audio at a takeover](bug-takeover-misaligns-late-audio.md) and [a leader's clock](bug-leader-clock-skips-punctual-entries.md).
+
+## After the last fix
+
+These ran on 7c7ff96b, while the project's checks used the same cores. The upgrade from 293b9ee2 with seed 52005 had 24 faults, 201 sessions and no violation.
+Another model had extended the checker, and run it with seeds 701 and 705 on ee73d1a3, which had no violation of promises 1 and 2. This is its run with seed 801.
+
+| Promise | Cases | Violations | What the examples show |
+|---|---|---|---|
+| 1: saved media survives | 9,500 | 1 | A locked standby's audio file, whose predecessor had never been uploaded, is neither on air nor in the missed media. The checker does not look among the unplaced files. ee73d1a3 does the same. Not traced. |
+| 2: exact bytes, order and marked skips | 205,849 | 4 | A restarted edge marked listed entries as gaps, [a known issue](bug-listed-media-becomes-gap-on-other-edge.md). |
+| 3: the cap, and no silent stall | 62,644 | 177 | All are waits of HLS players, without the manual's exceptions. |
+| 4: failover | 6,309 | 48 | Three pinned players, and 45 others that the manual's exceptions cover. The examples have no origin's quorum. |
+| 5: the lag limit | 25,451 | 165 | All are HLS players, without the manual's exceptions. |
+| A backlog is skipped only after a pause | 597 | 96 | Some fit [an edge's clock in its first 30 s](bug-edge-clock-skips-punctual-entries.md). Not all are traced. |
+| A standby's media is on air once | 192 | 6 | Three locked channels with a segment that is only missed media, and three with a repeated audio file |
+| Bounded load after a surge | 2 | 1 | Not traced |
+| The others | Over 80,000 | 0 | |

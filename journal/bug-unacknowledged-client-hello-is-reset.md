@@ -23,5 +23,7 @@ The 13 include runs in which a compiler shared the cores, and healthy machines l
   If the copies of both a ClientHello and its acknowledgment are missing, the connection ends at the handshake's timeout instead of at once. That needs a failed machine of an earlier version after 0.6.0 whose copy was lost, or an overloaded replica.
 - **Caused by the fix,** and found by that model: a ClientHello over 2 s after its SYN hung for 10 s, in 18 and 27 of 90 connections. The kernel stopped copying after 2 s, but a replica kept the opening for up to 6 s.
   The kernel now copies for 6 s, and all 90 got their response within 1.3 s (`TestOpeningDoesNotOutlastTheKernelsCopies`). Its set of 65,536 openings therefore fills at 11,000 silent connections a second instead of 33,000.
+- **Open.** Every packet renews a replica's opening, but only a SYN-ACK renews the kernel's set. Another model sent a ClientHello in two parts, 3 and 6.4 s after the SYN, to a paused machine: 8 of 8 connections hung for 11 s, where they had been reset after 0.7 s.
+  Ignoring the acknowledged length from 6 s after the SYN-ACK should fix that, and was not tried. `TestRenewedOpeningDoesNotOutlastTheKernelsCopies` is an expected failure.
 - **Tests.** The case `dead link` of `TestTakeoverContinuesConnectionsBeforeTheirHandshake` was an expected failure, and now requires all 32 responses. `TestOpeningNeedsACopyOfOnlyTheAcknowledgedBytes` has the decision, and `TestReplicaGetsTheAcknowledgmentOfAClientsFirstBytes` the kernel's rule.
 - **A race in the tests.** `spillway status` can call a steering node ready before its successors are its replicas: in 1 of 6 starts one was still missing. A fault in that time is the likely reason why one run lost all of that node's connections. The two tests of handshakes now wait for the replicas first.

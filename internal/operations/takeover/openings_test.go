@@ -2,6 +2,7 @@ package takeover
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/bolero-sports/spillway/internal/operations/takeover/dataplane"
 	"github.com/bolero-sports/spillway/internal/system/tcprepair"
+	"github.com/bolero-sports/spillway/internal/testutil"
 )
 
 // The client's sequence numbers wrap within its first bytes.
@@ -165,4 +167,26 @@ func TestOpeningDoesNotOutlastTheKernelsCopies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRenewedOpeningDoesNotOutlastTheKernelsCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const partLength = 1000
+		replica := newOpeningTable()
+		replica.addSYN()
+		replica.addSYNACK()
+		time.Sleep(dataplane.OpeningLifetime / 2)
+		replica.addData(0, make([]byte, partLength))
+		replica.addAcknowledgment(partLength)
+		for range 2 {
+			replica.findOpening(unansweredConnection) // Other connections rotate the table.
+			time.Sleep(dataplane.OpeningLifetime / 4)
+		}
+		testutil.ExpectFailure(t, "renewed-opening-outlasts-copies", "would wait", func() error {
+			if found, isKnown := replica.findOpening(unansweredConnection); isKnown && found.canRecoverInputBefore(found.ClientSequence+2*partLength) {
+				return errors.New("a successor would wait for bytes that the kernel may have acknowledged without a copy")
+			}
+			return nil
+		})
+	})
 }
