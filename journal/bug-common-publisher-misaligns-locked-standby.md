@@ -32,4 +32,4 @@ The 750 were not classified. Two documented rules remain that give a delayed sta
 A model that tested the fix ran 20 of the newly lossy schedules on real processes. Of its 24 channels, 15 lost one to three segments only with the fix, and none without the step. 0.6.0 lost the same segments in the three that it ran.
 The fix stays, because the old bug needed no step, and fewer seeds lose frames now. `TestStandbyKeepsItsSegmentsWhenBothEncodersRestartAtAStepBack` is an expected failure.
 
-These rules joined version 9 before its release, as later rules had joined version 8. A log of an intermediate commit with either version can therefore replay with other outcomes, which two testers have shown. Logs of 0.6.0 and a8242942 replayed unchanged.
+These rules joined version 9 before its release, as later rules had joined version 8. A log of an intermediate commit with either version can therefore replay with other outcomes, as two models that tested upgrades have shown. Logs of 0.6.0 and a8242942 replayed unchanged.
